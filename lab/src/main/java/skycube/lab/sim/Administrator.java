@@ -6,7 +6,6 @@ import java.util.SplittableRandom;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.World;
-import skycube.wire.Fleet;
 
 /** The operator who looks after the fleet. It begins each of a scenario's actions on time, side by side. */
 final class Administrator {
@@ -44,26 +43,16 @@ final class Administrator {
     }
 
     /**
-     * Whether losing that disk now would go beyond what the documents promise: no other hub could tell that a site has
-     * lost records, or it has the last copy of a change.
+     * Whether losing that disk now would go beyond what the documents promise: the sites are too few to witness a loss of
+     * records that no other hub could tell, or no site is left that could give a hub the fleet and the queries.
      */
     boolean needsDiskOf(SimulatedHub hub) {
         int otherHub = 1 - world.hubs().indexOf(hub);
-        if (restores.isUnderWay()
-                && !simulation.excuses().staysInTouch(otherHub, world.timeline().now())) {
-            return true;
-        }
-        Fleet newest = simulation.judge().newest().orElse(null);
-        return newest != null
-                && newest.version() > 1
-                && world.sites().stream().noneMatch(site -> site.catalog().has(newest))
-                && world.hubs().stream().noneMatch(other -> other != hub && isSecondCopy(other, newest));
-    }
-
-    /** Both hubs store a change before it holds, so a hub of the fleet that has lost no disk must have it. */
-    private static boolean isSecondCopy(SimulatedHub hub, Fleet newest) {
-        return hub.fleet().equals(Optional.of(newest))
-                || (hub.disksLost() == 0 && newest.hubNames().contains(hub.name()));
+        return writeOffs.areAllLost()
+                || (restores.isUnderWay()
+                        && !simulation
+                                .excuses()
+                                .staysInTouch(otherHub, world.timeline().now()));
     }
 
     long busyUntil() {
@@ -107,6 +96,11 @@ final class Administrator {
             case REPLACE_HUB -> () -> tools.withHubsInPlace(done -> hubs.replace(hub, done));
             case RESTORE_SITE, RESTORE_SITE_AND_DECLARE, REBUILD_SITE, START_ON_WRONG_FOLDERS ->
                 tools.alone(site, () -> tools.withHubsInPlace(done -> restores.run(action.kind(), site, done)));
+            case LOSE_SEVERAL_SITES -> () -> writeOffs.loseSeveral(site, hub);
+            case HIDE_HUB_AND_SITE ->
+                tools.alone(site, () -> tools.withHubsInPlace(done -> hubs.hideAndGiveUp(hub, site, writeOffs, done)));
+            case RESTORE_SITE_UNNOTICED ->
+                tools.alone(site, () -> tools.withHubsInPlace(done -> restores.goBackUnnoticed(site, hub, done)));
             case WRONG_CERTIFICATE -> () -> new WrongCertificate(tools).giveToLeaderOf(site);
             case REBUILD_ALL_SITES -> restores::rebuildAllSites;
         };

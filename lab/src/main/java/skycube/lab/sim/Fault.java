@@ -8,7 +8,7 @@ import skycube.lab.sim.world.Timeline;
  * @param target the number of a site or a hub, as its kind needs
  * @param from like {@code to}, a wall time
  * @param amount bytes a second for a starved link, records a second for a flood, milliseconds for a clock or an old
- *     disk, the number of the hub for a leader that is cut from one
+ *     disk, the number of the hub for a site or a leader that is cut from one
  */
 public record Fault(Kind kind, int target, long from, long to, int amount) {
     /** What a fault acts on. Two faults never act on the same thing at once. */
@@ -65,7 +65,8 @@ public record Fault(Kind kind, int target, long from, long to, int amount) {
         CUT_HUBS_WAY_TO_LEADER(Part.SITE_NODES, Weight.TOLERATED),
         CUT_TWO_NODES_FROM_HUBS(Part.SITE_NODES, Weight.TOLERATED),
         CUT_LEADER_FROM_ONE_HUB(Part.SITE_NODES, Weight.NONE),
-        REBOOT_HUB(Part.HUB, Weight.EXCUSED);
+        REBOOT_HUB(Part.HUB, Weight.EXCUSED),
+        CUT_FROM_HUB(Part.SITE_ROUTE, Weight.TOLERATED);
 
         private final Part part;
         private final Weight weight;

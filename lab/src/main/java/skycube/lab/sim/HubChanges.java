@@ -34,6 +34,37 @@ final class HubChanges {
                 }));
     }
 
+    /** The hub and the site still run when they are given up, and for a while after. The hub is then added again. */
+    void hideAndGiveUp(SimulatedHub hub, Producer site, WriteOffs writeOffs, Runnable done) {
+        SimulatedHub other = otherThan(hub);
+        takeBothFiles(hub, () -> {
+            var hidden = new HiddenHub(tools, hub, other, site);
+            Runnable endOutage = tools.files.beginOutage(hub);
+            Runnable comeBack = () -> {
+                hidden.reveal();
+                tools.stop(site);
+                tools.steps.after(
+                        tools.random.nextInt(20_000),
+                        () -> add(hub, () -> {
+                            endOutage.run();
+                            done.run();
+                        }));
+            };
+            tools.steps.after(
+                    tools.random.nextInt(20_000, 40_000),
+                    () -> changeHubs(other, List.of(other.name()), () -> {
+                        hub.onRemoved();
+                        tools.simulation.onDiskLost();
+                        writeOffs.writeOffUnseen(
+                                site, other, () -> tools.steps.after(tools.random.nextInt(30_000), comeBack));
+                    }));
+        });
+    }
+
+    private void takeBothFiles(SimulatedHub hub, Runnable step) {
+        tools.files.take(hub, () -> tools.files.take(otherThan(hub), step));
+    }
+
     /** One name sorts between the first two and the other after them, since the hub with the lesser name dials. */
     void replace(SimulatedHub hub, Runnable done) {
         stop(hub, done, end -> {
@@ -54,19 +85,17 @@ final class HubChanges {
 
     /** Goes on once it has both hubs' files to itself. The hub counts as lost until the procedure has ended. */
     private void stop(SimulatedHub hub, Runnable done, Consumer<Runnable> procedure) {
-        tools.files.take(
-                hub,
-                () -> tools.files.take(otherThan(hub), () -> {
-                    tools.steps.note("stops %s", hub.name());
-                    hub.kill();
-                    Runnable endOutage = tools.files.beginOutage(hub);
-                    tools.steps.after(
-                            tools.random.nextInt(10_000),
-                            () -> procedure.accept(() -> {
-                                endOutage.run();
-                                done.run();
-                            }));
-                }));
+        takeBothFiles(hub, () -> {
+            tools.steps.note("stops %s", hub.name());
+            hub.kill();
+            Runnable endOutage = tools.files.beginOutage(hub);
+            tools.steps.after(
+                    tools.random.nextInt(10_000),
+                    () -> procedure.accept(() -> {
+                        endOutage.run();
+                        done.run();
+                    }));
+        });
     }
 
     private void add(SimulatedHub hub, Runnable then) {

@@ -96,6 +96,12 @@ final class Lottery {
         this.sites = random.nextInt(2, 5);
     }
 
+    Lottery(long seed, int sites) {
+        this.seed = seed;
+        this.random = new SplittableRandom(~seed);
+        this.sites = sites;
+    }
+
     Scenario scenario() {
         boolean longOutage = random.nextInt(50) == 0;
         var load = new Load(
@@ -178,7 +184,7 @@ final class Lottery {
             long at = faults.isEmpty() || random.nextBoolean()
                     ? start()
                     : one(faults).from() + random.nextInt(10_000);
-            actions.add(new Action(one(FLEET_ACTIONS), random.nextInt(1, sites), random.nextInt(2), at));
+            actions.add(new Action(one(FLEET_ACTIONS), siteThatMayLeave(), random.nextInt(2), at));
         }
         List<Question> lookBacks =
                 random.nextInt(4) == 0 ? List.of(queries.getFirst().question()) : List.of();
@@ -192,7 +198,8 @@ final class Lottery {
             queries.add(standing(byRegion, false));
             lookBacks = List.of(byRegion);
             for (int left = random.nextInt(1, 4); left > 0; left--) {
-                actions.add(new Action(Action.Kind.EDIT_REGION_AT_HUB, random.nextInt(2), random.nextInt(2), start()));
+                actions.add(new Action(
+                        Action.Kind.EDIT_REGION_AT_HUB, random.nextInt(2) % sites, random.nextInt(2), start()));
             }
         }
         if (seed > SEEDS_WITHOUT_REBOOTS) {
@@ -205,7 +212,7 @@ final class Lottery {
     private void addLostSiteAndReboots(List<Fault> faults, List<Action> actions) {
         long at = start();
         int away = random.nextInt(2);
-        actions.add(new Action(Action.Kind.WRITE_OFF, random.nextInt(1, sites), random.nextInt(2), at));
+        actions.add(new Action(Action.Kind.WRITE_OFF, siteThatMayLeave(), random.nextInt(2), at));
         for (int hub : List.of(away, 1 - away)) {
             Kind kind = hub == away ? one(Kind.KILL_HUB, Kind.REBOOT_HUB) : one(Kind.REBOOT_HUB, Kind.WIPE_HUB);
             add(
@@ -355,6 +362,11 @@ final class Lottery {
             default -> 0;
         };
         return new Fault(kind, target, from, from + millis, amount);
+    }
+
+    /** The first site stays, unless it is the only one. */
+    private int siteThatMayLeave() {
+        return sites == 1 ? 0 : random.nextInt(1, sites);
     }
 
     private long start() {

@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import skycube.hub.model.SiteStatus;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Setting;
@@ -67,6 +68,54 @@ final class Restores {
         });
     }
 
+    /** The hubs are away in turn, so that only the other sites know of the history that the site loses. */
+    void goBackUnnoticed(Producer site, SimulatedHub away, Runnable done) {
+        SimulatedHub other = tools.world.hubs().get(1 - tools.world.hubs().indexOf(away));
+        Runnable startAway = stop(away);
+        SimulatedLog copy = site.history().site().log().copy();
+        int losses = lossesOf(site);
+        tools.steps.after(tools.random.nextInt(10_000, 30_000), () -> {
+            Runnable startOther = stop(other);
+            restore(site, copy, () -> {
+                startAway.run();
+                tools.steps.after(tools.random.nextInt(15_000, 40_000), () -> {
+                    startOther.run();
+                    acceptLossIfRefused(site, losses, () -> {
+                        endOutage.run();
+                        tools.release(site);
+                        done.run();
+                    });
+                });
+            });
+        });
+    }
+
+    /** Nobody need notice a loss of which no final, witness or hub has kept a trace. */
+    private void acceptLossIfRefused(Producer site, int lossesBefore, Runnable then) {
+        long patientUntil = Math.max(tools.now(), tools.simulation.excuses().healedAt()) + REASON_MILLIS;
+        BooleanSupplier isRefused = () -> tools.world.hubs().stream().anyMatch(hub -> isRefusedAt(hub, site));
+        tools.steps.when(
+                site.history().name() + " to be refused",
+                () -> isRefused.getAsBoolean() || tools.now() > patientUntil,
+                () -> {
+                    if (isRefused.getAsBoolean()) {
+                        acceptLoss(site, lossesBefore, then);
+                    } else {
+                        then.run();
+                    }
+                });
+    }
+
+    /** Returns what starts it again. */
+    private Runnable stop(SimulatedHub hub) {
+        Runnable endExcuse = tools.files.beginOutage(hub);
+        hub.kill();
+        return () -> {
+            hub.start();
+            endExcuse.run();
+        };
+    }
+
     /** Every site must then be refused with a reason, and count again once its loss is accepted. */
     void rebuildAllSites() {
         List<Producer> sites = tools.simulation.producers();
@@ -86,14 +135,8 @@ final class Restores {
     }
 
     private void restartOnItsDisk(SimulatedHub hub) {
-        Runnable endExcuse = tools.simulation
-                .excuses()
-                .begin(Fault.Kind.KILL_HUB, tools.world.hubs().indexOf(hub));
-        hub.kill();
-        tools.steps.after(tools.random.nextInt(500, 15_000), () -> {
-            hub.start();
-            endExcuse.run();
-        });
+        Runnable start = stop(hub);
+        tools.steps.after(tools.random.nextInt(500, 15_000), start);
     }
 
     /** Half of the new logs get no records at first, so they stay behind the old position as a real one would. */

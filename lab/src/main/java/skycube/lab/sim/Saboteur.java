@@ -51,6 +51,7 @@ final class Saboteur {
             case FLOOD -> flood(producers.get(fault.target()), fault.amount());
             case OUTAGE -> cut(name(fault), hubs);
             case CUT_FROM_HOME -> cut(name(fault), List.of(site(fault).layout().home()));
+            case CUT_FROM_HUB -> cut(name(fault), List.of(hubs.get(fault.amount())));
             case CUT_WAY_HOME -> cutOneWay(name(fault), site(fault).layout().home());
             case CUT_WAY_BACK -> cutOneWay(site(fault).layout().home(), name(fault));
             case RESET -> reset(name(fault));

@@ -29,6 +29,9 @@ public record Scenario(
     /** In the seeds above this, single nodes also lose their way to the hubs. */
     static final long SEEDS_WITHOUT_NODE_CUTS = 1_000_000;
 
+    /** The operated seeds above this have one to seven sites, and lose their quorum. */
+    static final long SEEDS_WITH_FEW_SITES = 200_000;
+
     /** One in which no operator changes the fleet. */
     public Scenario(
             long seed,
@@ -51,7 +54,7 @@ public record Scenario(
 
     /** The scenario that a seed stands for when an operator acts too. It has nothing to do with {@link #of} that seed. */
     public static Scenario operated(long seed) {
-        return new Lottery(seed).operated();
+        return seed > SEEDS_WITH_FEW_SITES ? new QuorumLottery(seed).scenario() : new Lottery(seed).operated();
     }
 
     /** An odd seed gives a leader another site's certificate. An even one empties all sites, and not the hubs. */

@@ -1,6 +1,8 @@
 package skycube.lab.sim;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import skycube.cube.Span;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.lab.sim.judge.Promise;
@@ -16,6 +18,7 @@ final class WriteOffs {
     private static final long STUCK_MILLIS = 60_000;
 
     private final Tools tools;
+    private final Set<Producer> lost = new HashSet<>();
 
     WriteOffs(Tools tools) {
         this.tools = tools;
@@ -24,8 +27,35 @@ final class WriteOffs {
     void loseAndWriteOff(Producer site, SimulatedHub hub) {
         long from = Span.sliceOf(tools.now() - tools.random.nextInt(30_000));
         tools.stop(site);
+        lost.add(site);
         tools.steps.after(tools.random.nextInt(15_000), () -> ask(site, from, hub));
         writeOffEarlierIfStuck(site, from);
+    }
+
+    /** It waits for both hubs to serve, since a cluster that loses all its disks together is promised nothing. */
+    void loseSeveral(Producer first, SimulatedHub hub) {
+        tools.steps.when(
+                "both hubs to serve",
+                () -> tools.world.hubs().stream().allMatch(one -> one.serving().isPresent()),
+                () -> List.copyOf(tools.simulation.producers())
+                        .subList(0, tools.world.layout().sites().size())
+                        .stream()
+                        .filter(site -> site == first || tools.random.nextBoolean())
+                        .forEach(site -> tools.alone(site, () -> loseAndWriteOff(site, hub))
+                                .run()));
+    }
+
+    /** Whether every site that the cluster began with is lost for good. */
+    boolean areAllLost() {
+        return lost.size() >= tools.world.layout().sites().size();
+    }
+
+    /** Writes off a site that may still run, and goes on once that is in force. */
+    void writeOffUnseen(Producer site, SimulatedHub hub, Runnable then) {
+        long from = Span.sliceOf(tools.now() - tools.random.nextInt(30_000));
+        List<Setting> asked = List.of(Setting.writeOff(site.history().name(), from));
+        ask(site, from, hub);
+        tools.steps.when("the write-off of " + site.history().name(), () -> tools.judge.areInForce(asked), then);
     }
 
     void askBothHubs(Producer site) {

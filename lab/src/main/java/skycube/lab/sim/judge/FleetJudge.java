@@ -1,6 +1,5 @@
 package skycube.lab.sim.judge;
 
-import static java.util.Objects.requireNonNull;
 import static skycube.lab.sim.judge.Promise.CHANGES_LAST;
 import static skycube.lab.sim.judge.Promise.FINALS_ARE_EQUAL;
 import static skycube.lab.sim.judge.Promise.FINALS_HAVE_THE_FLEETS_SITES;
@@ -28,6 +27,7 @@ import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
+import skycube.wire.vote.Quorum;
 
 /**
  * Watches the versions of the fleet and the final answers. It reads a version as plain values, each of which an
@@ -39,12 +39,18 @@ public final class FleetJudge {
     /** An answer may be shown this long after it was evaluated. */
     private static final long SHOWN_LATE_MILLIS = 15_000;
 
+    /** A hub reads the time from the sites' reports, and rounds it up to a seal. */
+    private static final long CLOCK_SLACK_MILLIS = 5_000;
+
+    private static final long PULSE_MILLIS = 4_500;
+    private static final long LONG_ABSENCE_MILLIS = 10_000;
+
     private record Key(long query, Span window) {}
 
     /** @param holders for each hub that has shown it, how many disks that hub had lost by then */
     private record Final(Question question, Revision revision, Regions regions, Map<SimulatedHub, Integer> holders) {}
 
-    private record WriteOff(String site, long from, long agreedAt) {}
+    private record WriteOff(String site, long from, long agreedAt, boolean mayBeOverride) {}
 
     private record Replaced(SimulatedHub hub, Fleet fleet, long at) {}
 
@@ -54,25 +60,17 @@ public final class FleetJudge {
     private final Set<Setting> everAgreed = new HashSet<>();
     private final List<WriteOff> writeOffs = new ArrayList<>();
     private final Map<Key, Final> finals = new LinkedHashMap<>();
-    /** Finals that were beyond recall and have been made anew. An old disk may still bring one back. */
-    private final Set<String> givenUp = new HashSet<>();
-
     private final Map<SimulatedHub, Fleet> lastSeen = new HashMap<>();
     private final List<Replaced> replaced = new ArrayList<>();
-    private final DiskLosses diskLosses = new DiskLosses();
-    private final List<HubAbsences> absences;
+    private final HubDoubts doubts;
     private @Nullable Fleet newest;
+    private long quorumMissingAt;
 
     /** @param histories grows when a site is added */
     public FleetJudge(World world, List<History> histories) {
         this.world = world;
         this.histories = histories;
-        absences = world.hubs().stream()
-                .flatMap(hub -> world.hubs().stream()
-                        .filter(other -> other != hub)
-                        .map(other -> new HubAbsences(world, hub, other)))
-                .toList();
-        world.timeline().every(LOOK_MILLIS, () -> absences.forEach(HubAbsences::look));
+        doubts = new HubDoubts(world);
         permitted = Setting.allOf(world.layout());
         world.timeline().every(LOOK_MILLIS, this::look);
     }
@@ -180,75 +178,62 @@ public final class FleetJudge {
         NO_FINAL_IS_EARLY.require(
                 window.end() <= world.timeline().now(), "it ends at %s", Timeline.format(window.end()));
         var shown = new Final(question, revision, regionsIn(window, question), new HashMap<>());
-        var key = new Key(query, window);
-        Final first = finals.get(key);
-        if (givenUp.contains(key + describe(shown))) {
-            return;
-        }
-        if (first == null || !describe(first).equals(describe(shown))) {
-            FINALS_ARE_EQUAL.require(
-                    first == null || isBeyondRecall(first, shown),
-                    "it was %s, and is %s",
-                    first == null ? "" : describe(first),
-                    describe(shown));
-            if (first != null) {
-                givenUp.add(key + describe(first));
-            }
-            first = shown;
-            finals.put(key, shown);
-        }
+        Final first = finals.computeIfAbsent(new Key(query, window), _ -> shown);
+        FINALS_ARE_EQUAL.require(
+                describe(first).equals(describe(shown)), "it was %s, and is %s", describe(first), describe(shown));
         first.holders().put(world.hubs().get(hub), world.hubs().get(hub).disksLost());
         newest().ifPresent(fleet -> requireSites(shown, fleet));
     }
 
-    /** Every disk that held it is lost or out of the fleet, and the other final says whose records it lacks. */
-    private boolean isBeyondRecall(Final known, Final other) {
-        boolean isLossReported = known.revision().answer().sites().stream()
-                .map(Answer.Coverage::site)
-                .anyMatch(site -> other.revision().answer().writtenOff().contains(site)
-                        || other.revision().hasDataLoss(site));
-        return isLossReported && isOnNoDisk(known);
-    }
-
     /**
-     * Whether the window may be 410: neither hub has kept a final answer of it, and one of its sites could have been in such an
-     * answer with records that no longer count. Since it ended, both hubs must have lost a disk, or one has and the other was away.
+     * Whether the window may be 410. No hub has kept a final of it, one of its sites could have been in such a final with records
+     * that no longer count, and some hub that could have made one cannot be asked.
      */
     public boolean mayBeForgotten(long query, Question question, Span window) {
         Final known = finals.get(new Key(query, window));
-        boolean haveBothLostDisks =
-                world.hubs().stream().allMatch(hub -> diskLosses.hasLostDiskSince(hub, window.end()));
-        List<FleetSite> sites = newest().stream()
-                .flatMap(fleet -> fleet.sites().stream())
-                .filter(site -> isBetweenTimes(site, window)
-                        && question.where().covers().test(site.placeAt(window.start())))
-                .toList();
         return (known == null || isOnNoDisk(known))
-                && sites.stream()
-                        .anyMatch(site -> (haveBothLostDisks && hasWithdrawnRecords(site, window))
-                                || (window.end() <= site.finalsLostUpTo(window, Long.MAX_VALUE)
-                                        && mayHaveBeenFinalUnseen(site, sites, window)));
-    }
-
-    private boolean mayHaveBeenFinalUnseen(FleetSite writtenOff, List<FleetSite> all, Span window) {
-        List<String> names = all.stream()
-                .filter(site ->
-                        site.writeOff().stream().allMatch(off -> window.end() <= Math.max(off.from(), off.agreedBy())))
-                .map(FleetSite::name)
-                .toList();
-        return absences.stream()
-                .anyMatch(hub -> hub.mayHaveHidden(writtenOff.name(), window) || hub.mayHaveHiddenAll(names, window));
+                && doubts.wasAnyInDoubtSince(window.end() - CLOCK_SLACK_MILLIS)
+                && newest().stream()
+                        .flatMap(fleet -> fleet.sites().stream())
+                        .filter(site -> isBetweenTimes(site, window)
+                                && question.where().covers().test(site.placeAt(window.start())))
+                        .anyMatch(site -> hasWithdrawnRecords(site, window));
     }
 
     /** Whether that hub has lost its disk, rebooted or been long away since it last compared finals with the other. */
     public boolean mayLackFinals(SimulatedHub hub) {
-        return absences.stream().anyMatch(one -> one.mayLackFinals(hub));
+        return doubts.mayLackFinals(hub, LONG_ABSENCE_MILLIS);
     }
 
-    private static boolean hasWithdrawnRecords(FleetSite site, Span window) {
-        long end = window.end();
-        return site.writeOff().stream().anyMatch(off -> end > off.from() && end <= off.heardUpTo())
-                || site.losses().stream().anyMatch(loss -> end > loss.from() && end <= loss.agreedBy());
+    /** Only an override gives up a window that the site had not even sealed. */
+    private boolean hasWithdrawnRecords(FleetSite site, Span window) {
+        boolean wasSealed = histories.stream()
+                .filter(history -> history.name().equals(site.name()))
+                .flatMap(history -> history.logs().stream())
+                .anyMatch(log -> log.sealPosition(window.end()).isPresent());
+        return writeOffs.stream()
+                        .anyMatch(off -> off.site().equals(site.name())
+                                && window.end() > off.from()
+                                && window.end() <= off.agreedAt() + CLOCK_SLACK_MILLIS
+                                && (wasSealed || off.mayBeOverride()))
+                || site.losses().stream()
+                        .anyMatch(loss -> window.end() > loss.from() && window.end() <= loss.agreedBy());
+    }
+
+    /** Notes when a hub is out of touch with so many sites that the rest may be no quorum. */
+    private void lookForQuorum(Fleet fleet) {
+        long now = world.timeline().now();
+        List<FleetSite> voters =
+                fleet.sites().stream().filter(site -> site.writeOff().isEmpty()).toList();
+        for (SimulatedHub hub : world.hubs()) {
+            long heard = voters.stream()
+                    .filter(site -> site.isInServiceAt(now)
+                            && world.network().deliveredAt(site.name(), hub.name()) > now - PULSE_MILLIS)
+                    .count();
+            if (hub.serving().isPresent() && heard < Quorum.of(voters.size())) {
+                quorumMissingAt = now;
+            }
+        }
     }
 
     private static boolean isOnNoDisk(Final known) {
@@ -266,9 +251,10 @@ public final class FleetJudge {
                     }
                     onVersion(fleet);
                 }
-                diskLosses.look(hub, requireNonNull(newest), world.timeline().now());
             });
         }
+        doubts.look(Optional.ofNullable(newest));
+        Optional.ofNullable(newest).ifPresent(this::lookForQuorum);
     }
 
     private void onVersion(Fleet fleet) {
@@ -286,11 +272,15 @@ public final class FleetJudge {
                             names.contains(setting.name()), "version %d has dropped %s", fleet.version(), setting));
         }
         newest = fleet;
-        fleet.sites()
-                .forEach(site -> site.writeOff()
-                        .ifPresent(off -> writeOffs.add(new WriteOff(
-                                site.name(), off.from(), world.timeline().now()))));
+        fleet.sites().forEach(site -> site.writeOff().ifPresent(off -> noteWriteOff(site.name(), off.from())));
         finals.values().forEach(known -> requireSites(known, fleet));
+    }
+
+    private void noteWriteOff(String site, long from) {
+        long now = world.timeline().now();
+        if (writeOffs.stream().noneMatch(known -> known.site().equals(site) && known.from() == from)) {
+            writeOffs.add(new WriteOff(site, from, now, now - quorumMissingAt < SHOWN_LATE_MILLIS));
+        }
     }
 
     private void requireSites(Final known, Fleet fleet) {

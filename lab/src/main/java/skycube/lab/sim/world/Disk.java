@@ -18,8 +18,6 @@ public final class Disk implements Store {
     private boolean isKnownCurrent;
     private boolean isKnownOld;
     private long writtenBytes;
-    private long servedAt = Long.MIN_VALUE;
-    private long syncedServedAt = Long.MIN_VALUE;
 
     @Override
     public byte @Nullable [] get(byte[] key) {
@@ -49,16 +47,6 @@ public final class Disk implements Store {
     public void sync() {
         unsynced.forEach(changes -> apply(changes, synced));
         unsynced.clear();
-        syncedServedAt = servedAt;
-    }
-
-    /** The last time at which this disk surely knows that its hub was serving, or the least long. A crash sets it back. */
-    public long servedAt() {
-        return servedAt;
-    }
-
-    void onServing(long time) {
-        servedAt = time;
     }
 
     @Override
@@ -86,7 +74,6 @@ public final class Disk implements Store {
     public Disk afterCrash(RandomGenerator random) {
         var found = new Disk();
         found.synced.putAll(synced);
-        found.servedAt = found.syncedServedAt = syncedServedAt;
         int kept = random.nextBoolean() ? 0 : random.nextInt(unsynced.size() + 1);
         unsynced.subList(0, kept).forEach(changes -> apply(changes, found.synced));
         found.current.putAll(found.synced);

@@ -28,7 +28,6 @@ public final class SimulatedHub {
     private Disk disk = new Disk();
     private Duration finals = Duration.ofDays(30);
     private int disksLost;
-    private int reboots;
     private @Nullable Hub hub;
     private Layout file;
     private CatalogKeys keys = SimulatedKeys.FIRST;
@@ -154,11 +153,6 @@ public final class SimulatedHub {
     /** For a hub that is down: it keeps its disk, and loses the hint that proves that disk to be current. */
     public void reboot() {
         disk = copyOfDisk();
-        reboots++;
-    }
-
-    public int reboots() {
-        return reboots;
     }
 
     /** For a hub that is down: one of another name takes its place, on an empty disk. */
@@ -222,9 +216,6 @@ public final class SimulatedHub {
         public void poll(Now now) {
             try {
                 running.poll(now);
-                if (running.waitingFor().isEmpty()) {
-                    disk.onServing(world.timeline().now());
-                }
             } catch (TopologyRefusedException refusal) {
                 exit(refusal);
             }
