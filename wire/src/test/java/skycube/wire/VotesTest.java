@@ -17,6 +17,7 @@ import skycube.wire.VoteReply.Verdict;
 import skycube.wire.VoteReply.Vote;
 import skycube.wire.vote.Ballot;
 import skycube.wire.vote.Claims;
+import skycube.wire.vote.Frontier;
 import skycube.wire.vote.LogMark;
 import skycube.wire.vote.LogTrail;
 import skycube.wire.vote.Quorum;
@@ -28,8 +29,8 @@ class VotesTest {
             .founded(5)
             .with(FRA);
     private static final Fleet SECOND = FIRST.succeeding(FIRST, 2);
-    private static final Claims EARLY = Claims.of(7, new Span(0, 60_000), 60_000);
-    private static final Claims LATE = Claims.of(7, new Span(60_000, 120_000), 60_000);
+    private static final Claims EARLY = Claims.of(7, Frontier.everythingBy(60_000));
+    private static final Claims LATE = Claims.of(9, Frontier.everythingBy(120_000));
 
     private Votes votes = new Votes();
     private Fleet fleet = FIRST;

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -100,8 +101,9 @@ public final class LogWitnesses {
 
     void onFleet(Fleet fleet) {
         fleetDigest = fleet.digest();
+        Set<String> voting = Set.copyOf(fleet.voters());
         var committees = new Committees(fleet.sites().stream()
-                .filter(member -> member.writeOff().isEmpty())
+                .filter(member -> voting.contains(member.name()))
                 .toList());
         for (FleetSite member : fleet.sites()) {
             long lossEpoch = Votes.lossEpochOf(member);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -33,6 +34,7 @@ public final class SiteRoster {
     private final Map<String, SiteReceiver> dropped = new TreeMap<>();
 
     private Fleet fleet;
+    private Set<String> voters = Set.of();
     private boolean hasCaughtUp;
 
     SiteRoster(HubParts parts, WindowStore windowStore, Now start) {
@@ -44,6 +46,7 @@ public final class SiteRoster {
     /** @param newReceiver makes the receiver of a site that no earlier version had */
     void onFleet(Fleet next, Function<FleetSite, SiteReceiver> newReceiver, Now now) {
         fleet = next;
+        voters = Set.copyOf(next.voters());
         dropped.putAll(all);
         all.clear();
         for (FleetSite site : next.sites()) {
@@ -139,6 +142,17 @@ public final class SiteRoster {
         return all.get(site) instanceof SiteReceiver receiver
                 && receiver.site().writeOff().isPresent()
                 && isWrittenOffAt(receiver.site(), latestTime(now));
+    }
+
+    /** A retired site votes until it has handed over its catalog. */
+    public boolean isVoter(String site) {
+        return voters.contains(site);
+    }
+
+    public boolean hasRetired(String site, Now now) {
+        return all.get(site) instanceof SiteReceiver receiver
+                && receiver.site().until() != Long.MAX_VALUE
+                && receiver.site().until() <= latestTime(now);
     }
 
     public boolean hasLeftBy(String site, Span window) {
