@@ -135,14 +135,13 @@ inline beginAttempt() {
 #if defined(SITES_RETURN) && !defined(ALL_SITES)
     off = (off == ALL -> 1 : off);
 #endif
+    if :: isAlone = 1 :: skip fi;       /* The attempt also removes the other hub. */
+#ifndef NO_OVERRIDE
     if :: isOverride = 1 :: skip fi;
-#ifndef NO_REMOVAL
-    if :: isAlone = 1 :: skip fi;
-#endif
+    /* An override is safe only if what it gives up stays stopped, and what was given up before it too. */
 #ifndef SITES_RETURN
     running = (isOverride || ATTEMPTS > 1 -> running & ~off : running);
 #endif
-#ifndef LOST_HUB_RUNS
     isStopped[other] = isStopped[other] || (isAlone && (isOverride || ATTEMPTS > 1))
 #endif
 }

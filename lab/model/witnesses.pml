@@ -7,6 +7,9 @@
 #ifndef SITES
 #define SITES 4
 #endif
+#ifndef ROUNDS
+#define ROUNDS 2        /* finals that each hub tries to make */
+#endif
 #ifndef LIAR
 #define LIAR 9          /* the witness with a stolen key, which confirms everything */
 #endif
@@ -37,15 +40,15 @@ inline offerTo(i) {
     fi
 }
 
-inline endRound() { offered = 0; yes = 0; next = 0 }
+inline endRound() { offered = 0; yes = 0; next = 0; rounds++ }
 
 /* One hub follows each history. It asks the witnesses in turn, and any message may be lost. */
 active [2] proctype Hub() {
-    byte offered, yes, next;
+    byte offered, yes, next, rounds;
     bit history = _pid;
     do
     :: atomic {
-        offered == 0 && history == isRestored ->
+        offered == 0 && history == isRestored && rounds < ROUNDS ->
         if
         :: offered = mark(history, 0) | mark(history, 1)
         :: offered = mark(history, 1) | mark(history, 2)

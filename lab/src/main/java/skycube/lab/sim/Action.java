@@ -52,8 +52,9 @@ public record Action(Kind kind, int site, int hub, long at) {
         WRONG_CERTIFICATE,
         /** All nodes are stopped. The sites are started on empty folders, and the hubs on their old ones. */
         REBUILD_ALL_SITES,
-        /** This site and about half of the others are lost together, and written off. That mostly takes an override. */
+        /** Most sites but the first are lost together, and written off. That mostly takes an override. */
         LOSE_SEVERAL_SITES,
+ LOSE_ALL_SITES,
         /** A partition hides the hub and the site. While both run, the hub is removed and the site written off. */
         HIDE_HUB_AND_SITE,
         /** The site goes back to a copy that the hub has heard nothing beyond, and the other hub is then stopped. */

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.function.Consumer;
 import skycube.lab.sim.judge.Setting;
@@ -50,14 +51,14 @@ final class HubChanges {
                             done.run();
                         }));
             };
-            tools.steps.after(
-                    tools.random.nextInt(20_000, 40_000),
-                    () -> changeHubs(other, List.of(other.name()), () -> {
-                        hub.onRemoved();
-                        tools.simulation.onDiskLost();
-                        writeOffs.writeOffUnseen(
-                                site, other, () -> tools.steps.after(tools.random.nextInt(30_000), comeBack));
-                    }));
+            tools.steps.after(tools.random.nextInt(20_000, 40_000), () -> {
+                BooleanSupplier isWrittenOff = writeOffs.writeOffUnseen(site, other);
+                changeHubs(other, List.of(other.name()), () -> {
+                    hub.onRemoved();
+                    tools.simulation.onDiskLost();
+                    tools.steps.when("the write-off", isWrittenOff, () -> tools.steps.after(tools.random.nextInt(30_000), comeBack));
+                });
+            });
         });
     }
 

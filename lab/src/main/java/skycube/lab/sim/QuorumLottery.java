@@ -106,7 +106,18 @@ final class QuorumLottery {
         }
     }
 
+    /** A cluster without sites has only its hubs' clocks to go by, and can no longer be changed. */
+    private void loseAllSites() {
+        faults.removeIf(fault -> fault.kind() == Kind.HUB_CLOCK);
+        actions.clear();
+        actions.add(new Action(Action.Kind.LOSE_ALL_SITES, 0, random.nextInt(2), start()));
+    }
+
     private void loseSeveralSites() {
+        if (sites == 1 || random.nextInt(5) == 0) {
+            loseAllSites();
+            return;
+        }
         actions.removeIf(action -> WRITE_OFFS_OF_RUNNING_SITES.contains(action.kind()));
         actions.add(new Action(Action.Kind.LOSE_SEVERAL_SITES, random.nextInt(sites), random.nextInt(2), start()));
     }

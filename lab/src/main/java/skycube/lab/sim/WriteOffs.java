@@ -1,5 +1,8 @@
 package skycube.lab.sim;
 
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +20,9 @@ final class WriteOffs {
     /** How long after the write-off and the last fault an open window counts as waiting for the lost site. */
     private static final long STUCK_MILLIS = 60_000;
 
+    /** A hub that lacks a quorum keeps the write-off for when the others are asked for, and says so. */
+    private static final String STAYS_NOTED = "take effect together";
+
     private final Tools tools;
     private final Set<Producer> lost = new HashSet<>();
 
@@ -33,16 +39,15 @@ final class WriteOffs {
     }
 
     /** It waits for both hubs to serve, since a cluster that loses all its disks together is promised nothing. */
-    void loseSeveral(Producer first, SimulatedHub hub) {
+    void loseTogether(IntPredicate isLost, SimulatedHub hub) {
+        List<Producer> sites = IntStream.range(0, tools.world.layout().sites().size())
+                .filter(isLost)
+                .mapToObj(tools.simulation.producers()::get)
+                .toList();
         tools.steps.when(
                 "both hubs to serve",
                 () -> tools.world.hubs().stream().allMatch(one -> one.serving().isPresent()),
-                () -> List.copyOf(tools.simulation.producers())
-                        .subList(0, tools.world.layout().sites().size())
-                        .stream()
-                        .filter(site -> site == first || tools.random.nextBoolean())
-                        .forEach(site -> tools.alone(site, () -> loseAndWriteOff(site, hub))
-                                .run()));
+                () -> sites.forEach(site -> tools.alone(site, () -> loseAndWriteOff(site, hub)).run()));
     }
 
     /** Whether every site that the cluster began with is lost for good. */
@@ -50,12 +55,12 @@ final class WriteOffs {
         return lost.size() >= tools.world.layout().sites().size();
     }
 
-    /** Writes off a site that may still run, and goes on once that is in force. */
-    void writeOffUnseen(Producer site, SimulatedHub hub, Runnable then) {
+    /** Writes off a site that may still run. Returns what tells whether that is in force. */
+    BooleanSupplier writeOffUnseen(Producer site, SimulatedHub hub) {
         long from = Span.sliceOf(tools.now() - tools.random.nextInt(30_000));
-        List<Setting> asked = List.of(Setting.writeOff(site.history().name(), from));
         ask(site, from, hub);
-        tools.steps.when("the write-off of " + site.history().name(), () -> tools.judge.areInForce(asked), then);
+        writeOffEarlierIfStuck(site, from);
+        return () -> isWrittenOff(site.history().name(), from);
     }
 
     void askBothHubs(Producer site) {
@@ -107,7 +112,7 @@ final class WriteOffs {
             }
             boolean isOpen = mayHold
                     || (outcome instanceof ChangeOutcome.Unsettled(String reason)
-                            && (!reason.startsWith("nothing has changed") || staysNoted(reason, site, hub)));
+                            && (!reason.startsWith("nothing has changed") || reason.contains(STAYS_NOTED)));
             if (!isOpen) {
                 tools.judge.onRefused(asked, true);
             }
@@ -115,21 +120,16 @@ final class WriteOffs {
         });
     }
 
-    /** A hub that may have missed a change keeps the write-off of a site that it does not hear, and says so. */
-    private boolean staysNoted(String reason, Producer site, SimulatedHub hub) {
-        return reason.contains("take effect together")
-                && tools.status(hub, site)
-                        .filter(status -> status.reachable() && status.bytesReceived() > 0)
-                        .isEmpty();
+    private void requireWrittenOff(String site, long from) {
+        Promise.CHANGES_LAST.require(isWrittenOff(site, from), "the write-off of %s was confirmed, but no hub has it", site);
     }
 
-    private void requireWrittenOff(String site, long from) {
-        boolean holds = tools.judge
+    private boolean isWrittenOff(String site, long from) {
+        return tools.judge
                 .newest()
                 .flatMap(fleet -> fleet.site(site))
                 .flatMap(member -> member.writeOff())
                 .filter(off -> off.from() <= from)
                 .isPresent();
-        Promise.CHANGES_LAST.require(holds, "the write-off of %s was confirmed, but no hub has it", site);
     }
 }
