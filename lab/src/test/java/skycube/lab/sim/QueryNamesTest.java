@@ -18,7 +18,6 @@ import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Registration;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
-import skycube.testing.KnownBug;
 
 /** A request that is repeated touches no query but the one that it was meant for. */
 class QueryNamesTest {
@@ -51,6 +50,39 @@ class QueryNamesTest {
         assertThat(delete(WEST, "q")).isEqualTo(AMBIGUOUS);
         assertBothList("q " + FIRST);
         assertThat(delete(WEST, "q", idAt(WEST))).isEqualTo(DELETED);
+    }
+
+    @Test
+    void aDeletionByNameThatIsRepeatedSparesANewerQueryAtEitherHubAndAfterARestart() {
+        hubs.put(EAST, "q", FIRST);
+        assertThat(delete(EAST, "q")).isEqualTo(DELETED); // The client does not get this reply.
+        hubs.put(EAST, "q", SECOND);
+
+        assertThat(delete(EAST, "q")).isEqualTo(AMBIGUOUS);
+        hubs.run(5);
+        assertThat(delete(WEST, "q")).isEqualTo(AMBIGUOUS);
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
+        hubs.awaitServing(EAST);
+        assertThat(delete(EAST, "q")).isEqualTo(AMBIGUOUS);
+
+        assertBothList("q " + SECOND);
+        assertThat(delete(EAST, "q", idAt(EAST))).isEqualTo(DELETED);
+    }
+
+    @Test
+    void theNameIsEnoughAgainAnHourAfterTheEarlierDeletion() {
+        hubs.put(EAST, "q", FIRST);
+        delete(EAST, "q");
+        var hourly = new QueryRequest("q", SECOND, 3_600_000, 3_600_000, 10_000, false, OptionalLong.empty(), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(hourly, now));
+
+        hubs.stopSite(1);
+        hubs.stopSite(2);
+        hubs.run(3_560);
+        assertThat(delete(EAST, "q")).isEqualTo(AMBIGUOUS);
+        hubs.run(60);
+        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
     }
 
     @Test
@@ -226,7 +258,6 @@ class QueryNamesTest {
     }
 
     @Test
-    @KnownBug(value = "a hub does not wait for a site that has retired", failsWith = "the queries")
     void aRetiredSiteDoesNotBringBackAQueryThatWasCalledUnknown() {
         hubs.machine(EAST).kill();
         hubs.machine(EAST).setFile(Topologies.withUntil(hubs.machine(EAST).file(), "s0", TwoHubs.at(70)));
@@ -237,9 +268,14 @@ class QueryNamesTest {
         hubs.run(20);
         hubs.put(EAST, "q", FIRST);
         loseEastsDiskAndS0();
-        assertThat(delete(WEST, "q")).isEqualTo(UNKNOWN);
+        assertThat(delete(WEST, "q"))
+                .as("the reply before the site has handed over")
+                .isEqualTo(UNCONFIRMED);
 
         hubs.join("s0", "east", "west");
+        hubs.run(30);
+        assertThat(hubs.hub(WEST).fleet().voters()).containsExactly("s1", "s2");
+        assertThat(delete(WEST, "q")).isEqualTo(DELETED);
         hubs.run(30);
 
         assertThat(hubs.hub(WEST).queries()).as("the queries").isEmpty();
@@ -325,7 +361,7 @@ class QueryNamesTest {
         hubs.run(5);
         hubs.put(EAST, "q", FIRST);
         hubs.run(5);
-        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+        assertThat(delete(EAST, "q", idAt(EAST))).isEqualTo(DELETED);
         assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(Registration.Registered.class);
 
         assertBothList("q " + SECOND);
