@@ -54,7 +54,7 @@ public record Action(Kind kind, int site, int hub, long at) {
         REBUILD_ALL_SITES,
         /** Most sites but the first are lost together, and written off. That mostly takes an override. */
         LOSE_SEVERAL_SITES,
- LOSE_ALL_SITES,
+        LOSE_ALL_SITES,
         /** A partition hides the hub and the site. While both run, the hub is removed and the site written off. */
         HIDE_HUB_AND_SITE,
         /** The site goes back to a copy that the hub has heard nothing beyond, and the other hub is then stopped. */

@@ -96,8 +96,10 @@ final class Administrator {
             case REPLACE_HUB -> () -> tools.withHubsInPlace(done -> hubs.replace(hub, done));
             case RESTORE_SITE, RESTORE_SITE_AND_DECLARE, REBUILD_SITE, START_ON_WRONG_FOLDERS ->
                 tools.alone(site, () -> tools.withHubsInPlace(done -> restores.run(action.kind(), site, done)));
-            case LOSE_SEVERAL_SITES -> () -> writeOffs.loseTogether(other -> other > 0 && (other == action.site() || tools.random.nextInt(3) > 0), hub);
- case LOSE_ALL_SITES -> () -> writeOffs.loseTogether(_ -> true, hub);
+            case LOSE_SEVERAL_SITES ->
+                () -> writeOffs.loseTogether(
+                        other -> other > 0 && (other == action.site() || tools.random.nextInt(3) > 0), hub);
+            case LOSE_ALL_SITES -> () -> writeOffs.loseTogether(_ -> true, hub);
             case HIDE_HUB_AND_SITE ->
                 tools.alone(site, () -> tools.withHubsInPlace(done -> hubs.hideAndGiveUp(hub, site, writeOffs, done)));
             case RESTORE_SITE_UNNOTICED ->

@@ -1,7 +1,7 @@
 package skycube.lab.sim;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import skycube.lab.sim.judge.Setting;
 import skycube.lab.sim.world.SimulatedHub;
@@ -56,7 +56,10 @@ final class HubChanges {
                 changeHubs(other, List.of(other.name()), () -> {
                     hub.onRemoved();
                     tools.simulation.onDiskLost();
-                    tools.steps.when("the write-off", isWrittenOff, () -> tools.steps.after(tools.random.nextInt(30_000), comeBack));
+                    tools.steps.when(
+                            "the write-off",
+                            isWrittenOff,
+                            () -> tools.steps.after(tools.random.nextInt(30_000), comeBack));
                 });
             });
         });

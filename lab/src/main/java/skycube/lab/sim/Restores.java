@@ -48,6 +48,7 @@ final class Restores {
                 restore(
                         producer,
                         copy,
+                        true,
                         () -> tools.steps.when("the loss to be agreed", () -> lossesOf(producer) > losses, end));
                 return;
             }
@@ -57,6 +58,7 @@ final class Restores {
                 restore(
                         producer,
                         copy,
+                        true,
                         () -> whenRefused(producer, () -> {
                             if (kind == Action.Kind.START_ON_WRONG_FOLDERS) {
                                 startOn(right, producer, end);
@@ -76,7 +78,7 @@ final class Restores {
         int losses = lossesOf(site);
         tools.steps.after(tools.random.nextInt(10_000, 30_000), () -> {
             Runnable startOther = stop(other);
-            restore(site, copy, () -> {
+            restore(site, copy, false, () -> {
                 startAway.run();
                 tools.steps.after(tools.random.nextInt(15_000, 40_000), () -> {
                     startOther.run();
@@ -174,12 +176,16 @@ final class Restores {
                         .isPresent());
     }
 
-    private void restore(Producer site, SimulatedLog copy, Runnable then) {
+    private void restore(Producer site, SimulatedLog copy, boolean isNoticed, Runnable then) {
         tools.steps.note(
                 "takes %s back from position %d to %d",
                 site.history().name(), site.history().site().log().position(), copy.position());
         endOutage = tools.begin(Fault.Kind.KILL_SITE, site);
-        site.history().onRestore(copy);
+        if (isNoticed || tools.judge.hasFinalBeyond(site.history().name(), copy.position())) {
+            site.history().onRestore(copy);
+        } else {
+            site.history().onTracelessRestore(copy);
+        }
         startOn(copy, site, then);
     }
 

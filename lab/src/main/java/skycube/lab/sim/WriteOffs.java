@@ -1,11 +1,11 @@
 package skycube.lab.sim;
 
-import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import skycube.cube.Span;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.lab.sim.judge.Promise;
@@ -47,7 +47,8 @@ final class WriteOffs {
         tools.steps.when(
                 "both hubs to serve",
                 () -> tools.world.hubs().stream().allMatch(one -> one.serving().isPresent()),
-                () -> sites.forEach(site -> tools.alone(site, () -> loseAndWriteOff(site, hub)).run()));
+                () -> sites.forEach(site ->
+                        tools.alone(site, () -> loseAndWriteOff(site, hub)).run()));
     }
 
     /** Whether every site that the cluster began with is lost for good. */
@@ -121,7 +122,8 @@ final class WriteOffs {
     }
 
     private void requireWrittenOff(String site, long from) {
-        Promise.CHANGES_LAST.require(isWrittenOff(site, from), "the write-off of %s was confirmed, but no hub has it", site);
+        Promise.CHANGES_LAST.require(
+                isWrittenOff(site, from), "the write-off of %s was confirmed, but no hub has it", site);
     }
 
     private boolean isWrittenOff(String site, long from) {

@@ -128,14 +128,24 @@ public final class FleetJudge {
         List<Fleet> versions = versionsSince(earlier.readAt()).toList();
         return earlier.answer().sites().stream()
                 .map(Answer.Coverage::site)
-                .filter(site -> isWithdrawn(
-                        site,
-                        versions.stream()
-                                .flatMap(fleet -> fleet.site(site).stream())
-                                .toList(),
-                        earlier,
-                        later))
+                .filter(site -> mayHaveLostUnseen(site)
+                        || isWithdrawn(
+                                site,
+                                versions.stream()
+                                        .flatMap(fleet -> fleet.site(site).stream())
+                                        .toList(),
+                                earlier,
+                                later))
                 .collect(Collectors.toSet());
+    }
+
+    private boolean mayHaveLostUnseen(String site) {
+        return histories.stream().anyMatch(history -> history.name().equals(site) && history.mayHaveLostUnseen());
+    }
+
+    /** Whether some final has counted that site beyond that position of its log. */
+    public boolean hasFinalBeyond(String site, long position) {
+        return finals.values().stream().anyMatch(known -> known.revision().through(site) > position);
     }
 
     private static boolean isWithdrawn(String site, List<FleetSite> versions, Revision earlier, Revision later) {

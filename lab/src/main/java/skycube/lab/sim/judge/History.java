@@ -20,6 +20,7 @@ public final class History {
 
     private boolean mayBeLeftOut;
     private boolean hadOtherRules;
+    private boolean mayHaveLostUnseen;
 
     public History(SimulatedSite site) {
         this.site = site;
@@ -57,6 +58,16 @@ public final class History {
     /** Call it just before the site's log is replaced by that old copy of it, or by that empty log. */
     public void onRestore(SimulatedLog copy) {
         logs.add(present().restoredAs(copy));
+    }
+
+    /** The same, for a loss that nobody need notice, since no final and so no witness had any of the lost history. */
+    public void onTracelessRestore(SimulatedLog copy) {
+        logs.add(present().restoredAs(copy).withLossesOf(present()));
+        mayHaveLostUnseen = true;
+    }
+
+    boolean mayHaveLostUnseen() {
+        return mayHaveLostUnseen;
     }
 
     /** The site is being added, retired or written off, so only the fleet says which answers must name it. */

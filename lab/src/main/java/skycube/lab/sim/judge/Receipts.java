@@ -41,6 +41,12 @@ final class Receipts {
         return restored;
     }
 
+    /** Makes this log owe a mark of loss only where that one does. */
+    Receipts withLossesOf(Receipts earlier) {
+        lostSlices.retainAll(earlier.lostSlices);
+        return this;
+    }
+
     String site() {
         return site;
     }
