@@ -64,7 +64,9 @@ final class Administrator {
     }
 
     Optional<Violation> unfinished() {
-        return steps.unfinished();
+        return steps.unfinished()
+                .map(violation -> violation.in(
+                        world.hubs().stream().map(HubFiles::warning).toList().toString()));
     }
 
     private void begin(Action action, Tools tools) {

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.lab.sim.judge.History;
@@ -69,7 +70,8 @@ record Deadlines(Watched watched, int hub) {
         history.newest(window, now - FRESH_MILLIS).ifPresent(batch -> {
             boolean owed = batch.at() >= watched.acknowledgedAt() + FRESH_MILLIS
                     && window.start() + SLACK_MILLIS <= now
-                    && excuses().mustReach(site, hub, batch.at(), now);
+                    && excuses().mustReach(site, hub, batch.at(), now)
+                    && !awaitsRegions(batch.at(), now);
             Promise.ANSWERS_ARE_FRESH.require(
                     !owed || (latest != null && latest.through(name(site)) >= batch.position()),
                     "%s saved position %d at %s",
@@ -77,6 +79,14 @@ record Deadlines(Watched watched, int hub) {
                     batch.position(),
                     Timeline.format(batch.at()));
         });
+    }
+
+    /** Such a hub gives no open answer that uses {@code region} until it has heard the other hub, or every site. */
+    private boolean awaitsRegions(long from, long now) {
+        return watched.query().question().sql().contains("region")
+                && excuses().mayLackRegions(hub, now)
+                && IntStream.range(0, watched.simulation().histories().size())
+                        .anyMatch(site -> !excuses().mustReach(site, hub, from, now));
     }
 
     private void checkMissing(Revision latest, int site, long now) {

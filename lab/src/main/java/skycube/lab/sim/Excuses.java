@@ -1,7 +1,9 @@
 package skycube.lab.sim;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import skycube.lab.sim.world.Timeline;
 
@@ -12,6 +14,9 @@ import skycube.lab.sim.world.Timeline;
 final class Excuses {
     /** The limits hold again "from 15 s after the return". */
     static final long GRACE_MILLIS = 15_000;
+
+    private static final Set<Fault.Kind> DOUBTFUL_STARTS =
+            EnumSet.of(Fault.Kind.REBOOT_HUB, Fault.Kind.WIPE_HUB, Fault.Kind.ROLL_BACK_HUB);
 
     private final Timeline timeline;
     private final List<Fault> faults;
@@ -76,6 +81,17 @@ final class Excuses {
                 && during(from, to)
                         .noneMatch(fault ->
                                 !fault.kind().part().isOfSite() && fault.weight(site, hub) != Fault.Weight.NONE);
+    }
+
+    /** Whether that hub has started on a disk that may be old, while the hubs were apart, and they were until lately. */
+    boolean mayLackRegions(int hub, long now) {
+        List<Fault> apart = during(now - GRACE_MILLIS, now)
+                .filter(fault -> fault.kind() == Fault.Kind.CUT_HUB_LINK
+                        || (fault.kind().part() == Fault.Part.HUB && fault.target() != hub))
+                .toList();
+        return faults.stream()
+                .filter(fault -> fault.target() == hub && DOUBTFUL_STARTS.contains(fault.kind()))
+                .anyMatch(start -> apart.stream().anyMatch(fault -> fault.overlaps(start.to(), start.to())));
     }
 
     /** Whether that hub runs from then on, with its link to the other hub sound. */

@@ -43,6 +43,7 @@ final class HubChanges {
             Runnable endOutage = tools.files.beginOutage(hub);
             Runnable comeBack = () -> {
                 hidden.reveal();
+                hub.onRemoved(); // It has gone on answering.
                 tools.stop(site);
                 tools.steps.after(
                         tools.random.nextInt(20_000),

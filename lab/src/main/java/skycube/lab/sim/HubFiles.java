@@ -166,7 +166,7 @@ final class HubFiles {
                 && !warning(hub).contains("its edit waits");
     }
 
-    private static String warning(SimulatedHub hub) {
+    static String warning(SimulatedHub hub) {
         return hub.serving()
                 .flatMap(serving ->
                         serving.status(hub.machine().now()).warnings().stream().findFirst())

@@ -157,7 +157,9 @@ final class Operator {
         } else if (reply == Deletion.DELETED) {
             enter(Stage.DELETED);
         } else if (reply == Deletion.UNKNOWN
-                && world.sites().stream().anyMatch(site -> site.catalog().has(lastChange()))) {
+                && (simulation.judge().hasNoSiteLeft()
+                        || world.sites().stream()
+                                .anyMatch(site -> site.catalog().has(lastChange())))) {
             // An earlier try took effect, though it was never confirmed.
             enter(Stage.DELETED);
         }

@@ -61,8 +61,10 @@ final class Reader {
         return openWindows()
                 .findFirst()
                 .map(window -> Promise.BACKFILL_ENDS.broken(
-                        "%s is not final: %s",
-                        watched.describe(window, number), Deadlines.summary(latest.get(window))));
+                        "%s is not final: %s; %s",
+                        watched.describe(window, number),
+                        Deadlines.summary(latest.get(window)),
+                        watched.whyNotFinal(window, number)));
     }
 
     void act() {

@@ -181,10 +181,12 @@ final class Restores {
                 "takes %s back from position %d to %d",
                 site.history().name(), site.history().site().log().position(), copy.position());
         endOutage = tools.begin(Fault.Kind.KILL_SITE, site);
-        if (isNoticed || tools.judge.hasFinalBeyond(site.history().name(), copy.position())) {
+        if (isNoticed) {
             site.history().onRestore(copy);
         } else {
-            site.history().onTracelessRestore(copy);
+            site.history()
+                    .onHiddenRestore(
+                            copy, tools.judge.hasFinalBeyond(site.history().name(), copy.position()));
         }
         startOn(copy, site, then);
     }

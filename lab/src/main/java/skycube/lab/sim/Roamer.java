@@ -2,6 +2,7 @@ package skycube.lab.sim;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.hub.Hub;
@@ -15,9 +16,8 @@ import skycube.lab.sim.world.World;
 final class Roamer {
     private static final long AFTER_MILLIS = 15_000;
     /** No fault has this target. A query that concerns no site still needs its hub to run. */
-    private static final int NO_SITE = -1;
-
     private final Watched watched;
+
     private final World world;
     private final SplittableRandom random;
     private @Nullable Span window;
@@ -82,7 +82,7 @@ final class Roamer {
         boolean overdue = seen != null
                 && askingSince < since
                 && excuses.hasRoom(since, now)
-                && excuses.mustReach(NO_SITE, hub, since, now)
+                && IntStream.range(0, world.sites().size()).anyMatch(site -> excuses.mustReach(site, hub, since, now))
                 && watched.sites().allMatch(site -> excuses.mustReach(site, hub, since, now));
         Promise.AFTER_IS_ANSWERED.require(
                 !overdue, "%s has nothing after %s", watched.describe(asked, hub), Deadlines.summary(seen));

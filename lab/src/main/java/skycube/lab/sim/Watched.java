@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,17 +69,29 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
 
     /** Whether that hub says 410 of the window, and may. */
     boolean isForgotten(Span window, int number) {
+        return mayBeForgotten(window) && lookUp(window, number) instanceof Lookup.Expired;
+    }
+
+    /** What an operator would be told. */
+    String whyNotFinal(Span window, int number) {
         SimulatedHub hub = simulation.world().hubs().get(number);
-        return mayBeForgotten(window)
-                && hub.serving()
-                        .map(it -> it.answer(
-                                        definition.name(),
-                                        window.start(),
-                                        null,
-                                        hub.machine().now())
-                                .getNow(null))
-                        .filter(Lookup.Expired.class::isInstance)
-                        .isPresent();
+        Lookup lookup = lookUp(window, number);
+        return (lookup instanceof Lookup.Found ? "open" : lookup) + ", "
+                + hub.serving()
+                        .map(it -> it.status(hub.machine().now()).warnings())
+                        .orElse(List.of());
+    }
+
+    private @Nullable Lookup lookUp(Span window, int number) {
+        SimulatedHub hub = simulation.world().hubs().get(number);
+        return hub.serving()
+                .map(it -> it.answer(
+                                definition.name(),
+                                window.start(),
+                                null,
+                                hub.machine().now())
+                        .getNow(null))
+                .orElse(null);
     }
 
     String describe(Span window, int hub) {

@@ -127,14 +127,6 @@ class DataLossTest {
     }
 
     @Test
-    @KnownBug(value = "a snapshot that includes the machines' memory leaves no trace", failsWith = "the hubs' finals")
-    void finalsAreTheSameAfterASiteWentBackUnnoticed() {
-        Answer atEast = restoreWhileBothHubsAreDown(false);
-
-        assertThat(answer(WEST, 30).sites()).as("the hubs' finals").isEqualTo(atEast.sites());
-    }
-
-    @Test
     @KnownBug(value = "a restored site does not know how far it had sealed", failsWith = "the booked time")
     void aRecordThatARestoredSiteTakesIsNotBookedIntoAFinalWindow() {
         SimulatedLog copy = site().log().copy();

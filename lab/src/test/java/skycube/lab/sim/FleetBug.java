@@ -15,7 +15,7 @@ import skycube.wire.LogHistory;
 /** Bugs that only an operator's actions bring out, planted between the product's parts. */
 enum FleetBug implements Seams {
     /** Every log of a site claims to be the same, so that a hub cannot see a fork. */
-    A_SITE_HIDES_ITS_NEW_LOG(ANSWERS_MIX_NOTHING, Kind.RESTORE_SITE) {
+    A_SITE_HIDES_ITS_NEW_EPOCHS(ANSWERS_MIX_NOTHING, Kind.RESTORE_SITE) {
         @Override
         public Uplink.Parts uplink(Uplink.Parts parts) {
             LogHistory always = LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false));

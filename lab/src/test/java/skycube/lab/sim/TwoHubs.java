@@ -40,11 +40,9 @@ final class TwoHubs {
         this(seams, 3);
     }
 
-    /** @param sites at most three */
     TwoHubs(Seams seams, int sites) {
         var load = new Load(2, 3, 0, false, 45);
-        Layout all = Scenario.calm(load).layout();
-        var layout = new Layout(all.schema(), all.hubs(), all.sites().subList(0, sites));
+        Layout layout = new Scenario(0, sites, load, 64 << 20, List.of(), List.of(), List.of()).layout();
         world = new World(layout, 64 << 20, new SplittableRandom(1), seams);
         producers = world.sites().stream()
                 .map(site -> new Producer(world, site, load))

@@ -60,6 +60,7 @@ class FullDiskTest {
                         "a refusal",
                         () -> site.offer(node, 1, 4).startsWith("DISK_FULL the disks of n" + full.getFirst().number));
             }
+            site.await("a vote", () -> site.leader().ask("vote").equals("true"));
             Thread.sleep(40_000);
             for (NodeProcess node : full) {
                 node.setDiskFull(false);

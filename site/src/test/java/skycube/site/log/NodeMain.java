@@ -37,6 +37,9 @@ import skycube.site.log.state.SiteSettings;
 import skycube.wire.Definition;
 import skycube.wire.SignedEntry;
 import skycube.wire.TopologyRefusedException;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
+import skycube.wire.vote.LogMark;
 
 /**
  * A process that runs the log and nothing else. It answers numbered lines on its standard input, and ends with it.
@@ -181,6 +184,7 @@ final class NodeMain implements SiteLog.Listener {
                 case "tunnel" -> openTunnel(words[1]);
                 case "slowly" -> appendSlowly(Long.parseLong(words[1]));
                 case "remember" -> remember(Long.parseLong(words[1]));
+                case "vote" -> vote();
                 default -> throw new IllegalArgumentException(words[0]);
             };
         } catch (RuntimeException e) {
@@ -232,6 +236,14 @@ final class NodeMain implements SiteLog.Listener {
             text.append(' ').append(booked.position()).append(':').append(number);
         });
         return text.toString();
+    }
+
+    /** Has the log commit a request for its own newest mark. */
+    private String vote() {
+        LogMark mark = log.newestMark();
+        VoteReply reply = log.vote(new VoteRequest.ReadLog(1, List.of(mark.sealedBefore())))
+                .join();
+        return String.valueOf(((VoteReply.LogRead) reply).found().contains(mark));
     }
 
     private String remember(long id) {

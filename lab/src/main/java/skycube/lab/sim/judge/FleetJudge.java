@@ -87,6 +87,12 @@ public final class FleetJudge {
                 .isPresent();
     }
 
+    public boolean hasNoSiteLeft() {
+        return newest().filter(fleet ->
+                        fleet.sites().stream().allMatch(site -> site.writeOff().isPresent()))
+                .isPresent();
+    }
+
     public void onAsked(Collection<Setting> settings) {
         permitted.addAll(settings);
     }

@@ -60,9 +60,15 @@ public final class History {
         logs.add(present().restoredAs(copy));
     }
 
-    /** The same, for a loss that nobody need notice, since no final and so no witness had any of the lost history. */
-    public void onTracelessRestore(SimulatedLog copy) {
-        logs.add(present().restoredAs(copy).withLossesOf(present()));
+    /**
+     * The same, for a copy that no hub can tell from the log until it has asked the witnesses or the other hub. Open answers
+     * wait for neither, so they may fall.
+     *
+     * @param isWitnessed whether a final rests on the lost history. If none does, the loss may leave no trace at all.
+     */
+    public void onHiddenRestore(SimulatedLog copy, boolean isWitnessed) {
+        Receipts restored = present().restoredAs(copy);
+        logs.add(isWitnessed ? restored : restored.withLossesOf(present()));
         mayHaveLostUnseen = true;
     }
 

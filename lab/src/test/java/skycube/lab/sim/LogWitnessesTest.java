@@ -1,0 +1,177 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.COUNT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.SiteStatus;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedLog;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.SimulatedSite;
+import skycube.testing.KnownBug;
+import skycube.wire.Message;
+import skycube.wire.VoteReply;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.LogTrail;
+
+/** The site s1 goes back to a snapshot that leaves no trace on its machines. Times are seconds into the simulation. */
+@Execution(CONCURRENT)
+class LogWitnessesTest {
+    @ParameterizedTest(name = "{0} sites")
+    @ValueSource(ints = {3, 4, 7})
+    void aHubThatWasAwayRefusesTheRestoredLogAndLaterCopiesTheFirstFinal(int sites) {
+        TwoHubs hubs = start(Seams.UNTOUCHED, sites);
+        Answer atEast = restoreWithHubsAwayInTurn(hubs);
+
+        assertThat(isFinal(hubs, WEST, 30)).isFalse();
+        assertThat(status(hubs, WEST).refusal()).get().asString().contains("accept-loss s1");
+
+        hubs.machine(EAST).start();
+        hubs.run(20);
+        hubs.call(WEST, (hub, now) -> hub.acceptLoss("s1", now));
+        hubs.run(60);
+
+        assertThat(status(hubs, WEST).member().losses()).singleElement().matches(loss -> loss.from() == at(20));
+        assertThat(hubs.answer(WEST, "all", 30).sites()).isEqualTo(atEast.sites());
+        assertThat(hubs.answer(WEST, "all", 120).isFinal()).isTrue();
+        assertThat(hubs.answer(WEST, "all", 120).sites().get(1).dataLoss()).isTrue();
+    }
+
+    @Test
+    void ofFourSitesOneMayHaveMissedTheFirstHistory() {
+        TwoHubs hubs = start(Seams.UNTOUCHED, 4);
+        restoreUnseenByTheLastSite(hubs, "s3");
+
+        assertThat(isFinal(hubs, WEST, "s1", 30)).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "a quorum of three sites can forget what it has witnessed", failsWith = "a second final")
+    void soMayOneOfThree() {
+        TwoHubs hubs = start(Seams.UNTOUCHED, 3);
+        restoreUnseenByTheLastSite(hubs, "s2");
+
+        assertThat(isFinal(hubs, WEST, "s1", 30)).as("a second final").isFalse();
+    }
+
+    @Test
+    void theRefusalOutlastsARestartAndAnEmptiedDisk() {
+        TwoHubs hubs = start(Seams.UNTOUCHED, 4);
+        restoreWithHubsAwayInTurn(hubs);
+
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.run(20);
+        assertThat(status(hubs, WEST).refusal()).isPresent();
+
+        hubs.restartOn(WEST, new Disk());
+        hubs.run(40);
+        assertThat(status(hubs, WEST).refusal()).isPresent();
+        assertThat(isFinal(hubs, WEST, 30)).isFalse();
+    }
+
+    /** Machines that resume from their memory begin no new epoch, and two sites are too few for witnesses. */
+    @Test
+    void aHubNoticesAForkWithinOneEpochByItself() {
+        TwoHubs hubs = start(FleetBug.A_SITE_HIDES_ITS_NEW_EPOCHS, 2);
+        SimulatedLog copy = site(hubs).log().copy();
+        hubs.runUntil(32);
+        hubs.machine(WEST).kill();
+        hubs.machine(EAST).kill();
+        startOn(hubs, copy);
+        hubs.runUntil(80);
+        hubs.machine(EAST).start();
+        hubs.run(30);
+
+        assertThat(status(hubs, EAST).refusal()).isPresent();
+        assertThat(isFinal(hubs, EAST, 60)).isFalse();
+    }
+
+    @Test
+    void aWitnessWithAStolenKeyCannotGetASiteRefused() {
+        var thief = new LyingSite();
+        TwoHubs hubs = start(thief, 4);
+        var invented = new TreeMap<>(Map.of("s1", new LogTrail(List.of(new LogMark(at(20), 1)))));
+        thief.replaceMessages(message -> List.of(
+                message instanceof Message.FromVoter(VoteReply.Witnessed reply)
+                        ? new Message.FromVoter(new VoteReply.Witnessed(reply.id(), false, invented))
+                        : message));
+        hubs.runUntil(60);
+
+        assertThat(status(hubs, EAST).refusal()).isEmpty();
+        assertThat(isFinal(hubs, EAST, 40)).isTrue();
+    }
+
+    private static TwoHubs start(Seams seams, int sites) {
+        var hubs = new TwoHubs(seams, sites);
+        hubs.put(EAST, "all", COUNT);
+        hubs.runUntil(23);
+        return hubs;
+    }
+
+    /** The last site misses the first history's final, and the sites that had it are away for the second's. */
+    private static void restoreUnseenByTheLastSite(TwoHubs hubs, String last) {
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        hubs.separate(last, "east");
+        restoreWithHubsAwayInTurn(hubs, "s1", () -> hubs.separate("s0", "west"));
+    }
+
+    private static Answer restoreWithHubsAwayInTurn(TwoHubs hubs) {
+        return restoreWithHubsAwayInTurn(hubs, "all", () -> {});
+    }
+
+    /** Returns east's final of the window from 30 s, which the snapshot lacks. Only west runs afterwards. */
+    private static Answer restoreWithHubsAwayInTurn(TwoHubs hubs, String query, Runnable meanwhile) {
+        hubs.machine(WEST).kill();
+        hubs.run(1);
+        SimulatedLog copy = site(hubs).log().copy();
+        hubs.runUntil(45);
+        Answer atEast = hubs.answer(EAST, query, 30);
+        assertThat(atEast.isFinal()).isTrue();
+        hubs.machine(EAST).kill();
+        startOn(hubs, copy);
+        meanwhile.run();
+        hubs.machine(WEST).start();
+        hubs.runUntil(95);
+        return atEast;
+    }
+
+    private static void startOn(TwoHubs hubs, SimulatedLog log) {
+        site(hubs).nodes().forEach(SimulatedNode::kill);
+        hubs.producer(1).onLogReplaced();
+        hubs.producer(1).history().onRestore(log);
+        site(hubs).replaceLog(log);
+        hubs.run(1);
+        site(hubs).nodes().forEach(SimulatedNode::start);
+    }
+
+    private static boolean isFinal(TwoHubs hubs, int hub, int second) {
+        return isFinal(hubs, hub, "all", second);
+    }
+
+    private static boolean isFinal(TwoHubs hubs, int hub, String query, int second) {
+        return hubs.read(hub, query, second) instanceof Lookup.Found(Answer answer) && answer.isFinal();
+    }
+
+    private static SimulatedSite site(TwoHubs hubs) {
+        return hubs.world().sites().get(1);
+    }
+
+    private static SiteStatus status(TwoHubs hubs, int hub) {
+        return hubs.status(hub).sites().get(1);
+    }
+}

@@ -1,0 +1,121 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.COUNT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.fleet.ChangeOutcome;
+import skycube.lab.sim.world.Seams;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.Message;
+import skycube.wire.Messages;
+import skycube.wire.Motion;
+import skycube.wire.VoteReply.Verdict;
+import skycube.wire.VoteReply.Vote;
+import skycube.wire.vote.Ballot;
+import skycube.wire.vote.Claims;
+
+/** What the votes cost, which ways they take, and what a voter with a stolen key cannot do. */
+@Execution(CONCURRENT)
+class VotersTest {
+    @Test
+    void aSitesShareOfTheVotesDoesNotGrowWithTheFleet() {
+        long amongSix = voteBytesOfOneSite(6);
+
+        // Longer names take a byte more for each witnessed log, and the hubs' claims may fall into other batches.
+        assertThat(voteBytesOfOneSite(Integer.getInteger("skycube.votes.sites", 24)))
+                .isPositive()
+                .isLessThan(amongSix * 11 / 10);
+    }
+
+    @Test
+    void aHubThatReachesNoSiteItselfGetsItsVotesThroughTheOther() {
+        TwoHubs hubs = TwoHubs.countingAll();
+        hubs.cut(WEST, "s0", "s1", "s2");
+        hubs.runUntil(40);
+        var relayed = new AtomicLong();
+        hubs.world().network().addTap((_, to, bytes, _) -> {
+            if (to.equals("west") && Messages.decode(bytes) instanceof Message.Relayed(var _, Message.FromVoter _)) {
+                relayed.incrementAndGet();
+            }
+        });
+        hubs.runUntil(70);
+
+        assertThat(hubs.answer(WEST, "all", 50).isFinal()).isTrue();
+        assertThat(relayed).hasPositiveValue();
+    }
+
+    @Test
+    void aStolenKeyCannotInventAnAcceptedVersion() {
+        var thief = new LyingSite();
+        var hubs = new TwoHubs(thief, 5);
+        Fleet fleet = hubs.hub(EAST).fleet();
+        Fleet invented = fleet.with(fleet.site("s1").orElseThrow().with(new FleetSite.WriteOff(0, at(30))))
+                .succeeding(fleet, fleet.version() + 1);
+        var accepted = Optional.of(Motion.unsigned(fleet.digest(), new Ballot(1, 1), Optional.of(invented)));
+        changeVotes(
+                thief,
+                vote -> new Vote(vote.id(), vote.verdict(), vote.version(), vote.promised(), accepted, vote.claims()));
+
+        assertThat(writeOffS4(hubs)).isInstanceOf(ChangeOutcome.Made.class);
+        assertThat(hubs.hub(EAST).fleet().voters()).containsExactly("s0", "s1", "s2", "s3");
+    }
+
+    @Test
+    void norABallotThatNoHubCouldOutbid() {
+        var thief = new LyingSite();
+        var hubs = new TwoHubs(thief, 5);
+        hubs.put(EAST, "all", COUNT);
+        long digest = hubs.hub(EAST).fleet().digest();
+        var highest = Optional.of(Motion.unsigned(digest, new Ballot(Long.MAX_VALUE, 1), Optional.empty()));
+        changeVotes(
+                thief,
+                vote -> new Vote(vote.id(), Verdict.FENCED, vote.version(), highest, Optional.empty(), Claims.NONE));
+        hubs.runUntil(40);
+
+        assertThat(hubs.answer(EAST, "all", 25).isFinal()).isTrue();
+        assertThat(writeOffS4(hubs)).isInstanceOf(ChangeOutcome.Made.class);
+    }
+
+    private static ChangeOutcome writeOffS4(TwoHubs hubs) {
+        return hubs.call(EAST, (hub, now) -> hub.writeOff("s4", at(100), now));
+    }
+
+    private static void changeVotes(LyingSite thief, UnaryOperator<Vote> lie) {
+        thief.replaceMessages(message -> List.of(
+                message instanceof Message.FromVoter(Vote vote) ? new Message.FromVoter(lie.apply(vote)) : message));
+    }
+
+    /** Both ways and with both hubs, in one minute of a query with windows of 5 s. */
+    private static long voteBytesOfOneSite(int sites) {
+        var hubs = new TwoHubs(Seams.UNTOUCHED, sites);
+        hubs.put(EAST, "all", COUNT);
+        hubs.runUntil(40);
+        var total = new AtomicLong();
+        hubs.world().network().addTap((from, to, bytes, _) -> {
+            if ((from.equals("s3") || to.equals("s3")) && isAboutVote(Messages.decode(bytes))) {
+                total.addAndGet(bytes.length);
+            }
+        });
+        hubs.runUntil(100);
+        assertThat(hubs.answer(EAST, "all", 80).isFinal()).isTrue();
+        System.out.printf("a site's votes among %d sites: %d bytes a minute%n", sites, total.get());
+        return total.get();
+    }
+
+    private static boolean isAboutVote(Message message) {
+        return message instanceof Message.Relayed(var _, Message inner)
+                ? isAboutVote(inner)
+                : message instanceof Message.ToVoter || message instanceof Message.FromVoter;
+    }
+}
