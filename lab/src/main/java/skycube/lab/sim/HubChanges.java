@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import skycube.lab.sim.judge.Setting;
 import skycube.lab.sim.world.SimulatedHub;
@@ -34,6 +35,41 @@ final class HubChanges {
                 }));
     }
 
+    /** The hub and the site still run when they are given up, and for a while after. The hub is then added again. */
+    void hideAndGiveUp(SimulatedHub hub, Producer site, WriteOffs writeOffs, Runnable done) {
+        SimulatedHub other = otherThan(hub);
+        takeBothFiles(hub, () -> {
+            var hidden = new HiddenHub(tools, hub, other, site);
+            Runnable endOutage = tools.files.beginOutage(hub);
+            Runnable comeBack = () -> {
+                hidden.reveal();
+                hub.onRemoved(); // It has gone on answering.
+                tools.stop(site);
+                tools.steps.after(
+                        tools.random.nextInt(20_000),
+                        () -> add(hub, () -> {
+                            endOutage.run();
+                            done.run();
+                        }));
+            };
+            tools.steps.after(tools.random.nextInt(20_000, 40_000), () -> {
+                BooleanSupplier isWrittenOff = writeOffs.writeOffUnseen(site, other);
+                changeHubs(other, List.of(other.name()), () -> {
+                    hub.onRemoved();
+                    tools.simulation.onDiskLost();
+                    tools.steps.when(
+                            "the write-off",
+                            isWrittenOff,
+                            () -> tools.steps.after(tools.random.nextInt(30_000), comeBack));
+                });
+            });
+        });
+    }
+
+    private void takeBothFiles(SimulatedHub hub, Runnable step) {
+        tools.files.take(hub, () -> tools.files.take(otherThan(hub), step));
+    }
+
     /** One name sorts between the first two and the other after them, since the hub with the lesser name dials. */
     void replace(SimulatedHub hub, Runnable done) {
         stop(hub, done, end -> {
@@ -54,19 +90,17 @@ final class HubChanges {
 
     /** Goes on once it has both hubs' files to itself. The hub counts as lost until the procedure has ended. */
     private void stop(SimulatedHub hub, Runnable done, Consumer<Runnable> procedure) {
-        tools.files.take(
-                hub,
-                () -> tools.files.take(otherThan(hub), () -> {
-                    tools.steps.note("stops %s", hub.name());
-                    hub.kill();
-                    Runnable endOutage = tools.files.beginOutage(hub);
-                    tools.steps.after(
-                            tools.random.nextInt(10_000),
-                            () -> procedure.accept(() -> {
-                                endOutage.run();
-                                done.run();
-                            }));
-                }));
+        takeBothFiles(hub, () -> {
+            tools.steps.note("stops %s", hub.name());
+            hub.kill();
+            Runnable endOutage = tools.files.beginOutage(hub);
+            tools.steps.after(
+                    tools.random.nextInt(10_000),
+                    () -> procedure.accept(() -> {
+                        endOutage.run();
+                        done.run();
+                    }));
+        });
     }
 
     private void add(SimulatedHub hub, Runnable then) {

@@ -1,6 +1,11 @@
 package skycube.lab.sim;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import skycube.cube.Span;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.lab.sim.judge.Promise;
@@ -15,7 +20,11 @@ final class WriteOffs {
     /** How long after the write-off and the last fault an open window counts as waiting for the lost site. */
     private static final long STUCK_MILLIS = 60_000;
 
+    /** A hub that lacks a quorum keeps the write-off for when the others are asked for, and says so. */
+    private static final String STAYS_NOTED = "take effect together";
+
     private final Tools tools;
+    private final Set<Producer> lost = new HashSet<>();
 
     WriteOffs(Tools tools) {
         this.tools = tools;
@@ -24,8 +33,35 @@ final class WriteOffs {
     void loseAndWriteOff(Producer site, SimulatedHub hub) {
         long from = Span.sliceOf(tools.now() - tools.random.nextInt(30_000));
         tools.stop(site);
+        lost.add(site);
         tools.steps.after(tools.random.nextInt(15_000), () -> ask(site, from, hub));
         writeOffEarlierIfStuck(site, from);
+    }
+
+    /** It waits for both hubs to serve, since a cluster that loses all its disks together is promised nothing. */
+    void loseTogether(IntPredicate isLost, SimulatedHub hub) {
+        List<Producer> sites = IntStream.range(0, tools.world.layout().sites().size())
+                .filter(isLost)
+                .mapToObj(tools.simulation.producers()::get)
+                .toList();
+        tools.steps.when(
+                "both hubs to serve",
+                () -> tools.world.hubs().stream().allMatch(one -> one.serving().isPresent()),
+                () -> sites.forEach(site ->
+                        tools.alone(site, () -> loseAndWriteOff(site, hub)).run()));
+    }
+
+    /** Whether every site that the cluster began with is lost for good. */
+    boolean areAllLost() {
+        return lost.size() >= tools.world.layout().sites().size();
+    }
+
+    /** Writes off a site that may still run. Returns what tells whether that is in force. */
+    BooleanSupplier writeOffUnseen(Producer site, SimulatedHub hub) {
+        long from = Span.sliceOf(tools.now() - tools.random.nextInt(30_000));
+        ask(site, from, hub);
+        writeOffEarlierIfStuck(site, from);
+        return () -> isWrittenOff(site.history().name(), from);
     }
 
     void askBothHubs(Producer site) {
@@ -77,7 +113,7 @@ final class WriteOffs {
             }
             boolean isOpen = mayHold
                     || (outcome instanceof ChangeOutcome.Unsettled(String reason)
-                            && (!reason.startsWith("nothing has changed") || staysNoted(reason, site, hub)));
+                            && (!reason.startsWith("nothing has changed") || reason.contains(STAYS_NOTED)));
             if (!isOpen) {
                 tools.judge.onRefused(asked, true);
             }
@@ -85,21 +121,17 @@ final class WriteOffs {
         });
     }
 
-    /** A hub that may have missed a change keeps the write-off of a site that it does not hear, and says so. */
-    private boolean staysNoted(String reason, Producer site, SimulatedHub hub) {
-        return reason.contains("take effect together")
-                && tools.status(hub, site)
-                        .filter(status -> status.reachable() && status.bytesReceived() > 0)
-                        .isEmpty();
+    private void requireWrittenOff(String site, long from) {
+        Promise.CHANGES_LAST.require(
+                isWrittenOff(site, from), "the write-off of %s was confirmed, but no hub has it", site);
     }
 
-    private void requireWrittenOff(String site, long from) {
-        boolean holds = tools.judge
+    private boolean isWrittenOff(String site, long from) {
+        return tools.judge
                 .newest()
                 .flatMap(fleet -> fleet.site(site))
                 .flatMap(member -> member.writeOff())
                 .filter(off -> off.from() <= from)
                 .isPresent();
-        Promise.CHANGES_LAST.require(holds, "the write-off of %s was confirmed, but no hub has it", site);
     }
 }

@@ -20,6 +20,7 @@ public final class History {
 
     private boolean mayBeLeftOut;
     private boolean hadOtherRules;
+    private boolean mayHaveLostUnseen;
 
     public History(SimulatedSite site) {
         this.site = site;
@@ -57,6 +58,22 @@ public final class History {
     /** Call it just before the site's log is replaced by that old copy of it, or by that empty log. */
     public void onRestore(SimulatedLog copy) {
         logs.add(present().restoredAs(copy));
+    }
+
+    /**
+     * The same, for a copy that no hub can tell from the log until it has asked the witnesses or the other hub. Open answers
+     * wait for neither, so they may fall.
+     *
+     * @param isWitnessed whether a final rests on the lost history. If none does, the loss may leave no trace at all.
+     */
+    public void onHiddenRestore(SimulatedLog copy, boolean isWitnessed) {
+        Receipts restored = present().restoredAs(copy);
+        logs.add(isWitnessed ? restored : restored.withLossesOf(present()));
+        mayHaveLostUnseen = true;
+    }
+
+    boolean mayHaveLostUnseen() {
+        return mayHaveLostUnseen;
     }
 
     /** The site is being added, retired or written off, so only the fleet says which answers must name it. */
