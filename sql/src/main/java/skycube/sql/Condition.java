@@ -42,9 +42,14 @@ sealed interface Condition {
             if (verdict != Verdict.MAYBE || !left.isSettled(group) || !right.isSettled(group)) {
                 return verdict;
             }
-            return Verdict.of(left.exact(group) instanceof Number a
+            return Verdict.of(holdsExactly(group));
+        }
+
+        /** Only for a group in which both sides are settled. */
+        boolean holdsExactly(Cursor group) {
+            return left.exact(group) instanceof Number a
                     && right.exact(group) instanceof Number b
-                    && comparison.holds(order(a, b)));
+                    && comparison.holds(order(a, b));
         }
 
         private static int order(Number a, Number b) {

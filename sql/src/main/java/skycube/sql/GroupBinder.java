@@ -16,6 +16,7 @@ final class GroupBinder {
     private final QueryNames names;
     private final List<Column> groupBy;
     private final AggregateBinder aggregates;
+    private final FunctionBinder functions = new FunctionBinder(this::number, syntax -> condition(syntax, false));
     /** Each use of an alias comes to the same call, whose FILTER can be long to compare. */
     private final IdentityHashMap<Syntax.Call, Quantity> calls = new IdentityHashMap<>();
     /** The items of SELECT so far, whose aliases later text may use. */
@@ -52,13 +53,15 @@ final class GroupBinder {
             case Syntax.Numeral(var _, var number, boolean floating) -> Quantity.constant(number, floating);
             case Syntax.Arithmetic(var _, var operator, var left, var right) ->
                 number(left).apply(operator, number(right));
+            case Syntax.Cast cast -> functions.bind(cast);
+            case Syntax.Call call when FunctionBinder.binds(call) -> functions.bind(call);
             case Syntax.Call call -> calls.computeIfAbsent(call, aggregates::bind);
             default -> throw syntax.at().refuse("expected a group column, an aggregate or a number");
         };
         if (value instanceof Quantity quantity && !quantity.staysFinite()) {
             throw syntax.at().refuse("this could leave the range of a double; use fewer factors or plainer numbers");
         }
-        sawAggregate |= syntax instanceof Syntax.Call;
+        sawAggregate |= syntax instanceof Syntax.Call call && !FunctionBinder.binds(call);
         depth--;
         return value;
     }

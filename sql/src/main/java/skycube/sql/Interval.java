@@ -89,6 +89,13 @@ final class Interval {
         return setCorners(low / from, low / to, high / from, high / to, guess, mayBeNull);
     }
 
+    /** Makes it hold another too. It keeps its own estimate, if it has one. */
+    Interval setEither(Interval other, boolean mayBeNull) {
+        double guess = Double.isNaN(estimate) ? other.estimate : estimate;
+        include(other);
+        return isNull() ? setNull() : set(low, high, guess, mayBeNull);
+    }
+
     /** Widens it to hold another too. */
     void include(Interval other) {
         low = Math.min(low, other.low);

@@ -143,6 +143,14 @@ final class Parser {
         if (factor.sign != null) {
             return signed(at, Operator.of(factor.sign.getText()), factor(factor.factor()));
         }
+        if (factor.cast() != null) {
+            var cast = factor.cast();
+            return new Syntax.Cast(
+                    at,
+                    sum(cast.sum()),
+                    word(cast.name()),
+                    cast.details.stream().map(Parser::numeral).toList());
+        }
         if (factor.constant() != null) {
             return constant(word(factor.name()), factor.constant());
         }
@@ -167,9 +175,9 @@ final class Parser {
         return TimeSyntax.resolve(new Syntax.Call(
                 function.at(),
                 function.text().toLowerCase(Locale.ROOT),
-                call.arguments.stream().map(Parser::sum).toList(),
+                call.arguments.stream().map(Parser::expression).toList(),
                 call.sort() == null ? null : sort(call.sort()),
-                call.expression() == null ? null : expression(call.expression())));
+                call.filter == null ? null : expression(call.filter)));
     }
 
     private static Syntax constant(Syntax.Word type, DialectParser.ConstantContext constant) {

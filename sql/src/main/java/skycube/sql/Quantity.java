@@ -113,7 +113,7 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
     }
 
     /** In the type that it has in common with the other. */
-    private Quantity like(Quantity other) {
+    Quantity like(Quantity other) {
         if (isFloating() || other.isFloating()) {
             return floating();
         }
@@ -121,7 +121,7 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
         return places <= 0 ? this : apply(Operator.MULTIPLY, constant(BigDecimal.ONE.setScale(places), false));
     }
 
-    private Quantity floating() {
+    Quantity floating() {
         if (isFloating()) {
             return this;
         }

@@ -1,7 +1,10 @@
 package skycube.sql;
 
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Rows in their order, a page at a time. Immutable, and safe for any thread. */
 public interface Rows {
@@ -23,6 +26,28 @@ public interface Rows {
         return page(offset, limit);
     }
 
+    /** All of them, read a portion at a time. */
+    default Iterator<Row> iterator() {
+        return new Iterator<>() {
+            private Iterator<Row> portion = Collections.emptyIterator();
+            private int offset;
+
+            @Override
+            public boolean hasNext() {
+                return offset < count();
+            }
+
+            @Override
+            public Row next() {
+                portion = portion.hasNext()
+                        ? portion
+                        : portion(offset, Math.min(4_096, count() - offset)).iterator();
+                offset++;
+                return portion.next();
+            }
+        };
+    }
+
     /** What the rows are made from, which costs nothing to hand out. Empty if they are not made from memory. */
     default Optional<Listing> listing() {
         return Optional.empty();
@@ -31,6 +56,11 @@ public interface Rows {
     /** The plan that gave these rows, if they know it. */
     default Optional<Plan> plan() {
         return storedUnder().or(() -> listing().map(Listing::plan));
+    }
+
+    /** Rows with equal fingerprints over the same records are the same. It is empty if they do not know their query. */
+    default OptionalLong fingerprint() {
+        return plan().stream().mapToLong(Plan::fingerprint).findFirst();
     }
 
     /** The plan under which both hubs keep these rows. Empty unless they are a stored final answer's. */

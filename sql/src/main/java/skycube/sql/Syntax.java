@@ -41,6 +41,9 @@ sealed interface Syntax {
     /** A time that is rounded down to steps, of which one begins at the origin. Both are in milliseconds. */
     record TimeBucket(Position at, Word time, long step, long origin) implements Syntax {}
 
+    /** @param details the numbers after the type's name */
+    record Cast(Position at, Syntax value, Word type, List<Numeral> details) implements Syntax {}
+
     /** @param arguments none for {@code *} */
     record Call(
             Position at,

@@ -162,7 +162,31 @@ record RandomQuery(String sql, String oracleSql, String ungatedSql, int keyCount
             return call + (random.nextInt(3) == 0 ? " FILTER (WHERE " + filter(1) + ")" : "");
         }
 
+        String function(int depth, List<String> keys) {
+            String template = one(
+                    "round(%s)",
+                    "round(%s, 2)",
+                    "round(%s, -1)",
+                    "floor(%s)",
+                    "ceil(%s)",
+                    "abs(%s)",
+                    "CAST(%s AS HUGEINT)",
+                    "CAST(%s AS DOUBLE)",
+                    "CAST(%s AS DECIMAL(38, 1))",
+                    "divide(%s, %s)",
+                    "coalesce(%s, %s)",
+                    "greatest(%s, %s)",
+                    "least(%s, %s)",
+                    "nullif(%s, %s)",
+                    "if(%s > 3, %s, %s)");
+            return template.formatted(
+                    Stream.generate(() -> value(depth - 1, keys)).limit(3).toArray());
+        }
+
         String value(int depth, List<String> keys) {
+            if (depth > 0 && random.nextInt(4) == 0) {
+                return function(depth, keys);
+            }
             return switch (random.nextInt(depth == 0 ? 4 : 0, 9)) {
                 case 0, 1, 2 ->
                     "(" + value(depth - 1, keys) + one(" + ", " - ", " / ", " / ") + value(depth - 1, keys) + ")";

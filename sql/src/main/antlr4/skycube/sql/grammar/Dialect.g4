@@ -26,21 +26,22 @@ test        : IN '(' sum (',' sum)* ')' | BETWEEN sum AND sum | LIKE sum ;
 
 sum         : product (operators+=('+' | '-') product)* ;
 product     : factor (operators+=('*' | '/') factor)* ;
-factor      : sign=('+' | '-') factor | NUMBER | STRING | '(' expression ')' | name (call | constant)? ;
-call        : '(' ('*' | arguments+=sum (',' arguments+=sum)*) ')'
+factor      : sign=('+' | '-') factor | NUMBER | STRING | '(' expression ')' | cast | name (call | constant)? ;
+cast        : CAST '(' sum AS name ('(' details+=NUMBER ',' details+=NUMBER ')')? ')' ;
+call        : '(' ('*' | arguments+=expression (',' arguments+=expression)*) ')'
               (WITHIN GROUP '(' ORDER BY sort ')')?
-              (FILTER '(' WHERE expression ')')? ;
+              (FILTER '(' WHERE filter=expression ')')? ;
 // What follows TIMESTAMP or INTERVAL. Those are no keywords, since queries may use them as names.
 constant    : STRING | NUMBER unit=WORD ;
 name        : WORD | QUOTED | LAST | NULLS ;
 
-AND: 'and';  AS: 'as';  ASC: 'asc';  BETWEEN: 'between';  BY: 'by';  DESC: 'desc';  FILTER: 'filter';  FROM: 'from';
+AND: 'and';  AS: 'as';  ASC: 'asc';  BETWEEN: 'between';  BY: 'by';  CAST: 'cast';  DESC: 'desc';  FILTER: 'filter';  FROM: 'from';
 GROUP: 'group';  HAVING: 'having';  IN: 'in';  LAST: 'last';  LIKE: 'like';  LIMIT: 'limit';  NOT: 'not';
 NULLS: 'nulls';  OR: 'or';  ORDER: 'order';  SELECT: 'select';  WHERE: 'where';  WITHIN: 'within';
 
 // Words of wider SQL that would otherwise be taken for a name or an alias.
 FOREIGN
-    : 'all' | 'case' | 'cast' | 'collate' | 'distinct' | 'escape' | 'except' | 'false' | 'ilike' | 'intersect' | 'is'
+    : 'all' | 'case' | 'collate' | 'distinct' | 'escape' | 'except' | 'false' | 'ilike' | 'intersect' | 'is'
     | 'isnull' | 'join' | 'notnull' | 'null' | 'offset' | 'over' | 'qualify' | 'true' | 'union' | 'with'
     ;
 
