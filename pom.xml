@@ -17,6 +17,7 @@
     <module>wire</module>
     <module>site</module>
     <module>hub</module>
+    <module>outer</module>
     <module>shipper</module>
     <module>app</module>
     <module>lab</module>

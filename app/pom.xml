@@ -29,7 +29,7 @@
     </dependency>
     <dependency>
       <groupId>skycube</groupId>
-      <artifactId>skycube-duckdb</artifactId>
+      <artifactId>skycube-outer</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

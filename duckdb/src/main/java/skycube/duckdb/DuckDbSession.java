@@ -11,6 +11,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -58,19 +59,12 @@ public final class DuckDbSession implements AutoCloseable {
         table.version()
                 .ifPresentOrElse(
                         version -> child.keptTables.put(version, staged), () -> cleanUp.add("DROP TABLE " + staged));
-        cleanUp.addFirst("DROP VIEW IF EXISTS " + table.qualifiedName());
-        String columns = IntStream.range(0, table.columns().size())
-                .mapToObj(place -> "CAST(c%d AS %s) AS %s"
-                        .formatted(
-                                place,
-                                table.columns().get(place).type(),
-                                Quoting.identifier(table.columns().get(place).name())))
-                .collect(joining(", "));
-        String schema = table.schema().isEmpty()
-                ? ""
-                : "CREATE SCHEMA IF NOT EXISTS " + Quoting.identifier(table.schema()) + "; ";
-        execute(schema + "CREATE OR REPLACE VIEW " + table.qualifiedName() + " AS SELECT " + columns + " FROM "
-                + staged);
+        createView(table, place -> "c" + place, " FROM " + staged);
+    }
+
+    /** Makes a table without rows, which is quicker than loading one. */
+    public void declare(String schema, String name, List<TypedColumn> columns) {
+        createView(new Table(schema, name, columns, List.of()), _ -> "NULL", " LIMIT 0");
     }
 
     /** @param sql one SELECT. The child is reused, so a caller must never pass a user's text that could be anything else */
@@ -113,6 +107,22 @@ public final class DuckDbSession implements AutoCloseable {
             pool.discard(child);
         }
         closed.countDown();
+    }
+
+    private void createView(Table table, IntFunction<String> value, String source) {
+        cleanUp.addFirst("DROP VIEW IF EXISTS " + table.qualifiedName());
+        List<TypedColumn> columns = table.columns();
+        String values = IntStream.range(0, columns.size())
+                .mapToObj(place -> "CAST(%s AS %s) AS %s"
+                        .formatted(
+                                value.apply(place),
+                                columns.get(place).type(),
+                                Quoting.identifier(columns.get(place).name())))
+                .collect(joining(", "));
+        String schema = table.schema().isEmpty()
+                ? ""
+                : "CREATE SCHEMA IF NOT EXISTS " + Quoting.identifier(table.schema()) + "; ";
+        execute(schema + "CREATE OR REPLACE VIEW " + table.qualifiedName() + " AS SELECT " + values + source);
     }
 
     private String stage(Table table) {

@@ -10,6 +10,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,13 @@ public final class ResultTable extends AbstractList<List<@Nullable Object>> {
 
     public int bytesOf(int row) {
         return starts[row + 1] - starts[row];
+    }
+
+    /** It is equal for results with equal rows. */
+    public long checksum() {
+        var crc = new CRC32C();
+        crc.update(bytes);
+        return crc.getValue();
     }
 
     public long memoryBytes() {

@@ -8,15 +8,18 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.answers.Answers;
 import skycube.hub.links.Links;
+import skycube.hub.model.Answer;
 import skycube.hub.model.Deletion;
 import skycube.hub.model.HubParts;
 import skycube.hub.model.Lookup;
+import skycube.hub.model.MissingReason;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Registration;
 import skycube.hub.model.Registration.NameTaken;
@@ -239,8 +242,23 @@ final class Registrar {
                         timeoutMillis,
                         now)
                 .thenCompose(_ -> answers.read(once, span.start(), null, polledAt.get()))
+                .thenApply(lookup -> lookup instanceof Lookup.Found(Answer answer)
+                                && !answer.missing().isEmpty()
+                        ? new Lookup.Found(explainMissing(once, answer))
+                        : lookup)
                 .whenComplete((_, _) ->
                         waits.await(() -> true, 0, polledAt.get()).thenRun(() -> learn(List.of(DeletedIds.of(once)))));
+    }
+
+    private Answer explainMissing(Definition once, Answer answer) {
+        Set<String> inReach = links.connections().sitesInReach(polledAt.get()).collect(Collectors.toSet());
+        Set<String> expired = answers.sitesThatLack(once);
+        return answer.withMissingBecause(answer.missing().stream()
+                .collect(Collectors.toMap(
+                        site -> site,
+                        site -> expired.contains(site)
+                                ? MissingReason.EXPIRED
+                                : inReach.contains(site) ? MissingReason.TIMEOUT : MissingReason.UNREACHABLE)));
     }
 
     /** Whether every site has sent its log lines, and one has done so without waiting for its seal. To wait on would have them sent again. */

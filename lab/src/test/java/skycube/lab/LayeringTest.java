@@ -28,7 +28,7 @@ class LayeringTest {
                 .consideringOnlyDependenciesInLayers()
                 .ensureAllClassesAreContainedInArchitecture();
         for (String module :
-                List.of("cube", "sql", "duckdb", "wire", "site", "hub", "shipper", "app", "lab", "testing")) {
+                List.of("cube", "sql", "duckdb", "wire", "site", "hub", "outer", "shipper", "app", "lab", "testing")) {
             layers = layers.layer(module).definedBy("skycube." + module + "..");
         }
         layers.whereLayer("cube")
@@ -45,6 +45,8 @@ class LayeringTest {
                 .mayOnlyAccessLayers("cube", "wire", "sql")
                 .whereLayer("shipper")
                 .mayOnlyAccessLayers("cube")
+                .whereLayer("outer")
+                .mayOnlyAccessLayers("cube", "wire", "sql", "duckdb", "hub")
                 .whereLayer("lab")
                 .mayNotBeAccessedByAnyLayer()
                 .whereLayer("testing")

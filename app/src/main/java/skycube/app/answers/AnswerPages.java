@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -23,7 +24,9 @@ import skycube.app.http.Problem;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.hub.model.Answer;
-import skycube.sql.Plan;
+import skycube.outer.Dialect;
+import skycube.outer.Question;
+import skycube.outer.Unanswered;
 import skycube.sql.Rows;
 
 /**
@@ -94,7 +97,7 @@ public final class AnswerPages {
 
     /** Answers a one-time question, or throws a {@link Problem}. */
     public interface LookBackSource {
-        Answer get(LookBack question) throws IOException, InterruptedException;
+        Answer get(Question question) throws IOException, InterruptedException;
     }
 
     /**
@@ -126,8 +129,8 @@ public final class AnswerPages {
         PageRequest request = PageRequest.of(call);
         String cursor = call.parameter("cursor");
         Page page = cursor != null
-                ? nextOfLookBack(LookBack.readIfValid(call), cursor, request, source, store)
-                : first(null, source.get(LookBack.read(call)), request).orElseThrow(AnswerPages::noRoom);
+                ? nextOfLookBack(QuestionBody.readIfValid(call), cursor, request, source, store)
+                : first(null, source.get(QuestionBody.read(call)), request).orElseThrow(AnswerPages::noRoom);
         page.replyTo(call);
     }
 
@@ -189,15 +192,15 @@ public final class AnswerPages {
     }
 
     private Page nextOfLookBack(
-            Optional<LookBack> question,
+            Optional<Question> question,
             String cursor,
             PageRequest request,
             LookBackSource source,
             LookBackSource store)
             throws IOException, InterruptedException {
         Page page = next(null, cursor, request, () -> source.get(question.orElseThrow(Pins::gone)), store);
-        if (question.orElse(null) instanceof LookBack asked
-                && !page.answers(Plan.compile(schema, asked.sql()), asked.span())) {
+        if (question.orElse(null) instanceof Question asked
+                && !page.answers(asked, Dialect.planOf(schema, asked.sql()))) {
             throw ofAnotherAnswer();
         }
         return page;
@@ -249,7 +252,7 @@ public final class AnswerPages {
             case Ticket.Revision revision -> {
                 return revision;
             }
-            case Ticket.StoredFinal(LookBack question) -> {
+            case Ticket.StoredFinal(Question question) -> {
                 try {
                     return lookUp(id, query, source);
                 } catch (Problem _) {
@@ -269,7 +272,7 @@ public final class AnswerPages {
             throws IOException, InterruptedException {
         Answer answer;
         try {
-            answer = source.get();
+            answer = orProblem(source);
         } catch (Problem refusal) {
             // The query has been deleted, or the request is not the one that gave the cursor.
             throw refusal.status() == 404 || refusal.status() == 400 ? Pins.gone() : refusal;
@@ -284,19 +287,27 @@ public final class AnswerPages {
         return new Ticket.Revision(heading, answer.rows());
     }
 
+    private static Answer orProblem(Source source) throws IOException, InterruptedException {
+        try {
+            return source.get();
+        } catch (Unanswered e) {
+            throw Problem.of(e);
+        }
+    }
+
     /**
      * A final answer's rows follow from its plan, its window and what it covers of each site. So neither a write-off nor
      * another query under the same name can give other rows the same id. Null unless the answer is final.
      */
     private static @Nullable String finalId(Heading heading, Answer answer) {
         Rows rows = answer.rows();
-        Optional<Plan> plan = rows.plan();
-        return plan.isEmpty() || !answer.isFinal()
+        OptionalLong fingerprint = rows.fingerprint();
+        return fingerprint.isEmpty() || !answer.isFinal()
                 ? null
                 : FINAL
                         + HexFormat.of()
                                 .toHexDigits(Digest.of(
-                                        plan.get().fingerprint() + " " + rows.count() + " " + heading.before()));
+                                        fingerprint.getAsLong() + " " + rows.count() + " " + heading.before()));
     }
 
     private static Problem ofAnotherAnswer() {

@@ -7,7 +7,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Json;
 import skycube.cube.ByteReader;
@@ -104,6 +106,13 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
         }
         json.writeEndObject();
         writeNames("missing", answer.missing(), json);
+        if (!answer.missingBecause().isEmpty()) {
+            json.writeObjectFieldStart("missing_because");
+            for (var site : new TreeMap<>(answer.missingBecause()).entrySet()) {
+                json.writeStringField(site.getKey(), site.getValue().name().toLowerCase(Locale.ROOT));
+            }
+            json.writeEndObject();
+        }
         if (!answer.writtenOff().isEmpty()) {
             writeNames("written_off", answer.writtenOff(), json);
         }

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Call;
 import skycube.cube.Span;
+import skycube.outer.Question;
 import skycube.sql.Plan;
 import skycube.sql.Rows;
 
@@ -43,9 +45,13 @@ public final class Page {
         return heading.window();
     }
 
-    /** Whether it is a page of the answer to that plan over that span. Rows that know no plan are judged by the span alone. */
-    boolean answers(Plan plan, Span span) {
-        return window().equals(span) && rows.plan().stream().allMatch(own -> own.fingerprint() == plan.fingerprint());
+    /** Whether it may be a page of the answer to that question. Without the plans of both, it is judged by the span alone. */
+    boolean answers(Question question, Optional<Plan> plan) {
+        return question.from().orElse(window().start()) == window().start()
+                && question.to().orElse(window().end()) == window().end()
+                && plan.stream()
+                        .allMatch(asked ->
+                                rows.plan().stream().allMatch(own -> own.fingerprint() == asked.fingerprint()));
     }
 
     public void replyTo(Call call) throws IOException {

@@ -60,6 +60,8 @@ final class RowJson {
         switch (value) {
             case null -> json.writeNull();
             case String text -> json.writeString(text);
+            case Boolean flag -> json.writeBoolean(flag);
+            case Row.Json(String text) -> json.writeRawValue(text);
             case Long number -> json.writeNumber(number);
             case Double number -> json.writeNumber(number);
             case BigInteger number -> json.writeNumber(number);

@@ -12,6 +12,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Schema;
+import skycube.outer.Question;
 import skycube.sql.Plan;
 import skycube.sql.Rows;
 import skycube.sql.SqlException;
@@ -38,7 +39,7 @@ final class Ticket {
     record Revision(Heading heading, Rows rows) implements Content {}
 
     /** A final answer in the hub's store, which this question finds even if its query has been deleted. */
-    record StoredFinal(LookBack question) implements Content {}
+    record StoredFinal(Question question) implements Content {}
 
     private final String id;
     private final Heading heading;
@@ -58,7 +59,8 @@ final class Ticket {
                 ByteReader in = body(id, Files.readAllBytes(path));
                 Heading heading = Heading.read(in);
                 if (in.flag()) {
-                    return Optional.of(new StoredFinal(new LookBack(in.text(), heading.window())));
+                    return Optional.of(new StoredFinal(
+                            new Question(in.text(), heading.window(), QuestionBody.DEFAULT_TIMEOUT_MILLIS)));
                 }
                 synchronized (folder.sorting) {
                     return Optional.of(new Revision(heading, RowFiles.described(folder, schema, in)));

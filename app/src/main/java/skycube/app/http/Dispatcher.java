@@ -18,6 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.Clock;
 import skycube.app.security.Tokens;
+import skycube.duckdb.DuckDbException;
+import skycube.outer.Unanswered;
 import skycube.sql.SqlException;
 import skycube.wire.LogThrottle;
 
@@ -47,6 +49,10 @@ final class Dispatcher extends Handler.Abstract {
         } catch (Problem problem) {
             refuse(problem, response, done);
         } catch (SqlException e) {
+            refuse(Problem.of(e), response, done);
+        } catch (Unanswered e) {
+            refuse(Problem.of(e), response, done);
+        } catch (DuckDbException e) {
             refuse(Problem.of(e), response, done);
         } catch (IOException | InterruptedException e) {
             done.failed(new EofException(e));

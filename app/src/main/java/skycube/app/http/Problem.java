@@ -3,6 +3,8 @@ package skycube.app.http;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpStatus;
+import skycube.duckdb.DuckDbException;
+import skycube.outer.Unanswered;
 import skycube.sql.SqlException;
 
 /** A reply in the form of RFC 9457. Throw it from a handler. Those that invite a retry get {@code Retry-After}. */
@@ -25,6 +27,29 @@ public final class Problem extends RuntimeException {
         return new Problem(cause.isOverLimit() ? 422 : 400, String.valueOf(cause.getMessage()))
                 .with("line", cause.line())
                 .with("column", cause.column());
+    }
+
+    public static Problem of(Unanswered cause) {
+        int status = switch (cause.reason()) {
+            case NOT_FOUND -> 404;
+            case EXPIRED -> 410;
+            case FAILED -> 422;
+            case BUSY -> 429;
+            case NOT_YET -> 503;
+        };
+        return new Problem(status, String.valueOf(cause.getMessage()));
+    }
+
+    public static Problem of(DuckDbException cause) {
+        return switch (cause.kind()) {
+            case INVALID -> new Problem(400, String.valueOf(cause.getMessage()));
+            case TOO_LARGE, TOO_SLOW ->
+                new Problem(
+                        422,
+                        "the query is too costly: " + cause.getMessage()
+                                + ". Narrow its WHERE or its span, or give it fewer groups");
+            case UNAVAILABLE -> new Problem(503, cause.getMessage() + "; ask again");
+        };
     }
 
     /** Runs code that reads a client's input, and turns its {@link IllegalArgumentException} into a 400. */

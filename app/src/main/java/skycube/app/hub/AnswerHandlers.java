@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
 import skycube.app.ProcessLimits;
 import skycube.app.answers.AnswerPages;
-import skycube.app.answers.LookBack;
 import skycube.app.answers.PageRequest;
 import skycube.app.http.Call;
 import skycube.app.http.HttpLimits;
@@ -24,6 +23,8 @@ import skycube.cube.Series;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
+import skycube.outer.Question;
+import skycube.outer.Unanswered;
 import skycube.sql.Plan;
 import skycube.wire.Definition;
 
@@ -32,8 +33,6 @@ final class AnswerHandlers {
     /** Streams get half of the room for requests, so a token that has them all can still ask for something else. */
     private static final int MAX_STREAMS =
             Math.min(16_000, HttpLimits.of(ProcessLimits.current()).requests() / 2);
-    /** Each makes every site read its cube and spend its link. */
-    private static final int MAX_LOOKS_BACK = 16;
 
     /** In characters. Each scrape holds its text in the heap, where it may take twice its length. */
     private static final long MAX_SCRAPE_LENGTH =
@@ -44,13 +43,14 @@ final class AnswerHandlers {
 
     private final HubCaller hubCaller;
     private final Schema schema;
+    private final HubSql sql;
     private final AnswerPages pages;
     private final Semaphore streams = new Semaphore(MAX_STREAMS);
-    private final Semaphore looksBack = new Semaphore(MAX_LOOKS_BACK);
     private final Semaphore largeScrapes = new Semaphore(MAX_LARGE_SCRAPES);
     private final LongAdder slowReaders = new LongAdder();
 
-    AnswerHandlers(HubCaller hubCaller, Schema schema, AnswerPages pages) {
+    AnswerHandlers(HubCaller hubCaller, Schema schema, HubSql sql, AnswerPages pages) {
+        this.sql = sql;
         this.hubCaller = hubCaller;
         this.schema = schema;
         this.pages = pages;
@@ -68,7 +68,7 @@ final class AnswerHandlers {
                 () -> hubCaller
                         .peek(name, start)
                         .filter(_ -> after == null && id.isEmpty())
-                        .orElseGet(() -> found(hubCaller.await((hub, now) -> {
+                        .orElseGet(() -> Unanswered.require(hubCaller.await((hub, now) -> {
                             QueryHandlers.requireId(hub, name, id);
                             return checking(after, () -> hub.answer(name, start, after, now));
                         }))),
@@ -83,11 +83,11 @@ final class AnswerHandlers {
         OptionalLong id = QueryHandlers.id(call);
         if (request.selection().isSorted()) {
             // Once the stream has begun, it is too late to refuse.
-            String sql = hubCaller
+            String text = hubCaller
                     .ask((hub, _) -> QueryHandlers.find(hub, name))
                     .definition()
                     .sql();
-            request.selection().requireFits(Plan.compileStored(schema, sql).outputs());
+            request.selection().requireFits(Plan.compileStored(schema, text).outputs());
         }
         enter(streams, "streams");
         var mailbox = new Mailbox(Clock::elapsed, () -> {
@@ -138,7 +138,9 @@ final class AnswerHandlers {
             scrape(
                     call,
                     new AnswerMetrics(
-                            name, Plan.compileStored(schema, definition.sql()).keyOutputs(), found(lookup)),
+                            name,
+                            Plan.compileStored(schema, definition.sql()).keyOutputs(),
+                            Unanswered.require(lookup)),
                     limit);
         }
     }
@@ -162,23 +164,14 @@ final class AnswerHandlers {
         pages.replyToLookBack(call, question -> answer(question, call::hasHungUp), this::answer);
     }
 
-    private Answer answer(LookBack request) throws InterruptedException {
+    private Answer answer(Question request) throws InterruptedException {
         return answer(request, () -> false);
     }
 
-    private Answer answer(LookBack request, BooleanSupplier hasHungUp) throws InterruptedException {
-        Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
-        long timeout = request.timeoutMillis();
-        enter(looksBack, "looks back");
-        try {
-            return found(HangUpWatch.await(
-                    hasHungUp,
-                    isAbandoned -> hubCaller.await(
-                            timeout,
-                            (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, isAbandoned, now))));
-        } finally {
-            looksBack.release();
-        }
+    private Answer answer(Question question, BooleanSupplier hasHungUp) throws InterruptedException {
+        return HangUpWatch.await(
+                hasHungUp,
+                isAbandoned -> sql.oneTime().answer(question, isAbandoned).answer());
     }
 
     void report(Metrics metrics) {
@@ -197,14 +190,5 @@ final class AnswerHandlers {
     /** Only a revision from the client excuses an {@link IllegalArgumentException}. */
     private static <T> T checking(@Nullable String after, Supplier<T> question) {
         return after == null ? question.get() : Problem.ifInvalid(question);
-    }
-
-    private static Answer found(Lookup lookup) {
-        return switch (lookup) {
-            case Lookup.Found(Answer answer) -> answer;
-            case Lookup.NotFound(String detail) -> throw new Problem(404, detail);
-            case Lookup.Expired(String detail) -> throw new Problem(410, detail);
-            case Lookup.NotYet(String detail) -> throw new Problem(503, detail);
-        };
     }
 }

@@ -6,7 +6,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
 /** Tells long work when its client has hung up, so that it gives its place to another. */
 final class HangUpWatch {
@@ -15,20 +14,23 @@ final class HangUpWatch {
 
     private static final long CHECK_MILLIS = 1_000;
 
+    interface Work<T> {
+        T run(BooleanSupplier isAbandoned) throws InterruptedException;
+    }
+
     private HangUpWatch() {}
 
     /**
      * @param hasHungUp only the calling thread asks it
      * @param work it runs on another thread, and is given a condition that any thread may test
      */
-    static <T> T await(BooleanSupplier hasHungUp, Function<BooleanSupplier, T> work) throws InterruptedException {
+    static <T> T await(BooleanSupplier hasHungUp, Work<T> work) throws InterruptedException {
         return await(FIRST_CHECK_MILLIS, hasHungUp, work);
     }
 
-    static <T> T await(long firstCheckMillis, BooleanSupplier hasHungUp, Function<BooleanSupplier, T> work)
-            throws InterruptedException {
+    static <T> T await(long firstCheckMillis, BooleanSupplier hasHungUp, Work<T> work) throws InterruptedException {
         var isAbandoned = new AtomicBoolean();
-        var result = new FutureTask<>(() -> work.apply(isAbandoned::get));
+        var result = new FutureTask<>(() -> work.run(isAbandoned::get));
         Thread.startVirtualThread(result);
         for (long millis = firstCheckMillis; ; millis = CHECK_MILLIS) {
             try {

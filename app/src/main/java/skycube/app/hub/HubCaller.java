@@ -7,15 +7,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import skycube.app.Clock;
+import skycube.app.http.Call;
 import skycube.app.http.Problem;
 import skycube.app.link.LinkLoop;
 import skycube.cube.Now;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
+import skycube.outer.hub.HubAccess;
 import skycube.sql.SqlException;
 
 /** Where requests put questions to the hub. A question runs on the loop's thread, while the request's own waits. */
-record HubCaller(LinkLoop loop, Hub hub, DiskReserve reserve) {
+record HubCaller(LinkLoop loop, Hub hub, DiskReserve reserve) implements HubAccess {
     private static final long PATIENCE_MILLIS = 20_000;
 
     /** A busy machine can stall a hub for some seconds. A request waits this long for it to go on, and is then refused. */
@@ -23,22 +25,13 @@ record HubCaller(LinkLoop loop, Hub hub, DiskReserve reserve) {
 
     private static final long RETRY_MILLIS = 50;
 
-    interface Question<T> {
-        /** May throw a {@link Problem} or an {@link SqlException}. Anything else stops the hub. */
-        T put(Hub hub, Now now);
-    }
-
-    /** For what the hub answers at once. It is 503 while the hub is catching up. */
-    <T> T ask(Question<T> question) {
-        return await((hub, now) -> CompletableFuture.completedFuture(question.put(hub, now)));
-    }
-
-    <T> T await(Question<CompletableFuture<T>> question) {
+    <T> T await(Call<CompletableFuture<T>> question) {
         return await(0, question);
     }
 
-    /** @param expectedMillis how long the hub may take by design */
-    <T> T await(long expectedMillis, Question<CompletableFuture<T>> question) {
+    /** It is 503 while the hub is catching up. A call may throw a {@link Problem} or an {@link SqlException}. Anything else stops the hub. */
+    @Override
+    public <T> T await(long expectedMillis, Call<CompletableFuture<T>> question) {
         long began = Clock.elapsed();
         while (true) {
             try {
@@ -60,7 +53,7 @@ record HubCaller(LinkLoop loop, Hub hub, DiskReserve reserve) {
         hub.healthWaitsFor().ifPresent(HubCaller::refuseWhileCatchingUp);
     }
 
-    private <T> T awaitOnce(long expectedMillis, Question<CompletableFuture<T>> question) {
+    private <T> T awaitOnce(long expectedMillis, Call<CompletableFuture<T>> question) {
         requireRunning();
         return join(
                 loop.submit(now -> put(question, now)).thenCompose(reply -> reply), expectedMillis + PATIENCE_MILLIS);
@@ -88,7 +81,7 @@ record HubCaller(LinkLoop loop, Hub hub, DiskReserve reserve) {
         });
     }
 
-    private <T> CompletableFuture<T> put(Question<CompletableFuture<T>> question, Now now) {
+    private <T> CompletableFuture<T> put(Call<CompletableFuture<T>> question, Now now) {
         try {
             hub.noticePause(now);
             hub.waitingFor().ifPresent(HubCaller::refuseWhileCatchingUp);

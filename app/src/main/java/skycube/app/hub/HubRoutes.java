@@ -12,8 +12,9 @@ final class HubRoutes {
     private HubRoutes() {}
 
     static Routes of(Node node, HubCaller hubCaller, AnswerPages pages) {
+        var sql = HubSql.of(node.topology().schema(), hubCaller);
         var queries = new QueryHandlers(hubCaller, node.topology().schema());
-        var answers = new AnswerHandlers(hubCaller, node.topology().schema(), pages);
+        var answers = new AnswerHandlers(hubCaller, node.topology().schema(), sql, pages);
         var monitor = HubMonitor.start(hubCaller);
         var sites = new SiteHandlers(hubCaller, monitor, node);
         var routes = new Routes();

@@ -1,6 +1,7 @@
 package skycube.app.site;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -9,11 +10,11 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
 import skycube.app.answers.AnswerPages;
-import skycube.app.answers.LookBack;
 import skycube.app.http.Call;
 import skycube.app.http.Problem;
 import skycube.app.http.SiteHeader;
@@ -23,7 +24,11 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Binding;
 import skycube.duckdb.DuckDbException;
+import skycube.duckdb.DuckDbPool;
 import skycube.hub.model.Answer;
+import skycube.outer.OneTimeSql;
+import skycube.outer.PartSource;
+import skycube.outer.cut.TableCatalog;
 import skycube.site.RecordsBehindException;
 import skycube.site.log.state.FleetNews;
 import skycube.site.views.ExpiredException;
@@ -37,11 +42,13 @@ import skycube.sql.Result;
 import skycube.wire.FleetSite;
 
 /** {@code POST /v1/sql}: a question about the past, answered exactly from this node's own cube, with no hub's help. */
-final class SqlApi {
+final class SqlApi implements PartSource {
     /** Each holds a whole result on the heap, which saving records needs more. */
     private static final int MAX_QUESTIONS = 4;
 
-    private final Schema schema;
+    private static final DuckDbPool.Limits OUTER_SQL = new DuckDbPool.Limits(2, 256 << 20, 16 << 20);
+
+    private final OneTimeSql sql;
     private final Supplier<FleetSite> member;
     private final Supplier<FleetNews> news;
     private final SiteCube cube;
@@ -56,7 +63,7 @@ final class SqlApi {
             SiteCube cube,
             ReadBarrier barrier,
             AnswerPages pages) {
-        this.schema = schema;
+        this.sql = new OneTimeSql(schema, new DuckDbPool(OUTER_SQL), this, TableCatalog.EMPTY);
         this.member = member;
         this.news = news;
         this.cube = cube;
@@ -66,18 +73,32 @@ final class SqlApi {
 
     void answer(Call call) throws IOException, InterruptedException {
         SiteHeader.requireSite(call, member.get().name());
-        pages.replyToLookBack(call, this::answer);
+        pages.replyToLookBack(
+                call, question -> sql.answer(question, () -> false).answer());
     }
 
-    private Answer answer(LookBack question) throws InterruptedException {
-        Plan plan = Plan.compile(schema, question.sql());
-        long deadline = Clock.elapsed() + question.timeoutMillis();
-        barrier.await(question.span().end(), question.timeoutMillis());
+    @Override
+    public long newestSealed() {
+        return PartSource.endOfQuestion(
+                barrier.progress().mark().map(Progress.Mark::sealedBefore).orElse(0L),
+                Clock.now().wall());
+    }
+
+    @Override
+    public List<Answer> answer(List<Plan> plans, Span span, long timeoutMillis, BooleanSupplier isAbandoned)
+            throws InterruptedException {
+        long deadline = Clock.elapsed() + timeoutMillis;
+        barrier.await(span.end(), timeoutMillis);
         if (!places.tryAcquire(deadline - Clock.elapsed(), TimeUnit.MILLISECONDS)) {
             throw new Problem(429, "this node is busy with other questions; try another");
         }
         try {
-            return compute(plan, question.span(), deadline);
+            List<SpanReader> looks = lookAtOnePosition(plans, span, deadline);
+            var answers = new ArrayList<Answer>();
+            for (Plan plan : plans) {
+                answers.add(compute(plan, looks.get(answers.size()), span, deadline));
+            }
+            return answers;
         } catch (TimeoutException _) {
             throw new Problem(503, "the answer was not ready in time; give a longer \"timeout\", or a shorter span");
         } catch (ExecutionException e) {
@@ -89,13 +110,26 @@ final class SqlApi {
         }
     }
 
-    private Answer compute(Plan plan, Span span, long deadline)
+    /** A batch can come between two looks, but that is rare, and looking again costs little. */
+    private List<SpanReader> lookAtOnePosition(List<Plan> plans, Span span, long deadline) throws TimeoutException {
+        Place place = member.get().placeAt(span.start());
+        do {
+            List<SpanReader> looks = plans.stream()
+                    .map(plan -> cube.look(Binding.bind(plan.view(), place), span))
+                    .toList();
+            if (looks.getFirst().through() == looks.getLast().through()) {
+                return looks;
+            }
+        } while (Clock.elapsed() < deadline);
+        throw new TimeoutException();
+    }
+
+    private Answer compute(Plan plan, SpanReader look, Span span, long deadline)
             throws InterruptedException, ExecutionException, TimeoutException {
         // A site that is cut off cannot know whether the hubs have given it another region.
         boolean knowsPlace = !plan.usesRegion() || span.start() <= news.get().regionsKnownThrough();
         FleetSite site = member.get();
         Place place = site.placeAt(span.start());
-        SpanReader look = cube.look(Binding.bind(plan.view(), place), span);
         boolean isSettled = look.isComplete() && knowsPlace;
         if (!plan.covers(place)) {
             var nothing = new SiteGroups(plan, place, Partial.empty(plan.view().shape()));

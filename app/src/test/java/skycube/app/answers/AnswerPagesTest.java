@@ -27,6 +27,7 @@ import skycube.app.http.Problem;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
+import skycube.outer.Question;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.testing.KnownBug;
@@ -203,7 +204,8 @@ class AnswerPagesTest {
                 json(first.first("q", answer, 4).orElseThrow()).get("cursor").asText();
         String expected = text(first.next("q", cursor, 4, Answers::unasked));
         AnswerPages.LookBackSource store = question -> {
-            assertThat(question).isEqualTo(new LookBack(sqlOf(7), answer.window()));
+            assertThat(question)
+                    .isEqualTo(new Question(sqlOf(7), answer.window(), QuestionBody.DEFAULT_TIMEOUT_MILLIS));
             return answer;
         };
 

@@ -456,6 +456,10 @@ final class PendingAnswer {
         }
     }
 
+    Set<String> expiredAt() {
+        return Set.copyOf(expiredAt);
+    }
+
     boolean isExpiredAtSite() {
         return !expiredAt.isEmpty();
     }

@@ -14,6 +14,7 @@ import skycube.sql.Rows;
  *
  * @param revision safe in a URL
  * @param rollups rows of {@code rollupColumns}
+ * @param missingBecause by site, in a hub's answer to a one-time question. It is empty in all others
  */
 public record Answer(
         Span window,
@@ -27,7 +28,54 @@ public record Answer(
         Rows rows,
         @Nullable Map<String, Row.Bounded> unlisted,
         List<String> rollupColumns,
-        List<Row> rollups) {
+        List<Row> rollups,
+        Map<String, MissingReason> missingBecause) {
+
+    public Answer(
+            Span window,
+            String revision,
+            boolean isFinal,
+            boolean exact,
+            List<Coverage> sites,
+            List<String> missing,
+            List<String> writtenOff,
+            List<String> columns,
+            Rows rows,
+            @Nullable Map<String, Row.Bounded> unlisted,
+            List<String> rollupColumns,
+            List<Row> rollups) {
+        this(
+                window,
+                revision,
+                isFinal,
+                exact,
+                sites,
+                missing,
+                writtenOff,
+                columns,
+                rows,
+                unlisted,
+                rollupColumns,
+                rollups,
+                Map.of());
+    }
+
+    public Answer withMissingBecause(Map<String, MissingReason> reasons) {
+        return new Answer(
+                window,
+                revision,
+                isFinal,
+                exact,
+                sites,
+                missing,
+                writtenOff,
+                columns,
+                rows,
+                unlisted,
+                rollupColumns,
+                rollups,
+                reasons);
+    }
 
     public Answer withMissing(List<String> names) {
         return new Answer(
@@ -43,6 +91,24 @@ public record Answer(
                 unlisted,
                 rollupColumns,
                 rollups);
+    }
+
+    /** For a question whose WHERE rules out the rest of that span. */
+    public Answer withWindow(Span span) {
+        return new Answer(
+                span,
+                revision,
+                isFinal,
+                exact,
+                sites,
+                missing,
+                writtenOff,
+                columns,
+                rows,
+                unlisted,
+                rollupColumns,
+                rollups,
+                missingBecause);
     }
 
     public enum Degradation {

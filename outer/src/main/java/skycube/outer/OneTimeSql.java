@@ -1,0 +1,106 @@
+package skycube.outer;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.TypedColumn;
+import skycube.hub.model.Answer;
+import skycube.outer.cut.Cut;
+import skycube.outer.cut.Cutter;
+import skycube.outer.cut.TableCatalog;
+import skycube.sql.Plan;
+import skycube.sql.SqlException;
+
+/**
+ * Answers one-time questions in the whole of the SQL. It is safe for any thread. Its methods throw an {@link SqlException}
+ * for a question that is refused or fails, a {@link DuckDbException} for one that is too costly or finds no child, and
+ * whatever the {@link PartSource} throws.
+ */
+public final class OneTimeSql {
+    /** @param columns the answer's, with DuckDB's types */
+    public record TypedAnswer(Answer answer, List<TypedColumn> columns) {}
+
+    private final Schema schema;
+    private final DuckDbPool pool;
+    private final PartSource source;
+    private final TableCatalog catalog;
+
+    public OneTimeSql(Schema schema, DuckDbPool pool, PartSource source, TableCatalog catalog) {
+        this.schema = schema;
+        this.pool = pool;
+        this.source = source;
+        this.catalog = catalog;
+    }
+
+    /** The same with those tables too. They come first. */
+    public OneTimeSql offering(TableCatalog tables) {
+        return new OneTimeSql(schema, pool, source, tables.or(catalog));
+    }
+
+    /** How the question would be run, and its columns. It asks no site, and needs no limit on {@code ts}. */
+    public Cut describe(Question question, BooleanSupplier isAbandoned) throws InterruptedException {
+        Optional<Plan> plan = Dialect.planOf(schema, question.sql());
+        return plan.isPresent()
+                ? Cut.of(plan.get())
+                : cut(question, question.to().orElseGet(source::newestSealed), isAbandoned)
+                        .cut();
+    }
+
+    /** @param isAbandoned any thread may test it. Once it holds, the work is stopped */
+    public TypedAnswer answer(Question question, BooleanSupplier isAbandoned) throws InterruptedException {
+        long to = question.to().orElseGet(source::newestSealed);
+        Optional<Plan> plan = Dialect.planOf(schema, question.sql());
+        Cutter.Result result = plan.isPresent() && question.from().isPresent()
+                ? new Cutter.Result(Cut.of(plan.get()), Map.of(), Long.MIN_VALUE, Long.MAX_VALUE)
+                : cut(question, to, isAbandoned);
+        Cut cut = plan.map(Cut::of).orElse(result.cut());
+        Span span = spanOf(question, result, to);
+        List<Plan> plans =
+                cut.parts().stream().map(sql -> Plan.compile(schema, sql)).toList();
+        List<Answer> parts = plans.isEmpty()
+                ? List.of()
+                : source.answer(
+                        plans,
+                        question.to().isPresent() ? span : narrowed(span, result),
+                        question.timeoutMillis(),
+                        isAbandoned);
+        if (!cut.hasOuter()) {
+            return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns());
+        }
+        try (DuckDbSession session = pool.open(Dialect.outerMillis(question.timeoutMillis()), isAbandoned)) {
+            result.tables()
+                    .forEach(
+                            (name, table) -> session.load(OuterSql.table(name, table, question.from(), question.to())));
+            return new TypedAnswer(new OuterSql(cut, plans).answer(session, span, parts), cut.typedColumns());
+        }
+    }
+
+    private Cutter.Result cut(Question question, long to, BooleanSupplier isAbandoned) throws InterruptedException {
+        try (DuckDbSession session = pool.open(Dialect.CUT_MILLIS, isAbandoned)) {
+            return Cutter.oneTime(session, schema, catalog, question.sql(), question.from(), to);
+        }
+    }
+
+    /** A question that reads no records, or that none can pass, gets the shortest span. */
+    private Span spanOf(Question question, Cutter.Result result, long to) {
+        if (question.from().isEmpty() && result.from() == Long.MIN_VALUE) {
+            throw new SqlException(
+                    "the question needs a beginning. Give \"from\", or limit ts in WHERE, as in ts >= now() - INTERVAL 5 MINUTE",
+                    1,
+                    1);
+        }
+        long from = question.from().orElseGet(() -> Span.sliceOf(Math.min(result.from(), to - 1)));
+        return new Span(from, Math.max(to, from + Span.SLICE_MILLIS));
+    }
+
+    /** Sites need not read, or wait for, the times after the end that WHERE sets. */
+    private static Span narrowed(Span span, Cutter.Result result) {
+        long end = Math.clamp(result.to(), span.start() + 1, span.end());
+        return new Span(span.start(), Span.sliceOf(end - 1) + Span.SLICE_MILLIS);
+    }
+}

@@ -1,0 +1,117 @@
+package skycube.outer;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Span;
+import skycube.duckdb.DuckDbException;
+import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.ResultTable;
+import skycube.duckdb.Table;
+import skycube.duckdb.TypedColumn;
+import skycube.hub.model.Answer;
+import skycube.outer.cut.Cut;
+import skycube.outer.cut.TableCatalog;
+import skycube.outer.cut.TableName;
+import skycube.sql.Plan;
+import skycube.sql.Row;
+import skycube.sql.Rows;
+import skycube.sql.SqlException;
+
+/**
+ * Makes a query's answer from those of its parts. Equal parts give equal bytes on every machine: their rows are loaded in their
+ * own order, which is total, and DuckDB runs on one thread.
+ */
+record OuterSql(Cut cut, List<Plan> plans) {
+    static Table table(TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to) {
+        return new Table(name.schema(), name.name(), table.columns(), table.rows(from, to), table.version());
+    }
+
+    /** @param session it has the cut's other tables */
+    Answer answer(DuckDbSession session, Span window, List<Answer> parts) {
+        var coverage = new JointCoverage(parts);
+        boolean isExact = coverage.isShared() && parts.stream().allMatch(Answer::exact);
+        ResultTable result = run(session, window, parts);
+        Rows rows = isExact
+                ? OuterRows.exact(result, cut)
+                : OuterRows.bounded(result, cut, parts.getFirst().rows());
+        return new Answer(
+                window,
+                parts.isEmpty()
+                        ? "no-records"
+                        : parts.stream().map(Answer::revision).collect(joining(".")),
+                isExact && parts.stream().allMatch(Answer::isFinal),
+                isExact,
+                coverage.sites(),
+                coverage.missing(),
+                coverage.writtenOff(),
+                cut.names(),
+                rows,
+                isExact ? null : unlisted(parts.getFirst()),
+                List.of(),
+                List.of(),
+                coverage.missingBecause());
+    }
+
+    private ResultTable run(DuckDbSession session, Span window, List<Answer> parts) {
+        if (cut.outer().contains(Cut.NOW_TABLE)) {
+            session.load(new Table(
+                    "", Cut.NOW_TABLE, List.of(new TypedColumn("now", "TIMESTAMP")), List.of(List.of(window.end()))));
+        }
+        for (int part = 0; part < parts.size(); part++) {
+            Rows rows = parts.get(part).rows();
+            Iterable<List<?>> values = () -> estimates(rows);
+            session.load(new Table("", Cut.tableOfPart(part), Cut.columnsOfPart(plans.get(part)), values));
+        }
+        try {
+            return session.query(cut.outer());
+        } catch (DuckDbException e) {
+            throw e.kind() == DuckDbException.Kind.INVALID
+                    ? new SqlException(
+                            "the SQL above the aggregation fails: " + e.getMessage()
+                                    + ". try(x) gives null where x fails",
+                            1,
+                            1)
+                    : e;
+        }
+    }
+
+    /** Each row's values or their estimates, and then its place. */
+    private static Iterator<List<?>> estimates(Rows rows) {
+        var place = new AtomicLong();
+        Iterable<Row> all = rows::iterator;
+        return StreamSupport.stream(all.spliterator(), false)
+                .<List<?>>map(row -> {
+                    var values = new ArrayList<@Nullable Object>();
+                    row.values().forEach(value -> values.add(value.shown()));
+                    values.add(place.getAndIncrement());
+                    return values;
+                })
+                .iterator();
+    }
+
+    private @Nullable Map<String, Row.Bounded> unlisted(Answer part) {
+        Map<String, Row.Bounded> ofPart = part.unlisted();
+        if (cut.membership().followsPart() && ofPart == null) {
+            return null;
+        }
+        var unlisted = new LinkedHashMap<String, Row.Bounded>();
+        for (Cut.Output column : cut.columns()) {
+            boolean isKnown = cut.membership().followsPart() && column.bounds() == Cut.Bounds.OF_PART;
+            Row.Bounded known =
+                    isKnown && ofPart != null ? ofPart.get(part.columns().get(column.partColumn())) : null;
+            if (column.bounds() != Cut.Bounds.KEY) {
+                unlisted.put(column.name(), known != null ? known : new Row.Bounded(null, null, null));
+            }
+        }
+        return unlisted;
+    }
+}

@@ -1,0 +1,39 @@
+package skycube.outer;
+
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+
+/** There is no answer, although the query is sound. The message says why, and what to do. */
+public final class Unanswered extends RuntimeException {
+    public enum Reason {
+        NOT_FOUND,
+        EXPIRED,
+        /** Asking again may help. */
+        NOT_YET,
+        /** The node has as many questions under way as it takes. */
+        BUSY,
+        /** The outer SQL fails on these rows, and will do so again. */
+        FAILED
+    }
+
+    private final Reason reason;
+
+    public Unanswered(Reason reason, String detail) {
+        super(detail, null, false, false);
+        this.reason = reason;
+    }
+
+    /** The answer that a hub has found. If it has found none, this throws. */
+    public static Answer require(Lookup lookup) {
+        return switch (lookup) {
+            case Lookup.Found(Answer answer) -> answer;
+            case Lookup.NotFound(String detail) -> throw new Unanswered(Reason.NOT_FOUND, detail);
+            case Lookup.Expired(String detail) -> throw new Unanswered(Reason.EXPIRED, detail);
+            case Lookup.NotYet(String detail) -> throw new Unanswered(Reason.NOT_YET, detail);
+        };
+    }
+
+    public Reason reason() {
+        return reason;
+    }
+}

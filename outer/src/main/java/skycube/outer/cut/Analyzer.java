@@ -1,0 +1,328 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.Nodes.array;
+import static skycube.outer.tree.Nodes.ascending;
+import static skycube.outer.tree.Nodes.noTable;
+import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.Trees.contains;
+import static skycube.outer.tree.Trees.containsOwn;
+import static skycube.outer.tree.Trees.findOwn;
+import static skycube.outer.tree.Trees.functionOf;
+import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.isExpression;
+import static skycube.outer.tree.Trees.isUnnest;
+import static skycube.outer.tree.Trees.isWindow;
+import static skycube.outer.tree.Trees.limitOf;
+import static skycube.outer.tree.Trees.member;
+import static skycube.outer.tree.Trees.modifier;
+import static skycube.outer.tree.Trees.same;
+import static skycube.outer.tree.Trees.sortsOf;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import skycube.outer.cut.Relation.Records;
+import skycube.outer.cut.Relation.Selection;
+import skycube.outer.tree.Builtins;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.Refusal;
+import skycube.outer.tree.SqlEngine;
+import skycube.outer.tree.Trees;
+
+/** Finds the queries that read the records, and merges subqueries into them wherever that keeps the meaning. */
+final class Analyzer {
+    /** The member that marks a sort which the query did not ask for. */
+    static final String BREAKS_TIES = "breaks_ties";
+
+    private static final Set<String> NEED_ORDER = Set.of(
+            "first", "last", "any_value", "arbitrary", "list", "array_agg", "string_agg", "listagg", "group_concat");
+
+    private final SqlEngine engine;
+    private final RecordColumns columns;
+    private final RecordJoins joins;
+    /** Each level of a query asks about all below it. */
+    private final Map<JsonNode, Optional<Relation>> known = new IdentityHashMap<>();
+
+    private int reads;
+
+    Analyzer(SqlEngine engine, RecordColumns columns, Map<TableName, TableCatalog.Entry> tables) {
+        this.engine = engine;
+        this.columns = columns;
+        this.joins = new RecordJoins(engine, columns, tables);
+    }
+
+    /** It is empty if the query reads no records, or reads them only through selections that it cannot be merged with. */
+    Optional<Relation> query(JsonNode query) {
+        Optional<Relation> relation = known.get(query);
+        if (relation == null) {
+            relation = is(query, "SELECT_NODE")
+                    ? table(query.get("from_table")).flatMap(from -> select(query, from))
+                    : setOperation(query);
+            known.put(query, relation);
+        }
+        return relation;
+    }
+
+    private Optional<Relation> setOperation(JsonNode query) {
+        for (String side : List.of("left", "right")) {
+            if (query.has(side) && query(query.get(side)).orElse(null) instanceof Records records) {
+                throw new Refusal(
+                        records.place(),
+                        "UNION, INTERSECT and EXCEPT among records would haul them across the links. Aggregate on each side first, or give each side a LIMIT");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<Relation> table(JsonNode table) {
+        if (Normalizer.isRecords(table)) {
+            String alias = "_r" + reads++;
+            return Optional.of(new Records(
+                    alias, Field.seenAs(columns.fields(alias), table), List.of(), List.of(), List.of(), table));
+        }
+        return switch (table.get("type").asText()) {
+            case "SUBQUERY" -> query(table.at("/subquery/node")).map(inner -> seenAs(inner, table));
+            case "JOIN" ->
+                joins.join(table, records(table.get("left")), records(table.get("right")))
+                        .map(Relation.class::cast);
+            case "PIVOT" -> {
+                if (records(table.get("source")).isPresent()) {
+                    throw new Refusal(
+                            table,
+                            "PIVOT among records is not served. Pivot a subquery that has a GROUP BY, or write count(*) FILTER (WHERE …) for each column");
+                }
+                yield Optional.empty();
+            }
+            default -> Optional.empty();
+        };
+    }
+
+    private Optional<Records> records(JsonNode table) {
+        return table(table).filter(Records.class::isInstance).map(Records.class::cast);
+    }
+
+    private static Relation seenAs(Relation inner, JsonNode table) {
+        return switch (inner) {
+            case Records records -> records.withFields(Field.seenAs(records.fields(), table));
+            case Selection s ->
+                new Selection(
+                        s.records(),
+                        s.aggregates(),
+                        Field.seenAs(s.items(), table),
+                        s.groups(),
+                        s.groupSets(),
+                        s.having(),
+                        s.qualify(),
+                        s.distinct(),
+                        s.order(),
+                        s.limit(),
+                        s.laterOrder());
+        };
+    }
+
+    private Optional<Relation> select(JsonNode select, Relation from) {
+        return switch (from) {
+            case Records records -> Optional.of(overRecords(select, records));
+            case Selection inner -> canMerge(select, inner) ? Optional.of(merge(select, inner)) : Optional.empty();
+        };
+    }
+
+    private Relation overRecords(JsonNode select, Records from) {
+        Scope.findOddStar(select).ifPresent(star -> {
+            throw new Refusal(star, "COLUMNS, RENAME and #n among records are not served; name the columns");
+        });
+        Scope scope = Scope.ofSelect(engine, from.fields(), select);
+        Records records = from.filteredBy(conditions(select, "where_clause", scope::bind));
+        if (aggregates(select)) {
+            return aggregation(select, records, scope);
+        }
+        refuseAmongRecords(array(List.of(select.get("select_list"), select.path("qualify"), select.get("modifiers"))));
+        List<JsonNode> order = sortsOf(select).isEmpty() ? from.order() : scope.bindSorts(select, scope::bind);
+        if (modifier(select, "DISTINCT_MODIFIER").orElse(null) instanceof JsonNode distinct) {
+            return distinctValues(select, distinct, records, scope);
+        }
+        return limitOf(select).isEmpty()
+                ? new Records(
+                        records.alias(), scope.aliases(), records.filters(), records.joins(), order, records.place())
+                : new Selection(
+                        records,
+                        false,
+                        scope.aliases(),
+                        List.of(),
+                        array(List.of()),
+                        List.of(),
+                        Optional.empty(),
+                        Optional.empty(),
+                        order,
+                        limitOf(select),
+                        List.of());
+    }
+
+    static boolean aggregates(JsonNode select) {
+        return !select.get("group_sets").isEmpty()
+                || groupsByAll(select)
+                || select.hasNonNull("having")
+                || Stream.of("select_list", "modifiers", "qualify")
+                        .anyMatch(clause -> containsOwn(select.path(clause), Builtins::isAggregate));
+    }
+
+    private static boolean groupsByAll(JsonNode select) {
+        return select.get("aggregate_handling").asText().equals("FORCE_AGGREGATES");
+    }
+
+    private static void refuseAmongRecords(JsonNode tree) {
+        findOwn(tree, Trees::isWindow).ifPresent(window -> {
+            throw new Refusal(
+                    window,
+                    "a window function among records would haul them across the links. Apply it to totals, or to a subquery with a LIMIT");
+        });
+        findOwn(tree, Trees::isUnnest).ifPresent(unnest -> {
+            throw new Refusal(unnest, RecordJoins.UNNEST_AMONG_RECORDS);
+        });
+    }
+
+    private Selection aggregation(JsonNode select, Records records, Scope scope) {
+        List<JsonNode> groups = groupsByAll(select)
+                ? Field.values(scope.aliases()).stream()
+                        .filter(Analyzer::isGroupedByAll)
+                        .toList()
+                : select.get("group_expressions")
+                        .valueStream()
+                        .map(term -> scope.itemAt(term).orElseGet(() -> scope.bind(term)))
+                        .toList();
+        refuseAmongRecords(array(groups));
+        UnaryOperator<JsonNode> above = expression -> scope.bindAbove(expression, groups);
+        var selection = new Selection(
+                records,
+                true,
+                scope.aliases(),
+                groups,
+                groupsByAll(select) ? oneSetOf(groups) : select.get("group_sets"),
+                conditions(select, "having", above),
+                member(select, "qualify").map(above),
+                bindDistinct(select, scope, above),
+                scope.bindSorts(select, above),
+                limitOf(select),
+                List.of());
+        selection.expressions().forEach(Analyzer::refuseUnordered);
+        return selection;
+    }
+
+    private static boolean isGroupedByAll(JsonNode item) {
+        return !Constant.isConstant(item) && !containsOwn(item, node -> Builtins.isAggregate(node) || isWindow(node));
+    }
+
+    /** Whether it is an aggregate whose result depends on an order that it does not give. */
+    static boolean needsOrder(JsonNode call) {
+        return NEED_ORDER.contains(functionOf(call))
+                && call.at("/order_bys/orders").isEmpty();
+    }
+
+    private static void refuseUnordered(JsonNode expression) {
+        findOwn(expression, call -> needsOrder(call) && !call.get("distinct").asBoolean())
+                .ifPresent(call -> {
+                    throw new Refusal(
+                            call,
+                            "%s() over records has no one answer without an order. Write %1$s(x ORDER BY …), or use min(x)"
+                                    .formatted(functionOf(call)));
+                });
+    }
+
+    private Selection distinctValues(JsonNode select, JsonNode distinct, Records records, Scope scope) {
+        List<JsonNode> groups = Field.values(scope.aliases());
+        List<JsonNode> order = scope.bindSorts(select, scope::bind);
+        boolean sortsByOthers = order.stream()
+                .anyMatch(sort -> groups.stream()
+                        .noneMatch(group -> contains(sort, node -> isExpression(node) && same(node, group))));
+        if (!distinct.get("distinct_on_targets").isEmpty() || sortsByOthers) {
+            throw new Refusal(
+                    select,
+                    "DISTINCT among records takes no ON, and can be ordered only by its own columns. Use GROUP BY, with arg_max(x, ts) for the newest x");
+        }
+        return new Selection(
+                records,
+                true,
+                scope.aliases(),
+                groups,
+                oneSetOf(groups),
+                List.of(),
+                Optional.empty(),
+                Optional.empty(),
+                order,
+                limitOf(select),
+                List.of());
+    }
+
+    private static JsonNode oneSetOf(List<JsonNode> groups) {
+        ArrayNode sets = array(List.of());
+        if (!groups.isEmpty()) {
+            IntStream.range(0, groups.size()).forEach(sets.addArray()::add);
+        }
+        return sets;
+    }
+
+    private static List<JsonNode> conditions(JsonNode select, String clause, UnaryOperator<JsonNode> binder) {
+        return member(select, clause).map(binder).map(Trees::conjuncts).orElse(List.of());
+    }
+
+    private static Optional<JsonNode> bindDistinct(JsonNode select, Scope scope, UnaryOperator<JsonNode> binder) {
+        return modifier(select, "DISTINCT_MODIFIER")
+                .map(distinct -> with(
+                        distinct,
+                        "distinct_on_targets",
+                        distinct.get("distinct_on_targets")
+                                .valueStream()
+                                .map(term -> scope.bindSortTerm(term, binder))
+                                .toList()));
+    }
+
+    /** After a limit, only another choice of columns and another order leave the selection what it was. */
+    private static boolean canMerge(JsonNode outer, Selection inner) {
+        JsonNode clauses = with(outer, "from_table", noTable());
+        boolean onlyProjects = !outer.hasNonNull("where_clause")
+                && !outer.hasNonNull("qualify")
+                && limitOf(outer).isEmpty()
+                && modifier(outer, "DISTINCT_MODIFIER").isEmpty()
+                && !contains(clauses, node -> isWindow(node) || isUnnest(node));
+        return inner.aggregates()
+                && inner.treatsGroupsApart()
+                && !aggregates(outer)
+                && Scope.findOddStar(outer).isEmpty()
+                && !contains(clauses, Trees::isSubquery)
+                && (inner.limit().isEmpty() || onlyProjects);
+    }
+
+    /** Rows keep the inner order unless the outer query has one. Its ties go by all its columns. */
+    private Selection merge(JsonNode outer, Selection inner) {
+        Scope scope = Scope.ofSelect(engine, inner.items(), outer);
+        boolean keepsOrder = sortsOf(outer).isEmpty()
+                && !(inner.order().isEmpty() && inner.laterOrder().isEmpty());
+        List<JsonNode> order = Stream.concat(
+                        scope.bindSorts(outer, scope::bind).stream(),
+                        Field.values(scope.aliases()).stream()
+                                .filter(item -> !containsOwn(item, Trees::isUnnest))
+                                .map(item -> with(ascending(item), BREAKS_TIES, "")))
+                .toList();
+        boolean isLimited = inner.limit().isPresent();
+        return new Selection(
+                inner.records(),
+                true,
+                scope.aliases(),
+                inner.groups(),
+                inner.groupSets(),
+                Stream.concat(inner.having().stream(), conditions(outer, "where_clause", scope::bind).stream())
+                        .toList(),
+                member(outer, "qualify").map(scope::bind),
+                bindDistinct(outer, scope, scope::bind),
+                keepsOrder || isLimited ? inner.order() : order,
+                inner.limit().or(() -> limitOf(outer)),
+                isLimited && !keepsOrder ? order : inner.laterOrder());
+    }
+}

@@ -1,0 +1,115 @@
+package skycube.outer.cut;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import skycube.duckdb.TypedColumn;
+import skycube.sql.Plan;
+
+/**
+ * A query as it is run: its parts, and the SQL above them. Standing queries store it as JSON, so a member's name and
+ * meaning are a stored format.
+ *
+ * @param parts texts in the sites' dialect
+ * @param outer it is empty if the only part's answer is the query's
+ * @param tables those that the outer SQL reads, besides the parts'
+ * @param warnings what {@code explain} says of its cost
+ */
+public record Cut(
+        List<String> parts,
+        String outer,
+        List<Output> columns,
+        Membership membership,
+        List<TableName> tables,
+        List<String> warnings) {
+
+    /** The table that holds {@code now()} for the outer SQL, in its only row and column. */
+    public static final String NOW_TABLE = "_now";
+
+    /** A part's table has its outputs, and this column with each row's place from 0. */
+    public static final String ROW_COLUMN = "_row";
+
+    /** What is known of a column's values while a part is not exact. */
+    public enum Bounds {
+        /** It says which row this is, and needs no bounds. */
+        KEY,
+        /** It is a column of the only part, with that column's bounds. */
+        OF_PART,
+        /** The truth is at least the value. */
+        AT_LEAST,
+        NONE
+    }
+
+    /** @param partColumn for {@link Bounds#OF_PART}, the place among the part's outputs */
+    public record Output(String name, String type, Bounds bounds, int partColumn) {}
+
+    /**
+     * What is known of the rows while a part is not exact.
+     *
+     * @param hasRowColumn whether each row stems from one row of the only part. The outer SQL's last column is then that row's place
+     * @param followsPart whether only the part decides which rows there are, so that a row is as sure as those that it stems from
+     */
+    public record Membership(boolean hasRowColumn, boolean followsPart) {
+        static final Membership UNKNOWN = new Membership(false, false);
+    }
+
+    public static String tableOfPart(int part) {
+        return "_part" + part;
+    }
+
+    /** The cut of a text that the sites' dialect has whole. */
+    public static Cut of(Plan plan) {
+        List<Output> columns = IntStream.range(0, plan.outputs().size())
+                .mapToObj(place -> new Output(
+                        plan.outputs().get(place),
+                        plan.keyOutputs().contains(plan.outputs().get(place))
+                                        && plan.outputTypes().get(place) == Plan.OutputType.INTEGER
+                                ? "BIGINT"
+                                : typeOf(plan.outputTypes().get(place)),
+                        plan.keyOutputs().contains(plan.outputs().get(place)) ? Bounds.KEY : Bounds.OF_PART,
+                        place))
+                .toList();
+        return new Cut(List.of(plan.sql()), "", columns, Membership.UNKNOWN, List.of(), Warnings.of(plan));
+    }
+
+    /** The columns of the table that has that part's rows. */
+    public static List<TypedColumn> columnsOfPart(Plan plan) {
+        Stream<TypedColumn> outputs = IntStream.range(0, plan.outputs().size())
+                .mapToObj(place -> new TypedColumn(
+                        plan.outputs().get(place), typeOf(plan.outputTypes().get(place))));
+        return Stream.concat(outputs, Stream.of(new TypedColumn(ROW_COLUMN, "BIGINT")))
+                .toList();
+    }
+
+    /** The type in which a part's values of that kind are given to DuckDB. */
+    private static String typeOf(Plan.OutputType type) {
+        return switch (type) {
+            case TEXT -> "VARCHAR";
+            case INTEGER -> "HUGEINT";
+            case DECIMAL, DOUBLE -> "DOUBLE";
+            case TIMESTAMP -> "TIMESTAMP";
+        };
+    }
+
+    public boolean hasOuter() {
+        return !outer.isEmpty();
+    }
+
+    public List<String> names() {
+        return columns.stream().map(Output::name).toList();
+    }
+
+    /** The columns that say which row a row is. */
+    public List<String> keyNames() {
+        return columns.stream()
+                .filter(column -> column.bounds() == Bounds.KEY)
+                .map(Output::name)
+                .toList();
+    }
+
+    public List<TypedColumn> typedColumns() {
+        return columns.stream()
+                .map(column -> new TypedColumn(column.name(), column.type()))
+                .toList();
+    }
+}

@@ -1,0 +1,241 @@
+package skycube.outer.cut;
+
+import static java.util.stream.Collectors.joining;
+import static skycube.outer.tree.Trees.find;
+import static skycube.outer.tree.Trees.isQuery;
+import static skycube.outer.tree.Trees.lower;
+import static skycube.outer.tree.Trees.rewrite;
+import static skycube.outer.tree.Trees.rewriteChildren;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.stream.IntStream;
+import skycube.cube.Schema;
+import skycube.duckdb.DuckDbException;
+import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.TypedColumn;
+import skycube.outer.cut.Relation.Records;
+import skycube.outer.cut.Relation.Selection;
+import skycube.outer.cut.Replacement.ColumnBounds;
+import skycube.outer.tree.Refusal;
+import skycube.outer.tree.SqlEngine;
+import skycube.sql.Plan;
+
+/** Cuts one query. An instance is used once. */
+public final class Cutter {
+    /**
+     * @param tables those of {@link Cut#tables}, as they were when the query was cut
+     * @param from no record that is booked earlier can matter. Likewise none from {@code to} on
+     */
+    public record Result(Cut cut, Map<TableName, TableCatalog.Entry> tables, long from, long to) {}
+
+    private static final int MAX_CHARACTERS = 65_536;
+    private static final Set<String> RESERVED_NAMES = Set.of("_bounds", "_maybe");
+
+    private static final String UNSERVED =
+            "this form of query is not served. Aggregate the records in a plain subquery, and write the rest above it";
+
+    private final DuckDbSession session;
+    private final SqlEngine engine;
+    private final RecordColumns columns;
+    private final RecordTest.Times span;
+    private final boolean isStanding;
+    private final Normalizer normalizer;
+    private final Analyzer analyzer;
+    private final Parts parts;
+    private int reads;
+
+    private Cutter(DuckDbSession session, Schema schema, TableCatalog catalog, OptionalLong from, OptionalLong to) {
+        this.session = session;
+        engine = new SqlEngine(session);
+        columns = new RecordColumns(schema);
+        span = new RecordTest.Times(from.orElse(Long.MIN_VALUE), to.orElse(Long.MAX_VALUE));
+        isStanding = to.isEmpty();
+        JsonNode now = isStanding
+                ? engine.template("(FROM " + Cut.NOW_TABLE + ")")
+                : engine.template("epoch_ms(" + to.getAsLong() + ")");
+        normalizer = new Normalizer(engine, schema, catalog, now);
+        analyzer = new Analyzer(engine, columns, normalizer.tables());
+        parts = new Parts(schema);
+    }
+
+    /** @throws SqlException if it is refused */
+    public static Result standing(DuckDbSession session, Schema schema, TableCatalog catalog, String sql) {
+        return new Cutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty()).cut(sql);
+    }
+
+    /** @throws SqlException if it is refused */
+    public static Result oneTime(
+            DuckDbSession session, Schema schema, TableCatalog catalog, String sql, OptionalLong from, long to) {
+        return new Cutter(session, schema, catalog, from, OptionalLong.of(to)).cut(sql);
+    }
+
+    private Result cut(String sql) {
+        try {
+            if (sql.length() > MAX_CHARACTERS || sql.indexOf('\0') >= 0) {
+                throw new Refusal(0, "a query may have " + MAX_CHARACTERS + " characters at most, and no NUL");
+            }
+            JsonNode query = normalizer.normalize(engine.parse(sql));
+            createEmptyTables();
+            Cut cut = cutWhole(query, describe(sql));
+            return new Result(
+                    cut,
+                    normalizer.tables(),
+                    parts.times().from(),
+                    parts.times().to());
+        } catch (Refusal refusal) {
+            throw refusal.in(sql);
+        } catch (StackOverflowError _) {
+            throw new Refusal(0, "the query is nested too deeply; split it").in(sql);
+        }
+    }
+
+    private void createEmptyTables() {
+        var names = new ArrayList<>(normalizer.namesOfRecords());
+        names.add(new TableName(Normalizer.RECORDS, columns.schema().table()));
+        names.forEach(name -> createEmpty(name, columns.typed()));
+        normalizer.tables().forEach((name, table) -> createEmpty(name, table.columns()));
+        createEmpty(new TableName("", Cut.NOW_TABLE), List.of(new TypedColumn("now", "TIMESTAMP")));
+    }
+
+    private void createEmpty(TableName name, List<TypedColumn> typed) {
+        session.declare(name.schema(), name.name(), typed);
+    }
+
+    /** DuckDB's own binder checks the names and types, and says what the columns are called. */
+    private List<String> describe(String sql) {
+        try {
+            var taken = new HashSet<>(RESERVED_NAMES);
+            return session.describe(sql).stream()
+                    .map(column -> unique(column.name(), taken))
+                    .toList();
+        } catch (DuckDbException e) {
+            if (e.kind() != DuckDbException.Kind.INVALID) {
+                throw e;
+            }
+            String known = columns.typed().stream().map(TypedColumn::name).collect(joining(", "));
+            String problem = String.valueOf(e.getMessage()).strip();
+            throw new Refusal(
+                    e.position().orElse(0),
+                    problem.replaceFirst(
+                            "(?s)^Referenced column \"(.*?)\" (was )?not found.*",
+                            "there is no column $1; the records' columns are " + Matcher.quoteReplacement(known)));
+        }
+    }
+
+    /** A row is a JSON object, so a name that comes again gets a number. */
+    private static String unique(String name, Set<String> taken) {
+        String free = name;
+        for (int number = 1; !taken.add(lower(free)); number++) {
+            free = name + "_" + number;
+        }
+        return free;
+    }
+
+    private Cut cutWhole(JsonNode query, List<String> names) {
+        Replacement whole = analyzer.query(query)
+                .map(relation -> replace(relation, Optional.of(names)))
+                .orElse(null);
+        List<TypedColumn> typed = engine.describe(query).orElseThrow(() -> new Refusal(query, UNSERVED));
+        if (whole != null && whole.query().isEmpty()) {
+            Cut plain = Cut.of(Plan.compile(columns.schema(), parts.texts().getFirst()));
+            List<ColumnBounds> bounds = plain.columns().stream()
+                    .map(column -> new ColumnBounds(column.bounds(), column.partColumn()))
+                    .toList();
+            return new Cut(
+                    plain.parts(), "", outputs(names, typed, bounds), plain.membership(), List.of(), plain.warnings());
+        }
+        JsonNode outer =
+                whole != null ? whole.query().orElseThrow() : new Ties(engine).broken(query, cutWithin(query), true);
+        boolean hasOnePart = reads == 1;
+        List<ColumnBounds> bounds = whole != null
+                ? whole.bounds().stream()
+                        .map(known ->
+                                hasOnePart || known.kind() == Cut.Bounds.KEY ? known : ColumnBounds.of(Cut.Bounds.NONE))
+                        .toList()
+                : new KeyColumns(query)
+                        .of(query, typed).stream()
+                                .map(isKey -> ColumnBounds.of(isKey ? Cut.Bounds.KEY : Cut.Bounds.NONE))
+                                .toList();
+        return new Cut(
+                parts.texts(),
+                checked(outer, query),
+                outputs(names, typed, bounds),
+                whole != null && hasOnePart ? whole.membership() : Cut.Membership.UNKNOWN,
+                List.copyOf(normalizer.tables().keySet()),
+                parts.warnings());
+    }
+
+    private static List<Cut.Output> outputs(List<String> names, List<TypedColumn> typed, List<ColumnBounds> bounds) {
+        if (bounds.size() != names.size()) {
+            throw new Refusal(
+                    0, "a value that gives several columns needs a subquery of its own around the aggregation");
+        }
+        return IntStream.range(0, names.size())
+                .mapToObj(place -> new Cut.Output(
+                        names.get(place),
+                        typed.get(place).type(),
+                        bounds.get(place).kind(),
+                        bounds.get(place).partColumn()))
+                .toList();
+    }
+
+    /** The outer SQL as text, once DuckDB has found it sound. A query that would fail at every window is refused now. */
+    private String checked(JsonNode outer, JsonNode query) {
+        find(outer, Normalizer::isRecords).ifPresent(table -> {
+            throw new Refusal(table, ListingCut.NEEDS_LIMIT);
+        });
+        List<String> texts = parts.texts();
+        IntStream.range(0, texts.size())
+                .forEach(part -> createEmpty(
+                        new TableName("", Cut.tableOfPart(part)),
+                        Cut.columnsOfPart(Plan.compile(columns.schema(), texts.get(part)))));
+        String sql = engine.print(outer);
+        try {
+            session.describe(sql);
+        } catch (DuckDbException e) {
+            throw e.kind() == DuckDbException.Kind.INVALID
+                    ? new Refusal(query, UNSERVED + ". DuckDB says: " + e.getMessage())
+                    : e;
+        }
+        return sql;
+    }
+
+    /** Cuts each query within the tree. */
+    private JsonNode cutQueries(JsonNode tree) {
+        return rewrite(
+                tree,
+                node -> !isQuery(node)
+                        ? null
+                        : analyzer.query(node)
+                                .map(relation -> replace(relation, Optional.empty())
+                                        .query()
+                                        .orElseThrow())
+                                .orElseGet(() -> new Ties(engine).broken(node, cutWithin(node), false)));
+    }
+
+    private JsonNode cutWithin(JsonNode query) {
+        return rewriteChildren(query, child -> isQuery(child) ? cutQueries(child) : null);
+    }
+
+    private Replacement replace(Relation relation, Optional<List<String>> names) {
+        if (!(relation instanceof Selection selection)) {
+            throw new Refusal(((Records) relation).place(), ListingCut.NEEDS_LIMIT);
+        }
+        reads++;
+        var read = new Read(engine, columns, selection.records(), span);
+        if (isStanding) {
+            StandingRules.check(selection);
+        }
+        return selection.aggregates()
+                ? new AggregationCut(read, selection, parts, this::cutQueries).cut(names)
+                : new ListingCut(read, selection, this::cutQueries).cut(parts);
+    }
+}

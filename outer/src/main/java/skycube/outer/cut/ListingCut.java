@@ -1,0 +1,135 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.Nodes.aliased;
+import static skycube.outer.tree.Nodes.ascending;
+import static skycube.outer.tree.Nodes.columnRef;
+import static skycube.outer.tree.Nodes.modified;
+import static skycube.outer.tree.Nodes.namedTable;
+import static skycube.outer.tree.Nodes.selectFrom;
+import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.Trees.is;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+import skycube.cube.Column;
+import skycube.duckdb.Quoting;
+import skycube.outer.cut.Relation.Join;
+import skycube.outer.cut.Relation.Selection;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.Refusal;
+import skycube.outer.tree.SqlEngine;
+
+/** Cuts a SELECT of records with a LIMIT. Each site finds its first records, and the hub computes the columns. */
+final class ListingCut {
+    private static final int MAX_RECORDS = 10_000;
+
+    static final String NEEDS_LIMIT = "records without a LIMIT would all cross the links. Add a LIMIT of " + MAX_RECORDS
+            + " at most, or aggregate them. GET /v1/records at a site exports all of its records";
+
+    private final Read read;
+    private final SqlEngine engine;
+    private final Selection selection;
+    private final UnaryOperator<JsonNode> cutSubqueries;
+    private final List<Column> columns = new ArrayList<>();
+
+    ListingCut(Read read, Selection selection, UnaryOperator<JsonNode> cutSubqueries) {
+        this.read = read;
+        this.selection = selection;
+        this.cutSubqueries = cutSubqueries;
+        engine = read.engine();
+    }
+
+    Replacement cut(Parts parts) {
+        JsonNode limit = selection.limit().orElseThrow();
+        long count = Folding.rowsNeeded(limit, engine).orElse(Long.MAX_VALUE);
+        if (count > MAX_RECORDS) {
+            throw new Refusal(limit, NEEDS_LIMIT);
+        }
+        List<JsonNode> sorts = selection.order().stream()
+                .filter(sort -> !Constant.isConstant(sort.get("expression")))
+                .toList();
+        var part = new Part(
+                read.columns().schema(),
+                where(),
+                List.of(),
+                List.of(),
+                sorts.stream().map(this::sortTerm).toList(),
+                OptionalLong.of(count));
+
+        List<JsonNode> items = selection.items().stream()
+                .map(item -> aliased(overPart(item.value()), item.name()))
+                .toList();
+        List<JsonNode> order = Lists.concat(
+                sorts.stream()
+                        .map(sort -> with(sort, "expression", overPart(sort.get("expression"))))
+                        .toList(),
+                List.of(ascending(columnRef(read.records().alias(), Cut.ROW_COLUMN))));
+        read.records().joins().forEach(join -> overPart(join.node().get("condition")));
+        List<String> outputs = columns.isEmpty()
+                ? List.of("site")
+                : columns.stream().map(RecordColumns::spelled).toList();
+        JsonNode table = namedTable(
+                Cut.tableOfPart(
+                        parts.add(part, Part.numbered(outputs), read.records().place())),
+                read.records().alias());
+        JsonNode select = selectFrom(items, read.records().joinedTo(table, this::overPart, cutSubqueries));
+        return new Replacement(
+                Optional.of(modified(select, Optional.empty(), order, Optional.of(limit))),
+                items.stream()
+                        .map(_ -> Replacement.ColumnBounds.of(Cut.Bounds.KEY))
+                        .toList(),
+                Cut.Membership.UNKNOWN);
+    }
+
+    private RecordTest where() {
+        if (!read.records().joins().stream().allMatch(Join::keepsEveryRecord)) {
+            throw new Refusal(
+                    read.records().place(),
+                    "sites cannot tell which records a join keeps, so they cannot stop at the LIMIT. Use LEFT JOIN, and test only the records' columns");
+        }
+        var tests = new RecordTests(read);
+        return RecordTest.allOf(read.records().filters().stream()
+                .map(term -> tests.passing(term).orElseGet(() -> RecordTest.of(atSite(term))))
+                .toList());
+    }
+
+    /** No column is null, but an expression can be. */
+    private String sortTerm(JsonNode sort) {
+        JsonNode value = sort.get("expression");
+        String direction = is(sort, "DESCENDING") ? " DESC" : "";
+        if (read.columnOf(value).orElse(null) instanceof Column column) {
+            return RecordColumns.spelled(column) + direction;
+        }
+        boolean areNullsFirst = sort.get("null_order").asText().equals("NULLS FIRST");
+        return (areNullsFirst ? atSite(engine.template("try(_0) IS NOT NULL", value)) + ", " : "")
+                + atSite(value)
+                + direction;
+    }
+
+    /** The dialect's spelling of an expression that each site has its own DuckDB evaluate. */
+    private String atSite(JsonNode expression) {
+        if (!read.needsOnlyTheRecord(expression)) {
+            throw new Refusal(
+                    expression,
+                    "sites must pick the records themselves, and have no lookups or subqueries. Write the values out, as in domain IN ('a', 'b')");
+        }
+        var used = new LinkedHashSet<String>();
+        JsonNode plain = read.replacing(engine.template("try(_0)", expression), column -> {
+            used.add(RecordColumns.spelled(column));
+            return columnRef(column.name());
+        });
+        return "duckdb(" + Quoting.literal(engine.printExpression(plain)) + ", " + String.join(", ", used) + ")";
+    }
+
+    private JsonNode overPart(JsonNode expression) {
+        return read.replacing(cutSubqueries.apply(GroupTable.guarded(expression, read)), column -> {
+            JsonNode output = columnRef(read.records().alias(), Part.nameOf(Lists.placeOf(column, columns)));
+            return engine.cast(output, RecordColumns.typeOf(column));
+        });
+    }
+}

@@ -1,0 +1,131 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.Trees.castTypeOf;
+import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.functionOf;
+import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.isExpression;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import skycube.cube.Column;
+import skycube.outer.tree.Constant;
+
+/** The keys that a part needs, so that the hub can compute from its groups all that the sites cannot. */
+final class PartKeys {
+    /** A column, and for a time the milliseconds of its steps. */
+    record Key(Column column, long step) {
+        String sql() {
+            String name = RecordColumns.spelled(column);
+            return step == 1 ? name : "time_bucket(INTERVAL '" + step + " milliseconds', " + name + ")";
+        }
+    }
+
+    private static final Set<String> KEEP_VALUES_APART =
+            Set.of("VARCHAR", "BIGINT", "HUGEINT", "DOUBLE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE");
+
+    private final Read read;
+    private final TimeSteps timeSteps;
+    private final SequencedMap<Column, Long> steps = new LinkedHashMap<>();
+
+    PartKeys(Read read) {
+        this.read = read;
+        timeSteps = new TimeSteps(read);
+    }
+
+    List<Key> all() {
+        return steps.entrySet().stream()
+                .map(key -> new Key(key.getKey(), key.getValue()))
+                .toList();
+    }
+
+    int placeOf(Column column) {
+        return List.copyOf(steps.keySet()).indexOf(column);
+    }
+
+    /** Adds what it takes to compute that expression over a record. */
+    void require(JsonNode tree) {
+        Optional<Key> key = isExpression(tree) ? keyOf(tree, false) : Optional.empty();
+        key.ifPresentOrElse(
+                found -> steps.merge(found.column(), found.step(), TimeSteps::gcd), () -> tree.forEach(this::require));
+    }
+
+    /** Whether no two of the part's groups have the same values of all those expressions. */
+    boolean areToldApartBy(List<JsonNode> groups) {
+        return groups.stream()
+                .flatMap(group -> oneToOneKeyOf(group).stream())
+                .collect(Collectors.toSet())
+                .containsAll(all());
+    }
+
+    /** The key that has just the expression's values. */
+    Optional<Key> equalTo(JsonNode expression) {
+        boolean isPlain = read.columnOf(expression).isPresent()
+                || (functionOf(expression).matches("date_?trunc|time_bucket")
+                        && read.columnOf(childrenOf(expression).getLast()).isPresent());
+        if (is(expression, "OPERATOR_CAST")) {
+            return equalTo(expression.get("child"))
+                    .filter(key -> RecordColumns.typeOf(key.column()).equals(castTypeOf(expression)));
+        }
+        return isPlain ? keyOf(expression, true).filter(all()::contains) : Optional.empty();
+    }
+
+    /** The key whose values are in the order of the expression's. */
+    Optional<Key> inOrderOf(JsonNode expression) {
+        var monotone = new Monotone(read);
+        return equalTo(expression)
+                .or(() -> oneToOneKeyOf(expression)
+                        .filter(all()::contains)
+                        .filter(_ -> monotone.columnOf(expression).isPresent() && monotone.rises(expression)));
+    }
+
+    private Optional<Key> keyOf(JsonNode node, boolean mustBeOneToOne) {
+        return read.columnOf(node)
+                .map(column -> new Key(column, 1))
+                .or(() -> timeSteps
+                        .of(node)
+                        .filter(found -> found.isOneToOne() || !mustBeOneToOne)
+                        .map(found -> new Key(found.time(), found.millis())));
+    }
+
+    private Optional<Key> oneToOneKeyOf(JsonNode expression) {
+        return keyOf(expression, true).or(() -> oneToOneOperand(expression).flatMap(this::oneToOneKeyOf));
+    }
+
+    /** The operand, if the node gives each of its values another. That holds for keys, which are small whole numbers or times. */
+    private Optional<JsonNode> oneToOneOperand(JsonNode node) {
+        if (KEEP_VALUES_APART.contains(castTypeOf(node))) {
+            JsonNode child = node.get("child");
+            boolean parsesText =
+                    !castTypeOf(node).equals("VARCHAR") && read.typeOf(child).equals(Optional.of("VARCHAR"));
+            return parsesText ? Optional.empty() : Optional.of(child);
+        }
+        List<JsonNode> varying = childrenOf(node).stream()
+                .filter(operand -> !Constant.isConstant(operand))
+                .toList();
+        List<Constant> constants = childrenOf(node).stream()
+                .flatMap(operand -> read.engine().evaluate(operand).stream())
+                .toList();
+        boolean isOneToOne = switch (functionOf(node)) {
+            case "||" ->
+                constants.stream().allMatch(constant -> constant.varchar().isPresent());
+            case "+", "-", "*" ->
+                constants.stream().allMatch(PartKeys::isSmallInteger)
+                        && read.valueAtEnd(node, true).map(Constant::text).isPresent();
+            case "to_timestamp", "epoch", "epoch_ms" ->
+                read.valueAtEnd(node, true).map(Constant::text).isPresent();
+            default -> false;
+        };
+        return isOneToOne && varying.size() == 1 ? Optional.of(varying.getFirst()) : Optional.empty();
+    }
+
+    private static boolean isSmallInteger(Constant constant) {
+        return constant.type().equals("INTEGER")
+                && constant.number().filter(number -> number.signum() != 0).isPresent();
+    }
+}

@@ -1,0 +1,69 @@
+package skycube.outer.cut;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import skycube.cube.Schema;
+import skycube.outer.tree.Refusal;
+import skycube.sql.Plan;
+import skycube.sql.SqlException;
+
+/** The parts of one query, as its selections add them. Equal parts are one. */
+final class Parts {
+    private static final int MAX_PARTS = 16;
+
+    private final Schema schema;
+    private final List<String> texts = new ArrayList<>();
+    private final Set<String> warnings = new LinkedHashSet<>();
+    private RecordTest.Times times = RecordTest.Times.NONE;
+
+    Parts(Schema schema) {
+        this.schema = schema;
+    }
+
+    /**
+     * Returns the part's number.
+     *
+     * @param place where the query reads the records
+     */
+    int add(Part part, List<String> outputs, JsonNode place) {
+        String sql = part.sql(outputs);
+        try {
+            warnings.addAll(Warnings.of(Plan.compile(schema, sql)));
+        } catch (SqlException e) {
+            if (e.isOverLimit()) {
+                throw e;
+            }
+            throw new Refusal(
+                    place,
+                    "the sites cannot serve this read: "
+                            + String.valueOf(e.getMessage()).replaceFirst("^line \\d+, column \\d+: ", ""));
+        }
+        times = times.or(part.where().passing());
+        int number = Lists.placeOf(sql, texts);
+        if (number >= MAX_PARTS) {
+            throw new Refusal(
+                    place, "a query may read the records in " + MAX_PARTS + " different ways at most; split it");
+        }
+        return number;
+    }
+
+    void warn(String warning) {
+        warnings.add(warning);
+    }
+
+    List<String> texts() {
+        return List.copyOf(texts);
+    }
+
+    List<String> warnings() {
+        return List.copyOf(warnings);
+    }
+
+    /** The booked times of all records that any part lets pass. */
+    RecordTest.Times times() {
+        return times;
+    }
+}

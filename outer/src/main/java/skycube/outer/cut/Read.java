@@ -1,0 +1,81 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.Nodes.selectFrom;
+import static skycube.outer.tree.Trees.contains;
+import static skycube.outer.tree.Trees.isSubquery;
+import static skycube.outer.tree.Trees.namesOf;
+import static skycube.outer.tree.Trees.rewrite;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import skycube.cube.Column;
+import skycube.outer.cut.Relation.Records;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.SqlEngine;
+
+/**
+ * One read of the records, and what DuckDB can tell of the expressions over it.
+ *
+ * @param span the booked times that are asked about, as far as they are known
+ */
+record Read(SqlEngine engine, RecordColumns columns, Records records, RecordTest.Times span) {
+    Optional<Column> columnOf(JsonNode node) {
+        return columns.of(node, records.alias());
+    }
+
+    boolean usesRecords(JsonNode tree) {
+        return contains(tree, node -> columnOf(node).isPresent());
+    }
+
+    /** Whether a site has all that it takes to compute the expression. */
+    boolean needsOnlyTheRecord(JsonNode expression) {
+        return !contains(
+                        expression,
+                        node -> isSubquery(node)
+                                || (namesOf(node).size() > 1 && columnOf(node).isEmpty()))
+                && typeOf(expression, columns.table(records.alias())).isPresent();
+    }
+
+    /** The type of an expression or aggregate. It is empty if that refers to an outer query. */
+    Optional<String> typeOf(JsonNode expression) {
+        UnaryOperator<JsonNode> same = UnaryOperator.identity();
+        return columnOf(expression)
+                .map(RecordColumns::typeOf)
+                .or(() -> typeOf(expression, records.joinedTo(columns.table(records.alias()), same, same)));
+    }
+
+    /** The expression with that value in the place of each of the records' columns. */
+    JsonNode replacing(JsonNode expression, Function<Column, JsonNode> value) {
+        return rewrite(expression, node -> columnOf(node).map(value).orElse(null));
+    }
+
+    /** The expression's value if each of its integers and times is the least, or the greatest, that it can be. */
+    Optional<Constant> valueAtEnd(JsonNode expression, boolean isGreatest) {
+        return engine.evaluate(atEnd(expression, isGreatest));
+    }
+
+    JsonNode atEnd(JsonNode expression, boolean isGreatest) {
+        return replacing(expression, column -> valueAt(column, isGreatest));
+    }
+
+    JsonNode valueAt(Column column, boolean isGreatest) {
+        String value = RecordColumns.literal(column, isGreatest ? RecordColumns.greatest(column) : 0);
+        return engine.template("CAST(" + value + " AS " + RecordColumns.typeOf(column) + ")");
+    }
+
+    /** A test that all records of the span pass or fail is left out, so that equal questions share their view. */
+    RecordTest atLeast(Column column, long value) {
+        boolean isDecided = column.equals(Column.Time.BOOKED) && (value <= span.from() || value >= span.to());
+        return isDecided && span.from() != Long.MIN_VALUE
+                ? RecordTest.of(value <= span.from())
+                : RecordTest.atLeast(column, value);
+    }
+
+    private Optional<String> typeOf(JsonNode expression, JsonNode table) {
+        return engine.describe(selectFrom(List.of(expression), table))
+                .map(columns -> columns.getFirst().type());
+    }
+}

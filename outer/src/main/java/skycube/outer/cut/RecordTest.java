@@ -1,0 +1,111 @@
+package skycube.outer.cut;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import skycube.cube.Column;
+import skycube.outer.tree.Refusal;
+
+/**
+ * A condition on records in the sites' dialect, which is never null.
+ *
+ * @param passing the booked times that a record can have if it passes. Likewise {@code failing}
+ */
+record RecordTest(String sql, Times passing, Times failing) {
+    /** From and before those milliseconds. */
+    record Times(long from, long to) {
+        static final Times ALL = new Times(Long.MIN_VALUE, Long.MAX_VALUE);
+        static final Times NONE = new Times(Long.MAX_VALUE, Long.MIN_VALUE);
+
+        Times and(Times other) {
+            return new Times(Math.max(from, other.from), Math.min(to, other.to));
+        }
+
+        Times or(Times other) {
+            return new Times(Math.min(from, other.from), Math.max(to, other.to));
+        }
+    }
+
+    /** The dialect has no TRUE or FALSE, and no site's name is empty. */
+    static final RecordTest FALSE = new RecordTest("site = ''", Times.NONE, Times.ALL);
+
+    static final RecordTest TRUE = new RecordTest("site <> ''", Times.ALL, Times.NONE);
+
+    /** Nested CASEs can double the text with each level. */
+    private static final int MAX_LENGTH = 1 << 20;
+
+    RecordTest {
+        if (sql.length() > MAX_LENGTH) {
+            throw new Refusal(0, "the query's conditions are too large once they are spelled out; split it");
+        }
+    }
+
+    static RecordTest of(String sql) {
+        return new RecordTest(sql, Times.ALL, Times.ALL);
+    }
+
+    static RecordTest of(boolean holds) {
+        return holds ? TRUE : FALSE;
+    }
+
+    /** @param column an integer or a time */
+    static RecordTest atLeast(Column column, long value) {
+        if (value <= 0 || value > RecordColumns.greatest(column)) {
+            return of(value <= 0);
+        }
+        String sql = RecordColumns.spelled(column) + " >= " + RecordColumns.literal(column, value);
+        return column.equals(Column.Time.BOOKED)
+                ? new RecordTest(sql, new Times(value, Long.MAX_VALUE), new Times(Long.MIN_VALUE, value))
+                : of(sql);
+    }
+
+    static RecordTest anyOf(List<RecordTest> tests) {
+        return join(tests, false);
+    }
+
+    static RecordTest allOf(List<RecordTest> tests) {
+        return join(tests, true);
+    }
+
+    RecordTest and(RecordTest other) {
+        return allOf(List.of(this, other));
+    }
+
+    RecordTest or(RecordTest other) {
+        return anyOf(List.of(this, other));
+    }
+
+    RecordTest not() {
+        if (equals(TRUE) || equals(FALSE)) {
+            return of(equals(FALSE));
+        }
+        return new RecordTest(sql.startsWith("NOT ") ? sql.substring("NOT ".length()) : "NOT " + sql, failing, passing);
+    }
+
+    /** The clause that limits an aggregate to these records, with the space before it. */
+    String asFilter() {
+        return equals(TRUE) ? "" : " FILTER (WHERE " + sql + ")";
+    }
+
+    private static RecordTest join(List<RecordTest> tests, boolean all) {
+        List<RecordTest> terms =
+                tests.stream().filter(test -> !test.equals(of(all))).distinct().toList();
+        if (terms.contains(of(!all))
+                || (terms.size() == 2 && terms.getFirst().not().equals(terms.getLast()))) {
+            return of(!all);
+        }
+        if (terms.size() <= 1) {
+            return terms.isEmpty() ? of(all) : terms.getFirst();
+        }
+        return new RecordTest(
+                terms.stream().map(RecordTest::sql).collect(joining(all ? " AND " : " OR ", "(", ")")),
+                terms.stream()
+                        .map(RecordTest::passing)
+                        .reduce(all ? Times::and : Times::or)
+                        .orElseThrow(),
+                terms.stream()
+                        .map(RecordTest::failing)
+                        .reduce(all ? Times::or : Times::and)
+                        .orElseThrow());
+    }
+}

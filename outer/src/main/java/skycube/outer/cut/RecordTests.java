@@ -1,0 +1,284 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.Nodes.comparison;
+import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.Trees.castTypeOf;
+import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.contains;
+import static skycube.outer.tree.Trees.functionOf;
+import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.same;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import skycube.cube.Column;
+import skycube.duckdb.Quoting;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.SqlEngine;
+
+/**
+ * Translates conditions on a record into the sites' dialect. A condition on a CASE, or on anything else that falls into
+ * {@link Pieces}, is translated for each piece.
+ */
+final class RecordTests {
+    /** The records for which a condition is true, and those for which it is null. */
+    record Outcome(RecordTest whenTrue, RecordTest whenNull) {
+        static Outcome of(RecordTest whenTrue) {
+            return new Outcome(whenTrue, RecordTest.FALSE);
+        }
+
+        RecordTest whenFalse() {
+            return whenTrue.not().and(whenNull.not());
+        }
+
+        Outcome not() {
+            return new Outcome(whenFalse(), whenNull);
+        }
+    }
+
+    static final Map<String, String> COMPARISONS = Map.of(
+            "COMPARE_EQUAL", "=",
+            "COMPARE_NOTEQUAL", "<>",
+            "COMPARE_LESSTHAN", "<",
+            "COMPARE_GREATERTHAN", ">",
+            "COMPARE_LESSTHANOREQUALTO", "<=",
+            "COMPARE_GREATERTHANOREQUALTO", ">=");
+
+    /** For an IN that the dialect cannot take as a list. */
+    private static final int MAX_SEPARATE_VALUES = 64;
+
+    private final Read read;
+    private final SqlEngine engine;
+    private final Monotone monotone;
+    private final Pieces pieces;
+
+    RecordTests(Read read) {
+        this.read = read;
+        engine = read.engine();
+        monotone = new Monotone(read);
+        pieces = new Pieces(read, this);
+    }
+
+    Pieces pieces() {
+        return pieces;
+    }
+
+    /** The records that a WHERE or FILTER lets pass. It is empty if the dialect cannot say. */
+    Optional<RecordTest> passing(JsonNode condition) {
+        return outcome(condition).map(Outcome::whenTrue);
+    }
+
+    Optional<Outcome> outcome(JsonNode condition) {
+        if (Constant.isConstant(condition)) {
+            return engine.evaluate(engine.cast(condition, "BOOLEAN"))
+                    .map(value -> new Outcome(
+                            RecordTest.of("true".equals(value.text())), RecordTest.of(value.text() == null)));
+        }
+        return Pieces.isChoice(condition) ? forEachPiece(condition, value -> value) : ofOperator(condition);
+    }
+
+    /** It is empty for what is no test at all, too. */
+    Optional<Outcome> ofOperator(JsonNode node) {
+        List<JsonNode> operands = childrenOf(node);
+        return switch (node.get("type").asText()) {
+            case "CONJUNCTION_AND" -> all(operands);
+            case "CONJUNCTION_OR" -> any(operands);
+            case "OPERATOR_NOT" -> outcome(operands.getFirst()).map(Outcome::not);
+            case "OPERATOR_IS_NOT_NULL" -> isNotNull(operands.getFirst());
+            case "OPERATOR_IS_NULL" -> isNotNull(operands.getFirst()).map(Outcome::not);
+            case "COMPARE_IN" -> in(operands);
+            case "COMPARE_NOT_IN" -> in(operands).map(Outcome::not);
+            case "COMPARE_BETWEEN" -> all(between(node));
+            case "COMPARE_NOT_DISTINCT_FROM" -> isNotDistinct(node);
+            case "COMPARE_DISTINCT_FROM" -> isNotDistinct(node).map(Outcome::not);
+            case "FUNCTION" -> textFunction(node);
+            default -> COMPARISONS.containsKey(node.get("type").asText()) ? compare(node) : Optional.empty();
+        };
+    }
+
+    static List<JsonNode> between(JsonNode node) {
+        return List.of(
+                comparison("COMPARE_GREATERTHANOREQUALTO", node.get("input"), node.get("lower")),
+                comparison("COMPARE_LESSTHANOREQUALTO", node.get("input"), node.get("upper")));
+    }
+
+    private Optional<Outcome> all(List<JsonNode> terms) {
+        return Lists.eachOrNone(terms, this::outcome)
+                .map(outcomes -> anyOf(outcomes.stream().map(Outcome::not).toList(), true));
+    }
+
+    private Optional<Outcome> any(List<JsonNode> terms) {
+        return Lists.eachOrNone(terms, this::outcome).map(outcomes -> anyOf(outcomes, false));
+    }
+
+    private static Outcome anyOf(List<Outcome> terms, boolean negated) {
+        RecordTest whenTrue =
+                RecordTest.anyOf(terms.stream().map(Outcome::whenTrue).toList());
+        RecordTest whenNull =
+                RecordTest.anyOf(terms.stream().map(Outcome::whenNull).toList()).and(whenTrue.not());
+        return negated
+                ? new Outcome(
+                        RecordTest.allOf(terms.stream().map(Outcome::whenFalse).toList()), whenNull)
+                : new Outcome(whenTrue, whenNull);
+    }
+
+    private Optional<Outcome> isNotNull(JsonNode subject) {
+        return pieces.of(subject).map(Pieces.Split::whereDefined).map(Outcome::of);
+    }
+
+    private Optional<Outcome> isNotDistinct(JsonNode node) {
+        if (engine.evaluate(node.get("right")).orElse(null) instanceof Constant constant) {
+            return constant.text() == null
+                    ? isNotNull(node.get("left")).map(Outcome::not)
+                    : passing(with(node, "type", "COMPARE_EQUAL")).map(Outcome::of);
+        }
+        return Optional.empty();
+    }
+
+    private Optional<Outcome> in(List<JsonNode> operands) {
+        JsonNode subject = operands.getFirst();
+        List<JsonNode> values = operands.subList(1, operands.size());
+        return read.columnOf(pieces.bare(subject))
+                .flatMap(column -> Lists.eachOrNone(values, value -> literalFor(column, value))
+                        .map(literals -> RecordColumns.spelled(column) + " IN (" + String.join(", ", literals) + ")"))
+                .map(sql -> Outcome.of(RecordTest.of(sql)))
+                .or(() -> values.size() > MAX_SEPARATE_VALUES || !haveLikeTypes(values)
+                        ? Optional.empty()
+                        : any(values.stream()
+                                .map(value -> comparison("COMPARE_EQUAL", subject, value))
+                                .toList()));
+    }
+
+    /** DuckDB casts all values of a list to one type, so numbers among texts would change what the texts mean. */
+    private boolean haveLikeTypes(List<JsonNode> values) {
+        return values.stream()
+                        .flatMap(value -> engine.evaluate(value).stream())
+                        .filter(value -> value.text() != null)
+                        .map(value -> value.varchar().isPresent())
+                        .distinct()
+                        .count()
+                <= 1;
+    }
+
+    /** A constant that the dialect compares with that column just as DuckDB does. */
+    private Optional<String> literalFor(Column column, JsonNode constant) {
+        if (column instanceof Column.Time || contains(constant, node -> is(node, "COLLATE"))) {
+            return Optional.empty();
+        }
+        return engine.evaluate(constant)
+                .flatMap(value -> column.type() == Column.Type.TEXT
+                        ? value.varchar().map(Quoting::literal)
+                        : Optional.ofNullable(value.text()).filter(_ -> Constant.isIntegerType(value.type())));
+    }
+
+    private Optional<Outcome> compare(JsonNode node) {
+        String side = Constant.isConstant(node.get("right")) ? "left" : "right";
+        JsonNode constant = node.get(side.equals("left") ? "right" : "left");
+        if (!Constant.isConstant(constant)) {
+            return Optional.empty();
+        }
+        if (engine.evaluate(constant).filter(value -> value.text() == null).isPresent()) {
+            return Optional.of(new Outcome(RecordTest.FALSE, RecordTest.TRUE));
+        }
+        return forEachPiece(
+                withoutIntegerCast(node.get(side), constant),
+                value -> with(node, side, value),
+                value -> compareValue(with(node, side, value), value, constant));
+    }
+
+    /** DuckDB casts the constant instead of the column, so the comparison does not fail for a value that is too large. */
+    private JsonNode withoutIntegerCast(JsonNode subject, JsonNode constant) {
+        boolean isMoved = Constant.isIntegerType(castTypeOf(subject))
+                && !subject.get("try_cast").asBoolean()
+                && read.columnOf(subject.get("child"))
+                        .filter(column -> RecordColumns.typeOf(column).equals("BIGINT"))
+                        .isPresent()
+                && engine.evaluate(constant)
+                        .filter(value -> Constant.isIntegerType(value.type()))
+                        .isPresent();
+        return isMoved ? subject.get("child") : subject;
+    }
+
+    /** @param node a comparison of the value, which is never null, with the constant */
+    private Optional<RecordTest> compareValue(JsonNode node, JsonNode value, JsonNode constant) {
+        String type = node.get("type").asText();
+        if (type.equals("COMPARE_NOTEQUAL")) {
+            return compareValue(with(node, "type", "COMPARE_EQUAL"), value, constant)
+                    .map(RecordTest::not);
+        }
+        Optional<RecordTest> direct = read.columnOf(value)
+                .flatMap(column -> literalFor(column, constant).map(literal -> {
+                    List<String> sides = List.of(RecordColumns.spelled(column), literal);
+                    return RecordTest.of(String.join(
+                            " " + COMPARISONS.get(type) + " ",
+                            same(node.get("left"), value) ? sides : sides.reversed()));
+                }));
+        if (!type.equals("COMPARE_EQUAL")) {
+            return direct.or(() -> monotone.columnOf(value).flatMap(column -> monotone.where(node, column)));
+        }
+        return direct.or(() -> pieces.digitsOf(value)
+                        .flatMap(column -> engine.evaluate(constant)
+                                .flatMap(Constant::varchar)
+                                .filter(text -> text.matches("\\d+"))
+                                .flatMap(digits -> TextTests.onDigits(column, digits))))
+                .or(() -> Lists.eachOrNone(
+                                List.of("COMPARE_GREATERTHANOREQUALTO", "COMPARE_LESSTHANOREQUALTO"),
+                                half -> monotone.columnOf(value)
+                                        .flatMap(column -> monotone.where(with(node, "type", half), column)))
+                        .map(RecordTest::allOf));
+    }
+
+    private Optional<Outcome> textFunction(JsonNode call) {
+        List<JsonNode> arguments = childrenOf(call);
+        if (arguments.size() != 2 || contains(call, node -> is(node, "COLLATE"))) {
+            return Optional.empty();
+        }
+        return engine.evaluate(arguments.getLast())
+                .flatMap(Constant::varchar)
+                .flatMap(constant -> TextTests.patterns(functionOf(call), constant))
+                .flatMap(patterns -> forEachPiece(
+                        arguments.getFirst(),
+                        value -> with(call, "children", List.of(value, arguments.getLast())),
+                        value -> Lists.eachOrNone(patterns, pattern -> like(value, pattern))
+                                .map(RecordTest::anyOf)
+                                .map(test -> functionOf(call).equals("!~~") ? test.not() : test)));
+    }
+
+    private Optional<RecordTest> like(JsonNode value, String pattern) {
+        return read.columnOf(value)
+                .map(column -> RecordTest.of(RecordColumns.spelled(column) + " LIKE " + Quoting.literal(pattern)))
+                .or(() -> pieces.digitsOf(value).flatMap(column -> TextTests.onDigits(column, pattern)));
+    }
+
+    private Optional<Outcome> forEachPiece(JsonNode subject, UnaryOperator<JsonNode> condition) {
+        return forEachPiece(subject, condition, _ -> Optional.empty());
+    }
+
+    /**
+     * @param condition makes the condition on one piece's value. It is null if the value is
+     * @param test translates that condition for a value that is not constant
+     */
+    private Optional<Outcome> forEachPiece(
+            JsonNode subject, UnaryOperator<JsonNode> condition, Function<JsonNode, Optional<RecordTest>> test) {
+        return pieces.of(subject)
+                .flatMap(all -> Lists.eachOrNone(
+                                all.pieces(),
+                                piece -> (Constant.isConstant(piece.value())
+                                                ? outcome(condition.apply(piece.value()))
+                                                : test.apply(piece.value()).map(Outcome::of))
+                                        .map(outcome -> new Outcome(
+                                                piece.when().and(outcome.whenTrue()),
+                                                piece.when().and(outcome.whenNull()))))
+                        .map(outcomes -> new Outcome(
+                                RecordTest.anyOf(
+                                        outcomes.stream().map(Outcome::whenTrue).toList()),
+                                RecordTest.anyOf(outcomes.stream()
+                                                .map(Outcome::whenNull)
+                                                .toList())
+                                        .or(all.whereDefined().not()))));
+    }
+}

@@ -1,0 +1,137 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.Trees.containsOwn;
+import static skycube.outer.tree.Trees.isUnnest;
+import static skycube.outer.tree.Trees.isWindow;
+import static skycube.outer.tree.Trees.member;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** A table or query that reads the records directly. Each expression in it is spelled out over the records' own columns. */
+sealed interface Relation {
+    /**
+     * Records after projections, filters and joins with other tables.
+     *
+     * @param alias it qualifies the records' own columns in all expressions, and no other read has it
+     * @param order the sorts of a subquery's ORDER BY, which matter only to a LIMIT around it
+     * @param place where the query names the records
+     */
+    record Records(
+            String alias,
+            List<Field> fields,
+            List<JsonNode> filters,
+            List<Join> joins,
+            List<JsonNode> order,
+            JsonNode place)
+            implements Relation {
+        Records withFields(List<Field> others) {
+            return new Records(alias, others, filters, joins, order, place);
+        }
+
+        Records filteredBy(List<JsonNode> more) {
+            return new Records(
+                    alias,
+                    fields,
+                    Stream.concat(filters.stream(), more.stream()).toList(),
+                    joins,
+                    order,
+                    place);
+        }
+
+        /** The table that the records' columns and the joined ones come from, with that table in the records' place. */
+        JsonNode joinedTo(JsonNode table, UnaryOperator<JsonNode> condition, UnaryOperator<JsonNode> other) {
+            JsonNode joined = table;
+            for (Join join : joins) {
+                joined = with(
+                        with(join.node(), "left", joined),
+                        "right",
+                        other.apply(join.node().get("right")));
+                joined = with(
+                        joined,
+                        "condition",
+                        member(join.node(), "condition").map(condition).orElse(null));
+            }
+            return joined;
+        }
+    }
+
+    /**
+     * @param node a JOIN whose left side is to be replaced. The condition of an inner one has moved to the filters
+     * @param matchesOnce whether no record finds more than one partner
+     */
+    record Join(JsonNode node, boolean matchesOnce) {
+        boolean keepsEveryRecord() {
+            return node.get("join_type").asText().equals("LEFT");
+        }
+    }
+
+    /**
+     * A SELECT that ends the records' way: it aggregates them, or lists the first few.
+     *
+     * @param groupSets as in DuckDB's tree: lists of places in {@code groups}
+     * @param order the sorts that come before the limit
+     * @param laterOrder those of a query around it, which sorts what the limit has left
+     */
+    record Selection(
+            Records records,
+            boolean aggregates,
+            List<Field> items,
+            List<JsonNode> groups,
+            JsonNode groupSets,
+            List<JsonNode> having,
+            Optional<JsonNode> qualify,
+            Optional<JsonNode> distinct,
+            List<JsonNode> order,
+            Optional<JsonNode> limit,
+            List<JsonNode> laterOrder)
+            implements Relation {
+
+        /** All that is computed from the groups. */
+        Stream<JsonNode> expressions() {
+            return Stream.of(
+                            Field.values(items),
+                            having,
+                            qualify.stream().toList(),
+                            distinct.stream().toList(),
+                            order,
+                            laterOrder)
+                    .flatMap(List::stream);
+        }
+
+        /** The same with all that is computed from the groups rewritten. */
+        Selection rewritten(UnaryOperator<JsonNode> rule) {
+            UnaryOperator<List<JsonNode>> each =
+                    trees -> trees.stream().map(rule).toList();
+            return new Selection(
+                    records,
+                    aggregates,
+                    items.stream()
+                            .map(item -> new Field(item.table(), item.name(), rule.apply(item.value())))
+                            .toList(),
+                    groups,
+                    groupSets,
+                    each.apply(having),
+                    qualify.map(rule),
+                    distinct.map(rule),
+                    each.apply(order),
+                    limit,
+                    each.apply(laterOrder));
+        }
+
+        boolean hasPlainGroups() {
+            return groupSets.size() <= 1;
+        }
+
+        /** Whether each group that passes HAVING gives exactly one row, without regard to the other groups. */
+        boolean treatsGroupsApart() {
+            return qualify.isEmpty()
+                    && distinct.isEmpty()
+                    && expressions().noneMatch(value -> containsOwn(value, node -> isWindow(node) || isUnnest(node)));
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package skycube.outer.cut;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The outer SQL that stands for one selection.
+ *
+ * @param query it is empty if the selection's part is the whole query
+ * @param bounds one for each column of a whole query, and otherwise none
+ */
+record Replacement(Optional<JsonNode> query, List<ColumnBounds> bounds, Cut.Membership membership) {
+    /** See {@link Cut.Output}. */
+    record ColumnBounds(Cut.Bounds kind, int partColumn) {
+        static ColumnBounds of(Cut.Bounds kind) {
+            return new ColumnBounds(kind, -1);
+        }
+    }
+}

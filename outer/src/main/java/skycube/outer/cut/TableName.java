@@ -1,0 +1,9 @@
+package skycube.outer.cut;
+
+/** @param schema empty if the query names none */
+public record TableName(String schema, String name) {
+    @Override
+    public String toString() {
+        return schema.isEmpty() ? name : schema + "." + name;
+    }
+}

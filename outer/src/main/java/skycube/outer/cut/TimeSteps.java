@@ -1,0 +1,199 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.Nodes.integer;
+import static skycube.outer.tree.Trees.castTypeOf;
+import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.functionOf;
+import static skycube.outer.tree.Trees.lower;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import skycube.cube.Column;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.SqlEngine;
+
+/**
+ * Finds the coarsest steps of time from which an expression can be computed, so that sites need not send every millisecond.
+ * All steps are counted from DuckDB's origin for {@code time_bucket}, a Monday at midnight.
+ */
+record TimeSteps(Read read) {
+    /** @param isOneToOne whether no two steps give the expression the same value */
+    record Steps(Column.Time time, long millis, boolean isOneToOne) {}
+
+    /**
+     * A time, or a count of units since the epoch, that is a time column shifted by whole multiples of the grain.
+     *
+     * @param grain 0 if it is not shifted
+     * @param unit the milliseconds in one unit, or 0 for a time
+     */
+    private record Shifted(Column.Time time, long grain, long unit) {}
+
+    private static final long ORIGIN = 946_857_600_000L;
+    private static final long SECOND = 1_000;
+    private static final long MINUTE = 60 * SECOND;
+    private static final long HOUR = 60 * MINUTE;
+    private static final long DAY = 24 * HOUR;
+
+    /** Every time zone's offset, and each time at which it changes, is a multiple of this. */
+    private static final long ZONE_GRAIN = 15 * MINUTE;
+
+    private static final Map<String, Long> UNITS =
+            Map.of("second", SECOND, "minute", MINUTE, "hour", HOUR, "day", DAY, "week", 7 * DAY);
+
+    private static final Pattern OF_THE_DAY = Pattern.compile(
+            "day(of(week|month|year)|name)?|dow|doy|isodow|week(day|ofyear)?|yearweek|month(name)?|quarter|(iso)?year|decade|century|last_day");
+
+    /** The length of a constant interval, unless it has months or parts of a millisecond. */
+    static OptionalLong millisOf(JsonNode interval, SqlEngine engine) {
+        JsonNode millis = engine.template(
+                "if(month(_0) = 0 AND year(_0) = 0 AND epoch_us(_0) % 1000 = 0, epoch_us(_0) // 1000, NULL)",
+                engine.cast(interval, "INTERVAL"));
+        return engine.evaluate(millis).flatMap(Constant::number).stream()
+                .mapToLong(BigDecimal::longValue)
+                .findFirst();
+    }
+
+    static long gcd(long one, long other) {
+        return BigInteger.valueOf(one).gcd(BigInteger.valueOf(other)).longValue();
+    }
+
+    /** The steps of which the node is a function, if it rounds a time or takes a field of it. */
+    Optional<Steps> of(JsonNode node) {
+        List<JsonNode> arguments = childrenOf(node);
+        if (castTypeOf(node).equals("DATE")) {
+            return steps(node.get("child"), DAY, true);
+        }
+        if (arguments.isEmpty()) {
+            return Optional.empty();
+        }
+        return switch (functionOf(node)) {
+            case "date_trunc", "datetrunc" -> ofUnit(textOf(arguments.getFirst()), arguments.getLast(), true);
+            case "date_part", "datepart" -> ofUnit(textOf(arguments.getFirst()), arguments.getLast(), false);
+            case "time_bucket" -> ofBucket(arguments);
+            case "strftime" -> ofFormat(textOf(arguments.getLast()), arguments.getFirst());
+            case "floor" ->
+                functionOf(arguments.getFirst()).equals("/")
+                        ? ofQuotient(childrenOf(arguments.getFirst()))
+                        : ofQuotient(List.of(arguments.getFirst(), integer(1)));
+            case "//" -> read.typeOf(node).filter(Constant::isIntegerType).flatMap(_ -> ofQuotient(arguments));
+            case "date" -> steps(arguments.getFirst(), DAY, true);
+            default -> arguments.size() == 1 ? ofUnit(functionOf(node), arguments.getFirst(), false) : Optional.empty();
+        };
+    }
+
+    private Optional<Steps> ofUnit(String name, JsonNode time, boolean truncates) {
+        String unit = lower(name).replaceFirst("s$", "");
+        if (UNITS.get(unit) instanceof Long millis) {
+            return steps(time, millis, truncates);
+        }
+        return OF_THE_DAY.matcher(unit).matches() ? steps(time, DAY, false) : Optional.empty();
+    }
+
+    private Optional<Steps> ofBucket(List<JsonNode> arguments) {
+        if (!Constant.isConstant(arguments.getFirst()) || arguments.size() != 2) {
+            return Optional.empty();
+        }
+        OptionalLong width = millisOf(arguments.getFirst(), read.engine());
+        boolean isMonths = read.engine()
+                .evaluate(arguments.getFirst())
+                .map(Constant::text)
+                .filter(text -> text.matches("[\\d ]+(year|month)s?"))
+                .isPresent();
+        return isMonths ? steps(arguments.getLast(), DAY, false) : steps(arguments.getLast(), width.orElse(0), true);
+    }
+
+    private Optional<Steps> ofFormat(String format, JsonNode time) {
+        String fields = format.replace("%%", "").replace("%-", "%");
+        long millis =
+                Map.of("[^YymdejaAbBwuUWVGHIpMSx]", 1L, "S", SECOND, "M", MINUTE, "[HIp]", HOUR).entrySet().stream()
+                        .filter(field -> Pattern.compile("%" + field.getKey())
+                                .matcher(fields)
+                                .find())
+                        .mapToLong(Map.Entry::getValue)
+                        .min()
+                        .orElse(DAY);
+        return format.isEmpty() ? Optional.empty() : steps(time, millis, false);
+    }
+
+    /** Dashboards write steps as {@code floor(epoch(ts) / 60)}. */
+    private Optional<Steps> ofQuotient(List<JsonNode> operands) {
+        return shifted(operands.getFirst())
+                .filter(count -> count.unit > 0)
+                .flatMap(count -> read.engine()
+                        .evaluate(operands.getLast())
+                        .flatMap(Constant::number)
+                        .filter(divisor -> divisor.signum() > 0
+                                && divisor.stripTrailingZeros().scale() <= 0
+                                && divisor.doubleValue() < 1e12)
+                        .map(divisor -> divisor.longValue() * count.unit)
+                        .map(width -> within(count, width, gcd(width, ORIGIN), true)));
+    }
+
+    private Optional<Steps> steps(JsonNode time, long width, boolean isOneToOne) {
+        return width <= 0
+                ? Optional.empty()
+                : shifted(time).filter(found -> found.unit == 0).map(found -> within(found, width, width, isOneToOne));
+    }
+
+    /** @param aligned the longest steps from the origin that never straddle one of that width */
+    private static Steps within(Shifted time, long width, long aligned, boolean isOneToOne) {
+        long millis = gcd(aligned, time.grain);
+        return new Steps(time.time, millis, isOneToOne && millis == width && time.grain == 0);
+    }
+
+    private Optional<Shifted> shifted(JsonNode node) {
+        List<JsonNode> arguments = childrenOf(node);
+        if (read.columnOf(node).orElse(null) instanceof Column.Time time) {
+            return Optional.of(new Shifted(time, 0, 0));
+        }
+        if (castTypeOf(node).matches("TIMESTAMP( WITH TIME ZONE)?")) {
+            return shifted(node.get("child"));
+        }
+        return switch (functionOf(node)) {
+            case "epoch" -> counted(arguments.getFirst(), SECOND);
+            case "epoch_ms" -> counted(arguments.getFirst(), 1);
+            case "date_part", "datepart" ->
+                textOf(arguments.getFirst()).equalsIgnoreCase("epoch")
+                        ? counted(arguments.getLast(), SECOND)
+                        : Optional.empty();
+            case "timezone" ->
+                arguments.size() == 2 && !textOf(arguments.getFirst()).isEmpty()
+                        ? shiftedBy(
+                                arguments.getLast(),
+                                textOf(arguments.getFirst()).equalsIgnoreCase("UTC") ? 0 : ZONE_GRAIN)
+                        : Optional.empty();
+            case "+", "-" ->
+                arguments.size() == 2
+                                && read.engine()
+                                        .evaluate(arguments.getLast())
+                                        .filter(value -> value.type().equals("INTERVAL"))
+                                        .isPresent()
+                        ? millisOf(arguments.getLast(), read.engine()).stream()
+                                .boxed()
+                                .findFirst()
+                                .flatMap(shift -> shiftedBy(arguments.getFirst(), shift))
+                        : Optional.empty();
+            default -> Optional.empty();
+        };
+    }
+
+    private Optional<Shifted> counted(JsonNode time, long unit) {
+        return shifted(time).filter(found -> found.unit == 0).map(found -> new Shifted(found.time, found.grain, unit));
+    }
+
+    private Optional<Shifted> shiftedBy(JsonNode time, long millis) {
+        return shifted(time)
+                .filter(found -> found.unit == 0)
+                .map(found -> new Shifted(found.time, gcd(found.grain, millis), 0));
+    }
+
+    private String textOf(JsonNode constant) {
+        return read.engine().evaluate(constant).flatMap(Constant::varchar).orElse("");
+    }
+}

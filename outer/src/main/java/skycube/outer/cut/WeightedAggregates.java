@@ -1,0 +1,210 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.Nodes.aliased;
+import static skycube.outer.tree.Nodes.ascending;
+import static skycube.outer.tree.Nodes.orderBy;
+import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.functionOf;
+import static skycube.outer.tree.Trees.isExpression;
+import static skycube.outer.tree.Trees.member;
+import static skycube.outer.tree.Trees.rewriteChildren;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.SqlEngine;
+import skycube.outer.tree.Trees;
+
+/**
+ * Computes the aggregates for which sites have no totals. Their arguments cross as further keys, and each of the part's rows
+ * weighs as much as it has records.
+ */
+final class WeightedAggregates {
+    private static final Set<String> IGNORE_WEIGHTS =
+            Set.of("bool_or", "bool_and", "bit_or", "bit_and", "first", "last", "any_value", "arbitrary");
+    private static final Pattern EXTREME = Pattern.compile("min|max");
+    private static final Pattern EXTREME_BY = Pattern.compile("arg_?(min|max).*|(min|max)_by");
+
+    private static final Map<String, String> SPREADS = Map.of(
+            "var_pop", "_0 / _1",
+            "var_samp", "_0 / (_1 - 1)",
+            "variance", "_0 / (_1 - 1)",
+            "stddev_pop", "sqrt(_0 / _1)",
+            "stddev_samp", "sqrt(_0 / (_1 - 1))",
+            "stddev", "sqrt(_0 / (_1 - 1))");
+
+    private final Read read;
+    private final SqlEngine engine;
+    private final RecordTests tests;
+    private final GroupTable table;
+    /** The columns that are grouped by. It is empty for grouping sets, over which no window can be partitioned. */
+    private final Optional<List<JsonNode>> partition;
+
+    WeightedAggregates(Read read, RecordTests tests, GroupTable table, Optional<List<JsonNode>> partition) {
+        this.read = read;
+        this.tests = tests;
+        this.table = table;
+        this.partition = partition;
+        engine = read.engine();
+    }
+
+    /** What the hub needs of each record to compute the aggregate. */
+    static List<JsonNode> inputsOf(JsonNode call, RecordTests tests) {
+        Optional<JsonNode> filter = member(call, "filter")
+                .filter(condition -> tests.passing(condition).isEmpty());
+        return Lists.concat(
+                List.of(call.get("children"), call.get("order_bys")),
+                filter.stream().toList());
+    }
+
+    /** Whether the aggregate has no weighted form, so that it must see each record. */
+    boolean needsEachRecord(JsonNode call) {
+        return !ignoresWeights(call) && weighted(call).isEmpty();
+    }
+
+    JsonNode of(JsonNode call) {
+        if (ignoresWeights(call)) {
+            return filtered(ordered(call), engine.template("_0 > 0", weightOf(call)));
+        }
+        return weighted(call).orElseGet(() -> filtered(call, engine.template("_0 < _1", table.copy(), weightOf(call))));
+    }
+
+    /** The sum of a column over the part's rows, each taken once. */
+    JsonNode sumOnce(JsonNode value) {
+        return engine.template(table.repeatsRows() ? "sum(_0) FILTER (WHERE _1 = 0)" : "sum(_0)", value, table.copy());
+    }
+
+    private static boolean ignoresWeights(JsonNode call) {
+        String name = functionOf(call);
+        int arguments = childrenOf(call).size();
+        return call.get("distinct").asBoolean()
+                || IGNORE_WEIGHTS.contains(name)
+                || (EXTREME.matcher(name).matches() && arguments == 1)
+                || (EXTREME_BY.matcher(name).matches() && arguments == 2);
+    }
+
+    /** A list of distinct values has them in ascending order, unless the query gives another. */
+    private static JsonNode ordered(JsonNode call) {
+        return Analyzer.needsOrder(call)
+                ? with(
+                        call,
+                        "order_bys",
+                        orderBy(List.of(ascending(childrenOf(call).getFirst()))))
+                : call;
+    }
+
+    /** The same call over the table's columns, for the rows that pass the condition. */
+    private JsonNode filtered(JsonNode call, JsonNode condition) {
+        Trees.Rule columns =
+                node -> isExpression(node) ? (Constant.isConstant(node) ? node : table.value(aliased(node, ""))) : null;
+        return with(rewriteChildren(with(call, "filter", (JsonNode) null), columns), "filter", condition);
+    }
+
+    /** How many of a row's records pass the call's FILTER. */
+    private JsonNode weightOf(JsonNode call) {
+        Optional<JsonNode> filter = member(call, "filter");
+        return filter.map(tests::passing)
+                .orElse(Optional.of(RecordTest.TRUE))
+                .map(test -> table.total(Total.count(test)))
+                .orElseGet(() -> engine.template(
+                        "if(_0, _1, 0)", table.value(filter.orElseThrow()), table.total(Total.count(RecordTest.TRUE))));
+    }
+
+    private Optional<JsonNode> weighted(JsonNode call) {
+        String name = functionOf(call);
+        if (childrenOf(call).isEmpty()) {
+            return Optional.of(count(weightOf(call)));
+        }
+        Optional<Percentile> percentile = Percentile.of(call, read);
+        JsonNode argument =
+                percentile.map(Percentile::value).orElse(childrenOf(call).getFirst());
+        JsonNode value = table.value(name.equals("countif") ? engine.cast(argument, "BOOLEAN") : argument);
+        JsonNode weight = engine.template("if(_0 IS NULL, 0, _1)", value, weightOf(call));
+        if (name.equals("count")) {
+            return Optional.of(count(weight));
+        }
+        return read.typeOf(call)
+                .flatMap(type -> read.typeOf(argument)
+                        .flatMap(argumentType -> percentile.isPresent()
+                                ? percentiles(percentile.get(), value, weight, argumentType)
+                                : moment(name, value, weight, name.equals("countif") ? "BOOLEAN" : argumentType))
+                        .map(result -> engine.cast(result, type)));
+    }
+
+    private JsonNode count(JsonNode weight) {
+        return engine.template("CAST(coalesce(_0, 0) AS BIGINT)", sumOnce(weight));
+    }
+
+    private Optional<JsonNode> moment(String name, JsonNode value, JsonNode weight, String type) {
+        if (!Constant.isNumberType(type) && !type.equals("BOOLEAN")) {
+            return Optional.empty();
+        }
+        JsonNode number = type.startsWith("DECIMAL")
+                ? value
+                : engine.cast(value, type.matches("FLOAT|DOUBLE") ? "DOUBLE" : "HUGEINT");
+        JsonNode product = engine.template("_0 * CAST(nullif(_1, 0) AS HUGEINT)", number, weight);
+        return switch (name) {
+            case "sum", "countif", "fsum", "kahan_sum", "sumkahan" -> Optional.of(sumOnce(product));
+            case "avg", "favg" -> Optional.of(engine.template("_0 / _1", sumOnce(product), sumOnce(weight)));
+            default ->
+                Optional.ofNullable(SPREADS.get(name))
+                        .flatMap(formula -> partition.map(groups -> {
+                            JsonNode mean = engine.template(
+                                    "_0 / _1",
+                                    over("sum(_0) OVER ()", product, groups),
+                                    over("sum(_0) OVER ()", weight, groups));
+                            JsonNode squares =
+                                    sumOnce(engine.template("pow(_0 - _1, 2) * nullif(_2, 0)", number, mean, weight));
+                            return engine.template(formula, squares, sumOnce(weight));
+                        }));
+        };
+    }
+
+    /** A value has a rank if the weights up to it, in ascending order, reach that rank. */
+    private Optional<JsonNode> percentiles(Percentile percentile, JsonNode value, JsonNode weight, String type) {
+        if (partition.isEmpty()
+                || (percentile.isContinuous() && !Constant.isIntegerType(type) && !type.equals("DOUBLE"))) {
+            return Optional.empty();
+        }
+        JsonNode running = engine.template("sum(_0) OVER (ORDER BY _1)", weight, value);
+        JsonNode upTo = table.window(with(running, "partitions", partition.get()));
+        JsonNode count = over("sum(_0) OVER ()", weight, partition.get());
+        List<JsonNode> values = percentile.fractions().stream()
+                .map(fraction -> engine.template(
+                        percentileTemplate(fraction, percentile.isContinuous()), value, weight, upTo, count))
+                .toList();
+        return Optional.of(
+                percentile.isList()
+                        ? engine.template(
+                                "if(sum(_0) > 0, _1, NULL)",
+                                weight,
+                                with(engine.template("list_value()"), "children", values))
+                        : values.getFirst());
+    }
+
+    /** Its arguments are the value, its weight, the weights up to it, and those of its whole group. */
+    private static String percentileTemplate(BigDecimal fraction, boolean isContinuous) {
+        String share = fraction.abs().toPlainString();
+        UnaryOperator<String> at = rank -> "min(_0) FILTER (WHERE _1 > 0 AND _2 >= "
+                + (fraction.signum() < 0 ? "_3 + 1 - " : "") + "(" + rank + "))";
+        if (!isContinuous) {
+            return at.apply("greatest(1, ceil(_3 * " + share + "))");
+        }
+        String place = "(CAST(%s - 1 AS DOUBLE) * CAST(" + share + " AS DOUBLE))";
+        String before = at.apply("1 + floor(" + place.formatted("_3") + ")");
+        String after = at.apply("1 + ceil(" + place.formatted("_3") + ")");
+        String between = "(%1$s - floor(%1$s))".formatted(place.formatted("max(_3)"));
+        return "if(%3$s = 0, CAST(%1$s AS DOUBLE), %1$s * (1 - %3$s) + %2$s * %3$s)".formatted(before, after, between);
+    }
+
+    private JsonNode over(String window, JsonNode value, List<JsonNode> groups) {
+        return table.window(with(engine.template(window, value), "partitions", groups));
+    }
+}

@@ -1,0 +1,159 @@
+package skycube.outer.tree;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static skycube.outer.tree.Nodes.aliased;
+import static skycube.outer.tree.Nodes.noTable;
+import static skycube.outer.tree.Nodes.selectFrom;
+import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.namesOf;
+import static skycube.outer.tree.Trees.ofBoundedSize;
+import static skycube.outer.tree.Trees.rewrite;
+import static skycube.outer.tree.Trees.visit;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import skycube.duckdb.DuckDbException;
+import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.Quoting;
+import skycube.duckdb.ResultTable;
+import skycube.duckdb.TypedColumn;
+
+/** Has a child's DuckDB parse, print, type and evaluate syntax trees. Even parsing and binding can run long, so none of it runs here. */
+public final class SqlEngine {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final int MAX_TEMPLATES = 2_000;
+    private static final Map<String, JsonNode> TEMPLATES = new ConcurrentHashMap<>();
+
+    private final DuckDbSession session;
+    private final Map<String, ResultTable> results = new HashMap<>();
+
+    public SqlEngine(DuckDbSession session) {
+        this.session = session;
+        Builtins.load(session);
+    }
+
+    /** @throws Refusal unless the text is one SELECT */
+    public JsonNode parse(String sql) {
+        JsonNode reply;
+        try {
+            reply = JSON.readTree(text("json_serialize_sql(" + Quoting.literal(sql) + ")"));
+        } catch (JsonProcessingException _) {
+            throw new Refusal(0, "the query is nested too deeply, or holds a number that is too large");
+        }
+        if (reply.get("error").asBoolean() && reply.get("error_type").asText().equals("parser")) {
+            // Unlike all other places, this one counts characters.
+            int characters = Math.min(reply.path("position").asInt(), sql.codePointCount(0, sql.length()));
+            int bytes = sql.substring(0, sql.offsetByCodePoints(0, characters)).getBytes(UTF_8).length;
+            throw new Refusal(bytes, reply.get("error_message").asText());
+        }
+        if (reply.path("statements").size() != 1) {
+            throw new Refusal(
+                    0,
+                    "a query is one SELECT, and changes nothing. A PIVOT needs its values, as in ON status IN (200, 404)");
+        }
+        return reply.at("/statements/0/node");
+    }
+
+    /** The expression in which {@code _0}, {@code _1} and so on stand for the arguments. */
+    public JsonNode template(String expression, JsonNode... arguments) {
+        JsonNode tree = TEMPLATES.get(expression);
+        if (tree == null) {
+            tree = parse("SELECT " + expression).at("/select_list/0");
+            visit(tree, node -> ((ObjectNode) node).remove("query_location"));
+            if (TEMPLATES.size() >= MAX_TEMPLATES) {
+                TEMPLATES.clear();
+            }
+            TEMPLATES.put(expression, tree);
+        }
+        return rewrite(
+                tree,
+                node -> namesOf(node).size() == 1 && namesOf(node).getFirst().matches("_\\d")
+                        ? arguments[namesOf(node).getFirst().charAt(1) - '0']
+                        : null);
+    }
+
+    public JsonNode cast(JsonNode expression, String type) {
+        return template("CAST(_0 AS " + type + ")", expression);
+    }
+
+    public String print(JsonNode query) {
+        String tree = rewrite(ofBoundedSize(query), this::keepingType).toString();
+        return text("json_deserialize_sql(" + Quoting.literal("{\"statements\":[{\"node\":" + tree + "}]}") + ")");
+    }
+
+    public String printExpression(JsonNode expression) {
+        return print(selectFrom(List.of(aliased(expression, "")), noTable())).substring("SELECT ".length());
+    }
+
+    /** The columns of a query. It is empty if the query makes no sense alone, as one that refers to an outer query does not. */
+    public Optional<List<TypedColumn>> describe(JsonNode query) {
+        return unlessInvalid(() -> session.describe(print(query)));
+    }
+
+    public Optional<List<TypedColumn>> columnsOf(JsonNode table) {
+        return describe(selectFrom(List.of(template("*")), table));
+    }
+
+    /** The value of an expression that reads no column, which is null if the expression fails. It is empty for any other. */
+    public Optional<Constant> evaluate(JsonNode expression) {
+        if (!Constant.isConstant(expression)) {
+            return Optional.empty();
+        }
+        String type = expression.at("/value/type/id").asText();
+        if (Set.of("INTEGER", "BIGINT", "VARCHAR").contains(type)
+                && expression.get("value").has("value")) {
+            return Optional.of(new Constant(type, expression.at("/value/value").asText()));
+        }
+        return query("SELECT typeof(v), CAST(v AS VARCHAR) FROM (SELECT try(" + printExpression(expression) + ") AS v)")
+                .map(rows -> new Constant(String.valueOf(rows.getFirst().get(0)), (String)
+                        rows.getFirst().get(1)));
+    }
+
+    /** It is empty if DuckDB finds the text wrong. */
+    public Optional<ResultTable> query(String sql) {
+        return unlessInvalid(() -> results.computeIfAbsent(sql, session::query));
+    }
+
+    private String text(String expression) {
+        ResultTable result = results.computeIfAbsent("SELECT CAST(" + expression + " AS VARCHAR)", session::query);
+        return String.valueOf(result.getFirst().getFirst());
+    }
+
+    /** DuckDB would print the double 1e3 as a decimal, and the decimal 1. as an integer. */
+    private @Nullable JsonNode keepingType(JsonNode node) {
+        JsonNode type = node.at("/value/type");
+        if (!is(node, "VALUE_CONSTANT")) {
+            return null;
+        }
+        String digits = Quoting.literal(node.at("/value/value").asText());
+        return switch (type.path("id").asText()) {
+            case "DOUBLE" -> template("CAST(" + digits + " AS DOUBLE)");
+            case "DECIMAL" ->
+                type.at("/type_info/scale").asInt() == 0
+                        ? cast(node, "DECIMAL(" + type.at("/type_info/width") + ",0)")
+                        : null;
+            default -> null;
+        };
+    }
+
+    private static <T> Optional<T> unlessInvalid(Supplier<T> work) {
+        try {
+            return Optional.of(work.get());
+        } catch (DuckDbException e) {
+            if (e.kind() != DuckDbException.Kind.INVALID) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+}

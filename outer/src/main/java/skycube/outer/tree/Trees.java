@@ -1,0 +1,225 @@
+package skycube.outer.tree;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads, searches and copies syntax trees. */
+public final class Trees {
+    /** Aliases and WITH can double a tree with each use, so its size is limited as it grows. */
+    private static final int MAX_NODES = 500_000;
+
+    private static final int MAX_DEPTH = 600;
+
+    /** Gives a node's replacement, or null to have its children visited. */
+    public interface Rule {
+        @Nullable
+        JsonNode apply(JsonNode node);
+    }
+
+    private Trees() {}
+
+    public static boolean is(JsonNode node, String type) {
+        return node.path("type").asText().equals(type);
+    }
+
+    public static boolean isExpression(JsonNode node) {
+        return node.has("class");
+    }
+
+    /** Whether it is a SELECT, a set operation or a recursive query. */
+    public static boolean isQuery(JsonNode node) {
+        return node.has("cte_map");
+    }
+
+    public static boolean isWindow(JsonNode node) {
+        return node.path("class").asText().equals("WINDOW");
+    }
+
+    public static boolean isSubquery(JsonNode node) {
+        return node.path("class").asText().equals("SUBQUERY");
+    }
+
+    public static boolean isUnnest(JsonNode node) {
+        return functionOf(node).equals("unnest") || functionOf(node).equals("unlist");
+    }
+
+    /** The name of the function or operator that it calls. It is empty for any other node, and for a window function. */
+    public static String functionOf(JsonNode node) {
+        return is(node, "FUNCTION") ? lower(node.get("function_name").asText()) : "";
+    }
+
+    public static List<JsonNode> childrenOf(JsonNode node) {
+        return elements(node.path("children"));
+    }
+
+    public static List<JsonNode> elements(JsonNode array) {
+        return array.valueStream().toList();
+    }
+
+    public static List<String> texts(JsonNode array) {
+        return array.valueStream().map(JsonNode::asText).toList();
+    }
+
+    /** The parts of a column's name. The list is empty for any other node. */
+    public static List<String> namesOf(JsonNode node) {
+        return texts(node.path("column_names"));
+    }
+
+    public static String aliasOf(JsonNode node) {
+        return node.path("alias").asText();
+    }
+
+    /** The name by which a query refers to a table of its FROM clause. */
+    public static String tableAliasOf(JsonNode table) {
+        return aliasOf(table).isEmpty() ? table.path("table_name").asText() : aliasOf(table);
+    }
+
+    public static Optional<JsonNode> member(JsonNode node, String name) {
+        return node.hasNonNull(name) ? Optional.of(node.get(name)) : Optional.empty();
+    }
+
+    /** @param type such as {@code LIMIT_MODIFIER} */
+    public static Optional<JsonNode> modifier(JsonNode query, String type) {
+        return query.get("modifiers").valueStream().filter(one -> is(one, type)).findFirst();
+    }
+
+    public static Optional<JsonNode> limitOf(JsonNode query) {
+        return modifier(query, "LIMIT_MODIFIER").or(() -> modifier(query, "LIMIT_PERCENT_MODIFIER"));
+    }
+
+    public static List<JsonNode> sortsOf(JsonNode query) {
+        return modifier(query, "ORDER_MODIFIER")
+                .map(order -> elements(order.get("orders")))
+                .orElse(List.of());
+    }
+
+    /** The name of the type that a CAST gives, without its precision. It is empty for any other node. */
+    public static String castTypeOf(JsonNode node) {
+        return node.at("/cast_type/id").asText();
+    }
+
+    /** The terms of an AND, or else the condition itself. */
+    public static List<JsonNode> conjuncts(JsonNode condition) {
+        return is(condition, "CONJUNCTION_AND")
+                ? childrenOf(condition).stream()
+                        .flatMap(term -> conjuncts(term).stream())
+                        .toList()
+                : List.of(condition);
+    }
+
+    public static String lower(String name) {
+        return name.toLowerCase(Locale.ROOT);
+    }
+
+    /** The first such node, from the top down. */
+    public static Optional<JsonNode> find(JsonNode tree, Predicate<JsonNode> test) {
+        return find(tree, test, _ -> true);
+    }
+
+    /** As {@link #find}, but it does not look into subqueries. */
+    public static Optional<JsonNode> findOwn(JsonNode tree, Predicate<JsonNode> test) {
+        return find(tree, test, node -> !isQuery(node));
+    }
+
+    public static boolean contains(JsonNode tree, Predicate<JsonNode> test) {
+        return find(tree, test).isPresent();
+    }
+
+    public static boolean containsOwn(JsonNode tree, Predicate<JsonNode> test) {
+        return findOwn(tree, test).isPresent();
+    }
+
+    public static void visit(JsonNode tree, Consumer<JsonNode> visitor) {
+        if (tree.isObject()) {
+            visitor.accept(tree);
+        }
+        tree.forEach(child -> visit(child, visitor));
+    }
+
+    /** As {@link #visit}, but it does not look into subqueries. */
+    public static void visitOwn(JsonNode tree, Consumer<JsonNode> visitor) {
+        if (tree.isObject() && !isQuery(tree)) {
+            visitor.accept(tree);
+        }
+        if (!isQuery(tree)) {
+            tree.forEach(child -> visitOwn(child, visitor));
+        }
+    }
+
+    /** A copy with the rule's replacements, from the top down. A replaced expression keeps its alias. */
+    public static JsonNode rewrite(JsonNode tree, Rule rule) {
+        if (tree.isArray()) {
+            ArrayNode copy = JsonNodeFactory.instance.arrayNode();
+            tree.forEach(element -> copy.add(rewrite(element, rule)));
+            return copy;
+        }
+        if (!tree.isObject()) {
+            return tree;
+        }
+        if (rule.apply(tree) instanceof JsonNode replacement) {
+            return isExpression(tree) ? Nodes.aliased(replacement, aliasOf(tree)) : replacement;
+        }
+        return rewriteChildren(tree, rule);
+    }
+
+    public static ObjectNode rewriteChildren(JsonNode node, Rule rule) {
+        ObjectNode copy = JsonNodeFactory.instance.objectNode();
+        node.forEachEntry((name, child) -> copy.set(name, rewrite(child, rule)));
+        return copy;
+    }
+
+    /** Whether two expressions are equal but for their places and their own aliases. */
+    public static boolean same(JsonNode one, JsonNode other) {
+        return equalButForPlaces(Nodes.aliased(one, ""), Nodes.aliased(other, ""));
+    }
+
+    /** @throws Refusal if the tree is too large */
+    public static <T extends JsonNode> T ofBoundedSize(T tree) {
+        if (roomLeft(tree, MAX_NODES, MAX_DEPTH) < 0) {
+            throw new Refusal(
+                    0, "the query is too large or too deep once its aliases and WITH are spelled out; split it");
+        }
+        return tree;
+    }
+
+    private static Optional<JsonNode> find(JsonNode tree, Predicate<JsonNode> test, Predicate<JsonNode> mayEnter) {
+        if (!tree.isContainerNode() || !mayEnter.test(tree)) {
+            return Optional.empty();
+        }
+        Optional<JsonNode> found = tree.isObject() && test.test(tree) ? Optional.of(tree) : Optional.empty();
+        for (Iterator<JsonNode> children = tree.iterator(); found.isEmpty() && children.hasNext(); ) {
+            found = find(children.next(), test, mayEnter);
+        }
+        return found;
+    }
+
+    private static boolean equalButForPlaces(JsonNode one, JsonNode other) {
+        if (one.isArray()) {
+            return one.size() == other.size()
+                    && IntStream.range(0, one.size()).allMatch(i -> equalButForPlaces(one.get(i), other.path(i)));
+        }
+        return !one.isObject()
+                ? one.equals(other)
+                : one.propertyStream()
+                        .allMatch(field -> field.getKey().equals("query_location")
+                                || equalButForPlaces(field.getValue(), other.path(field.getKey())));
+    }
+
+    private static int roomLeft(JsonNode tree, int nodes, int depth) {
+        int left = depth == 0 ? -1 : nodes - (tree.isContainerNode() ? 1 : 0);
+        for (Iterator<JsonNode> children = tree.iterator(); left >= 0 && children.hasNext(); ) {
+            left = roomLeft(children.next(), left, depth - 1);
+        }
+        return left;
+    }
+}

@@ -1,0 +1,80 @@
+package skycube.outer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import skycube.sql.Row;
+
+/** Every exact answer is DuckDB's over the records, and every bound holds. {@code -Dseeds=N} runs more random queries. */
+class AgainstDuckDbTest {
+    private static final int QUERIES_PER_SEED = 20;
+
+    static Stream<String> writtenQueries() throws IOException {
+        try (var file = AgainstDuckDbTest.class.getResourceAsStream("queries.sql")) {
+            return new String(file.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("--"));
+        }
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("seeds", 6));
+    }
+
+    @ParameterizedTest
+    @MethodSource("writtenQueries")
+    void aWrittenQueryHasItsMeaningOverManyRecordsAndOverNone(String sql) throws Exception {
+        new Oracle(300, 1).check(sql, sql);
+        var empty = new Oracle(0, 1);
+        assertThat(empty.answer(sql).rows().count())
+                .as(sql)
+                .isEqualTo(empty.truth(sql).size());
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void aRandomQueryHasItsMeaning(int seed) throws Exception {
+        var random = new SplittableRandom(seed);
+        var oracle = new Oracle(seed % 6 == 5 ? seed / 6 % 3 : 120, seed);
+        for (int i = 0; i < QUERIES_PER_SEED; i++) {
+            String sql = RandomSelect.of(random);
+            oracle.check(sql, sql);
+        }
+    }
+
+    @Test
+    void theOrderOfTheRecordsChangesNoByte() throws Exception {
+        String sql =
+                "SELECT upper(domain) AS d, row_number() OVER (ORDER BY count(*) > 5) AS place, avg(bytes / (latency_us + 0.7)) AS rate,"
+                        + " list(DISTINCT status) FROM requests GROUP BY d LIMIT 5";
+        var oracle = new Oracle(300, 2);
+        List<Row> first = Oracle.rowsOf(oracle.answer(sql));
+
+        Collections.shuffle(oracle.sites.records, new Random(3));
+
+        assertThat(Oracle.rowsOf(oracle.answer(sql))).hasSize(5).isEqualTo(first);
+    }
+
+    @Test
+    void anExpressionThatFailsOnARecordIsNullForIt() throws Exception {
+        var oracle = new Oracle(300, 1);
+        for (String sql : List.of(
+                "SELECT %surl_decode(path)) AS url, count(*) FROM requests GROUP BY url",
+                "SELECT count(*), sum(%sCAST(domain AS INTEGER))), sum(%1$sbytes * bytes)) FROM requests",
+                "SELECT domain, sum(%sCAST(bytes AS INTEGER))), count(%1$sCAST(status AS TINYINT))) FROM requests GROUP BY 1",
+                "SELECT count(*) FROM requests WHERE %sNOT CAST(bytes AS INTEGER) < 1000)",
+                "SELECT count(*) FROM requests WHERE %sNOT CAST(bytes AS INTEGER) / 2 < 1000)")) {
+            oracle.check(sql.formatted("("), sql.formatted("try("));
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package skycube.outer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Column;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.hub.model.Answer;
+import skycube.outer.cut.Cut;
+import skycube.sql.Plan;
+import skycube.sql.Row;
+
+/** What crosses the links depends on the parts alone, so these tests look at those. */
+class FoldingTest {
+    private static final String TOP = " FROM requests GROUP BY domain ORDER BY n DESC LIMIT 10";
+
+    static Stream<List<String>> spellings() {
+        String errors = "SELECT domain, count(*) FILTER (WHERE status >= 500) AS n" + TOP;
+        String bytes = "SELECT domain, sum(bytes) AS n" + TOP;
+        String busy = "SELECT domain, count(*) AS n FROM requests WHERE status < 500 GROUP BY domain HAVING n >= 400";
+        return Stream.of(
+                List.of(errors, "SELECT domain, sum(CASE WHEN status >= 500 THEN 1 ELSE 0 END) AS n" + TOP),
+                List.of(errors, "SELECT domain, count(CASE WHEN status > 499 THEN path END) AS n" + TOP),
+                List.of(errors, "SELECT domain, countif(status // 100 >= 5) AS n" + TOP),
+                List.of(errors, "SELECT domain, sum((status::INTEGER >= 500)::INTEGER) AS n" + TOP),
+                List.of(
+                        errors,
+                        "SELECT domain, sum(bad) AS n FROM (SELECT *, if(status < 500, 0, 1) AS bad FROM requests) GROUP BY ALL ORDER BY 2 DESC LIMIT 10"),
+                List.of(
+                        bytes,
+                        "SELECT domain::VARCHAR AS domain, CAST(round(sum(bytes::BIGINT)) AS BIGINT) AS n" + TOP),
+                List.of(
+                        bytes,
+                        "WITH a AS (FROM requests), b AS (SELECT domain, sum(bytes) AS n FROM a GROUP BY 1) SELECT * FROM b ORDER BY n DESC LIMIT 5 + 5"),
+                List.of(
+                        busy,
+                        "SELECT * FROM (SELECT r.domain, count() AS n FROM requests r WHERE NOT r.status >= 500 GROUP BY 1) WHERE n >= 400"),
+                List.of(
+                        "SELECT count(*) AS n FROM requests WHERE path LIKE '/a%' AND (domain LIKE '%bot%' OR domain LIKE '%.de')",
+                        "SELECT count(1) AS n FROM requests WHERE starts_with(path, '/a') AND regexp_matches(domain, 'bot|\\.de$')"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("spellings")
+    void anotherSpellingHasTheSameViewAndPrunesAlike(List<String> pair) throws Exception {
+        Plan plain = Plan.compile(Schema.CDN, pair.getFirst());
+        Cut cut = Oracle.cut(pair.getLast());
+        Plan respelled = onlyPart(cut);
+
+        assertThat(cut.outer()).isEmpty();
+        assertThat(respelled.view()).isEqualTo(plain.view());
+        assertThat(respelled.limit()).isEqualTo(plain.limit());
+        assertThat(respelled.hasHaving()).isEqualTo(plain.hasHaving());
+        assertThat(respelled.outputs()).isEqualTo(plain.outputs());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT domain, round(sum(bytes / 1024), 1) AS n" + TOP,
+                "SELECT domain, sum(CASE WHEN status = 200 THEN bytes ELSE 0 END) * 8 // 60 AS n" + TOP,
+                "SELECT upper(domain), format_bytes(count(*)), count(*) AS n" + TOP,
+                "SELECT 'top' AS list, domain, count(*) AS n" + TOP + " OFFSET 5",
+                "SELECT upper(domain), n FROM (SELECT domain, count(*) AS n" + TOP + ") ORDER BY 1",
+                "SELECT sum(n) FROM (SELECT domain, count(*) AS n" + TOP + ")",
+                "SELECT status, meaning, count(*) AS n FROM requests LEFT JOIN meanings USING (status) GROUP BY ALL ORDER BY n DESC LIMIT 10"
+            })
+    void aTopListIsPrunedAtTheSitesWhateverLiesAboveIt(String sql) throws Exception {
+        Cut cut = Oracle.cut(sql);
+
+        assertThat(onlyPart(cut).limit()).isPresent();
+        assertThat(cut.warnings()).isEmpty();
+    }
+
+    @Test
+    void havingPrunesEvenIfTheHubMustTestTheKeys() throws Exception {
+        Plan part = onlyPart(
+                Oracle.cut(
+                        "SELECT domain, count(*) AS n FROM requests WHERE length(domain) > 9 GROUP BY 1 HAVING n > 99 ORDER BY n DESC LIMIT 3"));
+
+        assertThat(part.hasHaving()).isTrue();
+        assertThat(part.limit()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "floor(extract(epoch FROM ts) / 300) * 300 | 300000",
+                "date_trunc('month', ts) | 86400000",
+                "strftime(ts, '%H:%M') | 60000",
+                "date_trunc('day', ts AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Kolkata') | 900000",
+                "hour(ts + INTERVAL 30 MINUTE) | 1800000"
+            })
+    void timeCrossesInTheCoarsestStepsThatWillDo(String group, long millis) throws Exception {
+        assertThat(onlyPart(Oracle.cut("SELECT " + group + ", count() FROM requests GROUP BY 1"))
+                        .groupBy())
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Column.Time.class, time -> assertThat(time.step()).isEqualTo(millis));
+    }
+
+    @Test
+    void aQueryThatShipsEveryKeyIsWarnedOf() throws Exception {
+        assertThat(Oracle.cut("SELECT count(DISTINCT path) FROM requests").warnings())
+                .anyMatch(warning -> warning.contains("every key") && warning.contains("path"))
+                .anyMatch(warning -> warning.contains("further keys"));
+    }
+
+    @Test
+    void boundsAreCarriedPastWhatOnlyTheHubCanCompute() throws Exception {
+        var oracle = new Oracle(300, 1);
+        oracle.sites.blur = new SplittableRandom(1);
+
+        List<Row> aligned = Oracle.rowsOf(oracle.answer(
+                "SELECT upper(path), round(count(*) / 3, 1), format_bytes(count(*)) FROM requests GROUP BY path"));
+        List<Row> regrouped =
+                Oracle.rowsOf(oracle.answer("SELECT length(path) > 3, count(*) FROM requests GROUP BY 1"));
+
+        assertThat(aligned)
+                .allMatch(Row::maybe)
+                .allMatch(row -> row.values().getLast().equals(new Row.Bounded(null, null, null)));
+        assertThat(aligned).anyMatch(row -> row.values().get(1) instanceof Row.Bounded(var _, Number _, Number _));
+        assertThat(regrouped)
+                .hasSize(2)
+                .noneMatch(Row::maybe)
+                .allMatch(row -> row.values().getLast() instanceof Row.Bounded(var _, Number _, var _));
+    }
+
+    @Test
+    void aSpanThatIsLeftOutComesFromWhereAndTheNewestSeal() throws Exception {
+        var oracle = new Oracle(300, 1);
+        String sql =
+                "SELECT count(*) FROM requests WHERE ts > now() - INTERVAL 62 SECOND AND ts < now() - INTERVAL 21 SECOND";
+
+        Answer answer = oracle.product
+                .answer(new Question(sql, OptionalLong.empty(), OptionalLong.empty(), 1_000), () -> false)
+                .answer();
+
+        assertThat(answer.window()).isEqualTo(new Span(PlainSites.END - 65_000, PlainSites.END));
+        assertThat(oracle.sites.askedSpans).containsExactly(new Span(PlainSites.END - 65_000, PlainSites.END - 20_000));
+        assertThat(Oracle.rowsOf(answer).getFirst().values().getFirst().shown())
+                .isEqualTo(oracle.truth(sql).getFirst().getFirst());
+        assertThatThrownBy(() -> oracle.product.answer(
+                        new Question(
+                                "SELECT count(*) FROM requests", OptionalLong.empty(), OptionalLong.empty(), 1_000),
+                        () -> false))
+                .hasMessageContaining("needs a beginning");
+    }
+
+    private static Plan onlyPart(Cut cut) {
+        assertThat(cut.parts()).hasSize(1);
+        return Plan.compile(Schema.CDN, cut.parts().getFirst());
+    }
+}

@@ -1,0 +1,86 @@
+-- One query on each line. A final ORDER BY must leave no ties.
+
+-- Spellings
+SELECT count(), count(1), count(path), count(NULL), countif(status = 404), sum(CASE WHEN status >= 500 THEN 1 ELSE 0 END) FROM requests
+SELECT count(*), sum(bytes), avg(bytes), median(bytes), count(DISTINCT path), countif(status = 1) FROM requests WHERE domain = 'nowhere'
+SELECT domain, CAST(round(sum(bytes::BIGINT)) AS BIGINT) AS n FROM requests GROUP BY domain ORDER BY n DESC, domain LIMIT 3
+SELECT r.domain, round(avg(r.latency_us) / 1000, 1) AS ms FROM main.requests AS r GROUP BY ALL ORDER BY ALL
+FROM requests SELECT site, count(*) * 1e-1 AS x, sum(bytes) * 0.1 AS y, 1. AS z GROUP BY ALL
+SELECT status // 100 AS status, count(*) FROM requests GROUP BY status
+SELECT status // 100 AS status, count(*) FROM requests GROUP BY 1 HAVING status > 3
+SELECT site, sum(bytes) AS bytes FROM requests GROUP BY site HAVING bytes > 1000 AND max(bytes) > 5 ORDER BY bytes DESC, site
+SELECT countif(status > 0) AS domain, domain AS d FROM requests GROUP BY requests.domain ORDER BY d DESC LIMIT 3
+SELECT upper(site) c, count(*) n, n * 2 twice FROM requests WHERE c <> 'FRA' GROUP BY site
+SELECT 'all' AS kind, count(*) FROM requests GROUP BY kind
+SELECT 'all' AS kind, 1 AS one FROM requests HAVING count(*) > 0
+SELECT 7 AS seven FROM requests GROUP BY ()
+SELECT count(*) AS n, count(*) AS n FROM requests WHERE true
+SELECT count(*) FROM requests WHERE false
+SELECT count(*) FROM requests WHERE NOT (site = 'fra' OR status < 400) AND domain NOT IN ('a.com', NULL)
+SELECT count(*) FROM requests WHERE domain = 'b.com' COLLATE nocase
+SELECT DISTINCT domain FROM requests ORDER BY 1 DESC LIMIT 4
+SELECT DISTINCT lower(domain), status >= 500 FROM requests
+SELECT DISTINCT count(*) > 30 FROM requests GROUP BY domain
+SELECT DISTINCT ON (site) site, domain, count(*) AS n FROM requests GROUP BY 1, 2 ORDER BY site, n DESC, domain
+SELECT count(*)::FLOAT / 7, sum(bytes)::NUMERIC(30, 2), sum(bytes) // count(*), count(*) % 7 FROM requests
+SELECT sum(bytes / 1024), avg(latency_us / 1000.0), sum(latency_us - 2000), sum(-bytes), max(latency_us / 1000), min(5000 - latency_us) FROM requests
+
+-- Subqueries and WITH
+WITH slow(d, b) AS (SELECT domain, bytes FROM requests WHERE latency_us > 1000), t AS (SELECT d, sum(b) AS n FROM slow GROUP BY d) SELECT d, n FROM t WHERE n > 5 ORDER BY n DESC, d LIMIT 3
+WITH requests AS (SELECT * EXCLUDE (path) FROM requests WHERE status = 200) SELECT site, count(*) FROM requests GROUP BY 1
+SELECT upper(domain), round(n / 7, 1) FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1 ORDER BY n DESC, domain LIMIT 4) ORDER BY 2, 1
+SELECT n, count(*) FROM (SELECT path, domain, count(*) n FROM requests GROUP BY 1, 2) GROUP BY n
+SELECT count(*) FROM (SELECT DISTINCT domain FROM requests)
+SELECT domain, count(*) / (SELECT count(*) FROM requests) AS share FROM requests GROUP BY 1
+SELECT time_bucket(INTERVAL 30 SECOND, ts) t, domain, count(*) FROM requests WHERE domain IN (SELECT domain FROM requests GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 2) GROUP BY ALL
+WITH top AS (SELECT domain, sum(bytes) b FROM requests GROUP BY 1 ORDER BY b DESC, 1 LIMIT 3) SELECT r.domain, status, count(*) FROM requests r JOIN top USING (domain) GROUP BY 1, 2
+WITH a AS (SELECT domain, count(*) n FROM requests WHERE ts >= now() - INTERVAL 30 SECOND GROUP BY 1), b AS (SELECT domain, count(*) n FROM requests WHERE ts < now() - INTERVAL 60 SECOND GROUP BY 1) SELECT domain, a.n - b.n FROM a FULL JOIN b USING (domain)
+SELECT site, count(*) FROM requests r WHERE latency_us > (SELECT avg(latency_us) FROM requests other WHERE other.domain = r.domain) GROUP BY 1
+SELECT owner, (SELECT count(*) FROM requests WHERE requests.domain = owners.domain) FROM owners
+SELECT domain, count(*) AS n, (SELECT max(owner) FROM owners o WHERE o.domain = r.domain) FROM requests r GROUP BY domain HAVING n > (SELECT count(*) FROM meanings)
+SELECT 'errors' k, count(*) FROM requests WHERE status >= 500 UNION ALL SELECT 'slow', count(*) FROM requests WHERE latency_us > 1000
+SELECT domain FROM requests WHERE status = 200 GROUP BY 1 EXCEPT SELECT DISTINCT domain FROM requests WHERE status = 503
+WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5) SELECT i, count(*) FROM requests JOIN n ON status_class = i GROUP BY i
+SELECT g.t, coalesce(n, 0) FROM generate_series(now() - INTERVAL 4 MINUTE, now(), INTERVAL 1 MINUTE) g(t) LEFT JOIN (SELECT date_trunc('minute', ts) t, count(*) n FROM requests GROUP BY 1) c USING (t)
+PIVOT (SELECT site, status, count(*) AS n FROM requests GROUP BY ALL) ON status IN (200, 404) USING sum(n)
+SELECT 1 + 1, now(), [1, 2], {a: 'b'}, true
+
+-- Window functions and grouping sets
+SELECT status, count(*) AS n, round(count(*) * 100.0 / sum(count(*)) OVER (), 3) FROM requests GROUP BY status ORDER BY n DESC, status LIMIT 3
+SELECT site, domain, count(*) n FROM requests GROUP BY 1, 2 QUALIFY row_number() OVER (PARTITION BY site ORDER BY n DESC, domain) <= 2
+SELECT t, n - lag(n) OVER (ORDER BY t) FROM (SELECT date_trunc('minute', ts) t, count(*) n FROM requests GROUP BY 1)
+SELECT * FROM (SELECT site, path, rank() OVER (PARTITION BY site ORDER BY count(*) DESC) AS place FROM requests GROUP BY 1, 2) WHERE place = 1
+SELECT region, site, grouping(region, site) g, count(*), avg(bytes), countif(status = 200) FROM requests GROUP BY ROLLUP (region, site)
+SELECT site, status, count(DISTINCT path), median(latency_us), count(*) FROM requests GROUP BY GROUPING SETS ((site), (status), ())
+SELECT unnest([min(status), max(status)]) AS s, site FROM requests GROUP BY site
+
+-- Lookups
+SELECT r.status, m.meaning, count() AS n FROM requests r LEFT JOIN meanings m ON m.status = r.status GROUP BY 1, 2 ORDER BY n DESC, 1 LIMIT 3
+SELECT status, meaning, count() AS n FROM requests JOIN meanings USING (status) GROUP BY 1, 2 ORDER BY n, 1 LIMIT 2
+SELECT owner, sum(bytes * price), sum(bytes) * max(price), count(*), count(owner), median(latency_us) FROM requests LEFT JOIN owners USING (domain) GROUP BY 1
+SELECT domain, owner, count(*) FROM owners RIGHT JOIN requests USING (domain) GROUP BY ALL
+SELECT meaning, owner, count(*) FROM requests NATURAL JOIN meanings, owners WHERE owners.domain = requests.domain GROUP BY ALL
+SELECT status, count(*) FROM requests ANTI JOIN meanings USING (status) GROUP BY 1
+SELECT status, count(*) FROM requests WHERE status NOT IN (SELECT status FROM meanings) GROUP BY 1
+SELECT site, count(*) FROM requests WHERE EXISTS (SELECT 1 FROM owners WHERE owners.domain = parent_domain AND price < status) GROUP BY 1
+SELECT m.status, count(*) FROM requests r ASOF JOIN meanings m ON r.status >= m.status GROUP BY 1
+SELECT site, sum(bytes) FILTER (WHERE meaning LIKE 'f%'), count(*) FILTER (WHERE meaning IS NULL) FROM requests LEFT JOIN meanings USING (status) GROUP BY 1
+SELECT count(*) FROM requests, meanings
+
+-- Aggregates without totals
+SELECT domain, count(DISTINCT path) c, count(DISTINCT status) FILTER (WHERE status >= 500), count(*) FROM requests GROUP BY 1 HAVING c > 2
+SELECT site, arg_max(path, (bytes, path)), first(domain ORDER BY domain DESC), string_agg(DISTINCT section, ',' ORDER BY section), min(path), max(ts) - min(ts) FROM requests GROUP BY 1
+SELECT site, stddev(latency_us), var_pop(status) FILTER (WHERE bytes > 0), geomean(latency_us + 1), weighted_avg(latency_us, status), count(*) FROM requests GROUP BY 1
+SELECT site, corr(status, latency_us), histogram(status_class), max(status, 3), sum(bytes), count(path), median(length(path)) FROM requests GROUP BY 1
+SELECT site, median(bytes), quantile_cont(latency_us / 1000, 0.9), approx_quantile(latency_us, [0.5, 0.99]), percentile_cont(0.1) WITHIN GROUP (ORDER BY bytes DESC) FROM requests GROUP BY 1
+SELECT lower(domain), median(bytes), quantile_disc(latency_us, [0, 0.5, 1]), percentile_cont(0.1) WITHIN GROUP (ORDER BY bytes DESC), median(path) FROM requests GROUP BY 1
+SELECT avg(bytes * 8.0 / latency_us), sum(length(path) * 0.1), median(ts) FROM requests
+
+-- Expressions over a record
+SELECT CAST(pow(2, floor(log2(latency_us + 1))) AS BIGINT) bucket, count(*) FROM requests GROUP BY 1
+SELECT array_to_string(list_transform(string_split(domain, '.')[1:2], lambda path: lpad(path, 3, '0')), '.') AS net, count(*) FROM requests GROUP BY 1
+SELECT s.site, count(*) FROM (SELECT struct_pack(site, status) AS s FROM requests) GROUP BY 1
+SELECT to_timestamp(floor(epoch(ts) / 60) * 60) AS "time", quantile_disc(latency_us, 0.9) FROM requests WHERE ts BETWEEN '2027-01-03T23:58:10.123Z' AND '2027-01-04T00:00:40.456Z' GROUP BY 1 ORDER BY 1 DESC LIMIT 2
+SELECT date_trunc('day', event_ts AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Kathmandu') AS day, date_trunc('week', event_ts), time_bucket(INTERVAL 1 MONTH, event_ts), count(*) FROM requests GROUP BY ALL
+SELECT CASE WHEN ts > now() - INTERVAL 1 MINUTE THEN 'new' ELSE 'old' END, dayname(ts), count(*) FROM requests GROUP BY 1, 2
+SELECT min(ts), max(date_trunc('minute', ts)), count() FROM requests WHERE ts + INTERVAL 1 MONTH > TIMESTAMP '2027-02-03 23:59:00'
