@@ -2,6 +2,7 @@ package skycube.wire;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
@@ -12,7 +13,7 @@ import skycube.cube.ByteWriter;
  * epoch's id and a position name one prefix of one log, even after positions were lost and given out again.
  *
  * <pre>
- * logId:8 createdMillis count (id:8 afterPosition sealedBefore startMillis flags)*    flags: 1 lossAccepted, 2 beganOnCopies
+ * logId:8 createdMillis count (id:8 afterPosition sealedBefore startMillis flags)*    flags: 1 lossAccepted, and twice the ordinal of its {@link Folders}
  * </pre>
  *
  * @param logId the id of the log's first epoch, or 0 before that
@@ -23,33 +24,41 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
     public static final int MAX_EPOCHS = 1_000;
     public static final LogHistory EMPTY = new LogHistory(0, 0, List.of());
 
+    /** What the nodes knew of their folders when an epoch began. */
+    public enum Folders {
+        /** At least two were known to be the nodes' own, so together they had every saved record. */
+        OWN,
+        /** Two or three nodes had just started on rebooted machines or on copies, so their disks may have been old. */
+        MAYBE_OLD,
+        /** At least one was known to be a copy, and another was a copy too, or empty. */
+        COPIED
+    }
+
     /**
      * @param id random, and never 0
      * @param afterPosition the log's position just before the epoch
      * @param sealedBefore the log's sealed time just before the epoch
      * @param lossAccepted whether it is the first epoch after an operator accepted a loss of data
-     * @param beganOnCopies whether two or three of the nodes had just started on copied folders or rebooted machines, so that
-     *     their disks may be old
      */
     public record Epoch(
-            long id,
-            long afterPosition,
-            long sealedBefore,
-            long startMillis,
-            boolean lossAccepted,
-            boolean beganOnCopies) {
+            long id, long afterPosition, long sealedBefore, long startMillis, boolean lossAccepted, Folders folders) {
         public Epoch(long id, long afterPosition, long sealedBefore, long startMillis, boolean lossAccepted) {
-            this(id, afterPosition, sealedBefore, startMillis, lossAccepted, false);
+            this(id, afterPosition, sealedBefore, startMillis, lossAccepted, Folders.OWN);
+        }
+
+        /** Whether the nodes' disks may have been old when it began. */
+        public boolean beganOnCopies() {
+            return folders != Folders.OWN;
         }
 
         /** Whether the log may lack records from just before this epoch. A hub must hear of it, however long ago it was. */
         public boolean mayFollowLoss() {
-            return lossAccepted || beganOnCopies;
+            return lossAccepted || beganOnCopies();
         }
 
         public void write(ByteWriter out) {
             out.fixed(id).varint(afterPosition).varint(sealedBefore);
-            out.signed(startMillis).varint((lossAccepted ? 1 : 0) | (beganOnCopies ? 2 : 0));
+            out.signed(startMillis).varint((lossAccepted ? 1 : 0) | folders.ordinal() << 1);
         }
 
         public static Epoch read(ByteReader in) {
@@ -57,8 +66,9 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
             long afterPosition = in.varint();
             long sealedBefore = in.varint();
             long startMillis = in.signed();
-            int flags = in.below(4);
-            return new Epoch(id, afterPosition, sealedBefore, startMillis, (flags & 1) != 0, (flags & 2) != 0);
+            int flags = in.below(2 * Folders.values().length);
+            return new Epoch(
+                    id, afterPosition, sealedBefore, startMillis, (flags & 1) != 0, Folders.values()[flags >> 1]);
         }
     }
 
@@ -90,6 +100,16 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
             }
         }
         return false;
+    }
+
+    /** The newest epoch that began on folders which were known to be copies. */
+    public Optional<Epoch> newestOnCopiedFolders() {
+        for (Epoch epoch : epochs.reversed()) {
+            if (epoch.folders == Folders.COPIED) {
+                return Optional.of(epoch);
+            }
+        }
+        return Optional.empty();
     }
 
     public Epoch newest() {

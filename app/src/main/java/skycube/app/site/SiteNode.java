@@ -107,7 +107,7 @@ final class SiteNode {
             catalog.refresh();
             long regionsKnownThrough = uplink.confirmRegions(log.figures().sealedBefore());
             long checkedEpoch = uplink.confirmEpoch(log.fleetNews().checkedEpoch());
-            log.note(new FleetNews(regionsKnownThrough, uplink.schemaConflict(), checkedEpoch));
+            log.note(new FleetNews(regionsKnownThrough, uplink.schemaConflict(), checkedEpoch, uplink.copyCheck()));
             cube.follow(log.leadersPanes());
         });
     }

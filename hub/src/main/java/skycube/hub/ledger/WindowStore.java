@@ -41,7 +41,7 @@ import skycube.wire.Report;
 /** Every site's facts. They take effect in memory and reach the disk in one step, {@link #commit}. */
 public final class WindowStore {
     private static final StoreTable KNOWN_LOGS = StoreTable.KNOWN_LOGS;
-    /** A known log's position is also stored alone, so that a frame does not write all the log's epochs again. */
+    /** A known log's position is also stored alone, with its seal, so that a frame does not write all the log's epochs again. */
     private static final StoreTable POSITIONS = StoreTable.KNOWN_POSITIONS;
 
     /** The other hub may still be asking about a window that is final here. */
@@ -81,6 +81,8 @@ public final class WindowStore {
     private final SortedMap<Long, SortedMap<String, CoverageTracker>> coverageTracker = new TreeMap<>();
     private final Map<String, KnownLog> logs = new TreeMap<>();
     private final Map<String, Long> seals = new TreeMap<>();
+    /** Those that were on disk at the start. An earlier release stored none. */
+    private final Map<String, Long> storedSeals = new TreeMap<>();
 
     public WindowStore(Store store, WorkerPool workerPool, Capacity capacity, Now now) {
         this.store = store;
@@ -102,6 +104,9 @@ public final class WindowStore {
             var in = new ByteReader(value);
             String site = in.text();
             logs.put(site, knownLog(site).at(in.varint()));
+            if (in.remaining() > 0) {
+                storedSeals.put(site, in.signed());
+            }
         });
     }
 
@@ -201,6 +206,11 @@ public final class WindowStore {
     /** The boards that have, or are bound to get, more groups than one may hold. */
     public Set<WindowId> full() {
         return budget.full();
+    }
+
+    /** How far the site had sealed by the last frame that is stored, or the greatest long if that is not known. */
+    public long newestSealOf(String site) {
+        return seals.getOrDefault(site, storedSeals.getOrDefault(site, Long.MAX_VALUE));
     }
 
     /** Tails hold no histograms, so such a board is of no use to a merge on disk. */
@@ -371,7 +381,8 @@ public final class WindowStore {
     private List<Store.Change> know(String site, KnownLog log) {
         boolean hasOnlyMoved = knownLog(site).at(log.position()).equals(log);
         logs.put(site, log);
-        Store.Put position = putOfSite(POSITIONS, site, out -> out.varint(log.position()));
+        Store.Put position =
+                putOfSite(POSITIONS, site, out -> out.varint(log.position()).signed(newestSealOf(site)));
         return hasOnlyMoved ? List.of(position) : List.of(putOfSite(KNOWN_LOGS, site, log::write), position);
     }
 

@@ -80,6 +80,16 @@ public final class FrameIntake {
         return Optional.empty();
     }
 
+    /** Tells a site whose log has gone back how far it had sealed. A hub that has heard less than the other leaves that to it. */
+    Optional<Message> newsOfLostSeals(String site) {
+        return sites.find(site)
+                .filter(receiver -> receiver.fork().isPresent())
+                .filter(receiver ->
+                        !windowStore.knownLog(site).history().epochs().isEmpty())
+                .filter(receiver -> receiver.peerLog().heard().isPrefixOf(windowStore.knownLog(site)))
+                .map(_ -> new Message.LogWentBack(windowStore.newestSealOf(site)));
+    }
+
     /** Applies some of the frames that have come, a batch from each site in turn. */
     public List<WindowStore.News> receive(KnownViews views, ToIntFunction<WindowId> copies, Now now) {
         boolean hasWritten = membership.storePeersLogs();

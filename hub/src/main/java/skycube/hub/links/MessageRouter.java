@@ -149,7 +149,10 @@ final class MessageRouter {
         from.onFrame(now);
         Session session = from.session();
         intake.onFrame(from.site(), frame, false, session.connection().messageArrivedAt(), now)
-                .ifPresent(reason -> session.send(new Message.Refused(reason), now));
+                .ifPresent(reason -> {
+                    intake.newsOfLostSeals(from.site()).ifPresent(news -> session.send(news, now));
+                    session.send(new Message.Refused(reason), now);
+                });
     }
 
     private void onPeerMessage(Message message, long arrivedAt, AnswerListener listener, Now now) {

@@ -51,14 +51,16 @@ class KnownLogTest {
 
     @Test
     void aRestoreIsAForkHoweverManyEpochsFollowIt() {
-        LogHistory restored = withManyMore(history(2).with(new Epoch(77, 250, 2_500, 9_000, false, true)));
+        LogHistory restored =
+                withManyMore(history(2).with(new Epoch(77, 250, 2_500, 9_000, false, LogHistory.Folders.MAYBE_OLD)));
 
         assertThat(known.forkOf(restored, 9_000)).isPresent();
     }
 
     @Test
     void aRebootThatLostNothingIsNoForkHoweverManyEpochsFollowIt() {
-        LogHistory rebooted = withManyMore(history(3).with(new Epoch(77, 350, 3_500, 9_000, false, true)));
+        LogHistory rebooted =
+                withManyMore(history(3).with(new Epoch(77, 350, 3_500, 9_000, false, LogHistory.Folders.MAYBE_OLD)));
 
         assertThat(known.forkOf(rebooted, 9_000)).isEmpty();
     }

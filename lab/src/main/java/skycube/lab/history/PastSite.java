@@ -94,7 +94,7 @@ final class PastSite implements ControlLog {
         checkpoints = new CheckpointFile(folders.getFirst().resolve("log/checkpoint"), records, segments);
         state = checkpoints.load().state();
         state.apply(new Command.BeginEpoch(
-                TERM, 1L + Integer.toUnsignedLong(site.name().hashCode()), start.wall(), false));
+                TERM, 1L + Integer.toUnsignedLong(site.name().hashCode()), start.wall()));
         state.apply(new Command.Seal(start.wall(), 0));
         cube = new SiteCube(new SiteCube.Parts(
                 topology.schema(),

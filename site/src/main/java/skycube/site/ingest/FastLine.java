@@ -82,7 +82,7 @@ final class FastLine {
         if (bytes[at] != '\n' || !isComplete()) {
             return BAD;
         }
-        if (!Rules.isTimely(time.number, now.millis())) {
+        if (!Rules.isTimely(time.number, now)) {
             return Rules.mayBeTimely(time.number, now) ? MAY_BE_TIMELY : BAD;
         }
         add(bytes, into);

@@ -165,10 +165,13 @@ public final class Intake {
 
     /** The log has recognised the body by its hash, so this gives the bad lines that the first receipt listed. */
     private Parsed parseAgain(BodyCopy body, ParseContext first, Allowance.Share share) throws BodyException {
+        long rejectsBefore = clock.get().rejectsBefore();
         try {
+            // A batch from before the site went back to old folders lost no line for that.
             return parse(
                     Format.values()[first.format()].toLines(body.replay(), schema, share),
-                    SiteTime.exactly(first.clockMillis()));
+                    SiteTime.exactly(first.clockMillis())
+                            .rejectingBefore(first.clockMillis() >= rejectsBefore ? rejectsBefore : 0));
         } catch (BodyException e) {
             throw e;
         } catch (IOException e) {

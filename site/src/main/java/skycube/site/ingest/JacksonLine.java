@@ -23,6 +23,7 @@ import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
 import skycube.cube.Column.Field;
 import skycube.cube.Schema;
+import skycube.site.SiteTime;
 
 /**
  * What a good line is, said plainly, and for any other line what is wrong with it. A retry's receipt may be worked out
@@ -55,11 +56,11 @@ final class JacksonLine {
     }
 
     /** Adds the record and returns nothing, or returns the line's first flaw. */
-    Optional<String> read(byte[] bytes, int from, int to, long nowMillis, BatchBuilder into) {
+    Optional<String> read(byte[] bytes, int from, int to, SiteTime now, BatchBuilder into) {
         // Jackson's own decoding would let overlong forms and encoded surrogates through.
         var strictly = new InputStreamReader(new ByteArrayInputStream(bytes, from, to - from), UTF_8.newDecoder());
         try (JsonParser json = JSON.createParser(strictly)) {
-            add(readMembers(json, nowMillis), into);
+            add(readMembers(json, now), into);
             return Optional.empty();
         } catch (Flaw flaw) {
             return Optional.ofNullable(flaw.getMessage());
@@ -74,7 +75,7 @@ final class JacksonLine {
         }
     }
 
-    private Map<String, Object> readMembers(JsonParser json, long nowMillis) throws IOException, Flaw {
+    private Map<String, Object> readMembers(JsonParser json, SiteTime now) throws IOException, Flaw {
         if (json.nextToken() != JsonToken.START_OBJECT) {
             throw new Flaw("expected a JSON object, found " + found(json));
         }
@@ -84,7 +85,7 @@ final class JacksonLine {
             Field field = fields.get(name);
             if (field == null && !name.equals(Rules.TIME_FIELD)) {
                 json.skipChildren();
-            } else if (values.put(name, field == null ? time(json, nowMillis) : value(json, field)) != null) {
+            } else if (values.put(name, field == null ? time(json, now) : value(json, field)) != null) {
                 throw new Flaw(name + ": given twice");
             }
         }
@@ -111,7 +112,7 @@ final class JacksonLine {
         return field.type() == Column.Type.TEXT ? text(json, field.name()) : integer(json, field.name());
     }
 
-    private static Long time(JsonParser json, long nowMillis) throws IOException, Flaw {
+    private static Long time(JsonParser json, SiteTime now) throws IOException, Flaw {
         long time = Rfc3339.INVALID;
         if (json.hasToken(JsonToken.VALUE_STRING)) {
             byte[] utf8 = text(json, Rules.TIME_FIELD).getBytes(UTF_8);
@@ -122,8 +123,8 @@ final class JacksonLine {
         if (time == Rfc3339.INVALID) {
             throw new Flaw("ts: expected whole milliseconds since the epoch or an RFC 3339 time, found " + found(json));
         }
-        if (!Rules.isTimely(time, nowMillis)) {
-            throw new Flaw("ts: " + Rules.whyNotTimely(time, nowMillis));
+        if (!Rules.isTimely(time, now)) {
+            throw new Flaw("ts: " + Rules.whyNotTimely(time, now));
         }
         return time;
     }

@@ -89,12 +89,12 @@ public final class NdjsonReader {
                         "no two clocks of the site agree on whether the time of line " + lineNumber
                                 + " is acceptable; send the batch again");
             }
-            at = 1 + (lineFeed != JsonGrammar.BAD ? lineFeed : passOver(buffer, at, now.millis()));
+            at = 1 + (lineFeed != JsonGrammar.BAD ? lineFeed : passOver(buffer, at, now));
         }
     }
 
     /** Only the lines that a receipt lists are explained, so a body of garbage costs no more than a good one. */
-    private int passOver(byte[] buffer, int from, long nowMillis) {
+    private int passOver(byte[] buffer, int from, SiteTime now) {
         int start = JsonGrammar.skipSpace(buffer, from);
         int end = start;
         while (buffer[end] != '\n') {
@@ -104,7 +104,7 @@ public final class NdjsonReader {
             countBadLine();
         } else if (end > start) {
             String excerpt = new String(buffer, from, Math.min(end - from, MAX_EXCERPT_BYTES), UTF_8);
-            careful.read(buffer, from, end, nowMillis, records).ifPresent(error -> {
+            careful.read(buffer, from, end, now, records).ifPresent(error -> {
                 badLines.add(new Parsed.BadLine(lineNumber, error, excerpt));
                 countBadLine();
             });

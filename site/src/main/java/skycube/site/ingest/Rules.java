@@ -17,16 +17,29 @@ final class Rules {
 
     private Rules() {}
 
-    static boolean isTimely(long time, long nowMillis) {
+    static boolean isTimely(long time, SiteTime now) {
+        return !isInLostHistory(time, now) && isNear(time, now.millis());
+    }
+
+    private static boolean isInLostHistory(long time, SiteTime now) {
+        return now.rejectsBefore() > 0 && time < now.rejectsBefore();
+    }
+
+    private static boolean isNear(long time, long nowMillis) {
         return time <= nowMillis + FleetSite.MAX_AHEAD_MILLIS && time >= nowMillis - MAX_BEHIND_MILLIS;
     }
 
     /** Whether the time is timely by some clock that may be the right one. */
     static boolean mayBeTimely(long time, SiteTime now) {
-        return isTimely(time, Math.clamp(time, now.earliestMillis(), now.latestMillis()));
+        return !isInLostHistory(time, now) && isNear(time, Math.clamp(time, now.earliestMillis(), now.latestMillis()));
     }
 
-    static String whyNotTimely(long time, long nowMillis) {
+    static String whyNotTimely(long time, SiteTime now) {
+        long nowMillis = now.millis();
+        if (isNear(time, nowMillis)) {
+            return "%s is before %s. This site has gone back to old folders, and final answers up to then may count the record already"
+                    .formatted(Instant.ofEpochMilli(time), Instant.ofEpochMilli(now.rejectsBefore()));
+        }
         String how = time > nowMillis ? "10 minutes ahead of" : "7 days behind";
         return "%s is more than %s the site's clock, %s; a number must be milliseconds since the epoch"
                 .formatted(Instant.ofEpochMilli(time), how, Instant.ofEpochMilli(nowMillis));

@@ -20,36 +20,37 @@ final class CopyDetector {
 
     private final Path marker;
     private final Path note;
-    private volatile boolean isNoted;
+    private volatile FolderOrigin origin;
 
     CopyDetector(Path folder) {
         marker = folder.resolve("original");
         note = folder.resolve("original.ctime");
-        isNoted = matchesNote();
+        origin = Files.exists(note) ? originByMarker() : FolderOrigin.EMPTY;
     }
 
     /** Nothing tells a snapshot from the disk itself now. The marker is deleted, so that a further restart knows that too. */
     void onStartWithoutHint() {
-        var _ = marker.toFile().delete(); // A new folder has none.
-        isNoted = false;
+        if (origin == FolderOrigin.OWN) {
+            var _ = marker.toFile().delete();
+            origin = FolderOrigin.UNPROVED;
+        }
     }
 
     /** An emptied folder counts too, since it cannot show that a copy on another node is old. */
     boolean isCopy() {
-        return !isNoted;
+        return origin != FolderOrigin.OWN;
     }
 
-    /** False in a new site, whose folders are all empty and lack nothing. */
-    boolean hasEverCaughtUp() {
-        return Files.exists(note);
+    FolderOrigin origin() {
+        return origin;
     }
 
     /** The folder now has all that the site has, whatever it was before. One thread calls it. */
     void onCaughtUp() {
-        if (isNoted) {
+        if (!isCopy()) {
             return;
         }
-        isNoted = true;
+        origin = FolderOrigin.OWN;
         try {
             Disk.replace(marker, new byte[0]);
             Disk.replace(note, changeTime());
@@ -61,11 +62,11 @@ final class CopyDetector {
         }
     }
 
-    private boolean matchesNote() {
+    private FolderOrigin originByMarker() {
         try {
-            return Arrays.equals(Files.readAllBytes(note), changeTime());
+            return Arrays.equals(Files.readAllBytes(note), changeTime()) ? FolderOrigin.OWN : FolderOrigin.COPY;
         } catch (IOException _) {
-            return false;
+            return FolderOrigin.UNPROVED;
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
+import skycube.wire.LogHistory;
 
 /** Proposes the command that begins a leader's epoch, once for each term. Safe for any thread. */
 final class EpochStarter {
@@ -18,11 +19,11 @@ final class EpochStarter {
     }
 
     /** Whatever is proposed after this call follows the epoch's command in the log. */
-    synchronized void onLeading(long term, long wallMillis, boolean isOnCopies) {
+    synchronized void onLeading(long term, long wallMillis, LogHistory.Folders folders) {
         if (term != proposedTerm || proposal.isCompletedExceptionally()) {
             proposedTerm = term;
             long id = random.nextLong(1, Long.MAX_VALUE);
-            proposal = proposer.propose(Commands.encode(new Command.BeginEpoch(term, id, wallMillis, isOnCopies)));
+            proposal = proposer.propose(Commands.encode(new Command.BeginEpoch(term, id, wallMillis, folders)));
         }
     }
 }

@@ -334,7 +334,8 @@ public final class ReplicatedLog implements SiteLog {
 
     /** {@link #clockMillis}, with how wrong it may be. Cheap. */
     public SiteTime time() {
-        return clock.time(surroundings.now());
+        return clock.time(surroundings.now())
+                .rejectingBefore(fleetNews().copyCheck().rejectsBefore());
     }
 
     @Override
@@ -504,18 +505,16 @@ public final class ReplicatedLog implements SiteLog {
     private OptionalLong beginEpochIfLeading() {
         OptionalLong term = engine.raft().map(Raft::leadingTerm).orElse(OptionalLong.empty());
         if (term.isPresent() && term.getAsLong() != replica.summary().epochTerm()) {
-            epochs.onLeading(term.getAsLong(), clockMillis(), isQuorumOnCopies());
+            epochs.onLeading(term.getAsLong(), clockMillis(), folders());
         }
         return term;
     }
 
-    /** Every saved record is on two disks, so one old copy loses none. */
-    private boolean isQuorumOnCopies() {
-        long peersOnCopies = peers.stream()
-                .flatMap(peer -> peer.lastStatus().stream())
-                .filter(Status::isOnCopy)
-                .count();
-        return peersOnCopies + (copies.isCopy() ? 1 : 0) >= 2 && copies.hasEverCaughtUp();
+    private LogHistory.Folders folders() {
+        Stream<FolderOrigin> ofPeers =
+                peers.stream().flatMap(peer -> peer.lastStatus().stream()).map(Status::folder);
+        return FolderOrigin.ofSite(
+                Stream.concat(Stream.of(copies.origin()), ofPeers).toList());
     }
 
     /** A folder counts as a copy until the log has an epoch that can say so. */
@@ -687,7 +686,8 @@ public final class ReplicatedLog implements SiteLog {
                 store.keptFrom(),
                 standing,
                 refuses(),
-                diskWatch.isSlow());
+                diskWatch.isSlow(),
+                copies.origin());
     }
 
     private List<PeerNode> reachablePeers() {

@@ -14,10 +14,11 @@ import skycube.site.log.raft.Mark;
  * @param rolledUpBefore see {@link LogConfig#rolledUpBefore}
  * @param retainedBefore see {@link LogConfig#retainedBefore}
  * @param leads whether it leads, in which case {@code applied} is all that earlier terms committed, or more
- * @param isOnCopy see {@link CopyDetector}
+ * @param isOnCopy whether its folder is not known to be its own
  * @param keptFrom records before this time have expired
- * @param refuses whether it does not serve. It and the next come last, so that earlier releases can run beside this one
+ * @param refuses whether it does not serve. It and the next two come last, so that earlier releases can run beside this one
  * @param isDiskSlow see {@link DiskWatch#isSlow}
+ * @param copyOrigin more about a folder that {@code isOnCopy}, which an earlier release does not tell
  */
 record Status(
         long fieldsDigest,
@@ -33,12 +34,17 @@ record Status(
         long keptFrom,
         Standing standing,
         boolean refuses,
-        boolean isDiskSlow) {
+        boolean isDiskSlow,
+        FolderOrigin copyOrigin) {
     /** "SKYLOG", and the version of all that a site's nodes say to each other. */
     private static final long MAGIC_AND_VERSION = 0x534b_594c_4f47_0004L;
 
     boolean couldLead() {
         return !refuses && !isDiskFull && !isDiskSlow;
+    }
+
+    FolderOrigin folder() {
+        return isOnCopy ? copyOrigin : FolderOrigin.OWN;
     }
 
     byte[] encode() {
@@ -52,7 +58,7 @@ record Status(
         mark.write(out);
         applied.write(out);
         standing.write(out.flag(leads).flag(isDiskFull).flag(isOnCopy).varint(keptFrom));
-        return out.flag(refuses).flag(isDiskSlow).toArray();
+        return out.flag(refuses).flag(isDiskSlow).varint(copyOrigin.ordinal()).toArray();
     }
 
     static Status decode(byte[] bytes) {
@@ -74,6 +80,9 @@ record Status(
                 in.varint(),
                 Standing.read(in),
                 in.remaining() > 0 && in.flag(),
-                in.remaining() > 0 && in.flag());
+                in.remaining() > 0 && in.flag(),
+                in.remaining() > 0
+                        ? FolderOrigin.values()[in.below(FolderOrigin.values().length)]
+                        : FolderOrigin.UNPROVED);
     }
 }

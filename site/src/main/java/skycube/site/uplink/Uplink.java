@@ -21,6 +21,7 @@ import skycube.cube.Spill;
 import skycube.site.ControlLog;
 import skycube.site.Cube;
 import skycube.site.RecordsBehindException;
+import skycube.site.log.state.CopyCheck;
 import skycube.wire.Catalog;
 import skycube.wire.Chain;
 import skycube.wire.Connection;
@@ -151,6 +152,7 @@ public final class Uplink implements Endpoint {
     private volatile long regionsKnownThrough;
     private volatile long storedCheckedEpoch;
     private volatile long checkedEpoch;
+    private volatile CopyCheck copyCheck = CopyCheck.NONE;
     private volatile Optional<String> schemaConflict = Optional.empty();
 
     public Uplink(Parts parts) {
@@ -206,6 +208,7 @@ public final class Uplink implements Endpoint {
                     .mapToLong(LogHistory.Epoch::id)
                     .reduce(0, (_, later) -> later);
             checkedEpoch = 0;
+            copyCheck = CopyCheck.NONE;
             endChain();
             lines.forEach(line -> line.dialing().restart(0, now));
         }
@@ -233,6 +236,7 @@ public final class Uplink implements Endpoint {
             regionsKnownThrough = Math.max(regionsKnownThrough, line.confirmCatalog(sealedBefore, now));
         }
         noteCheckedEpoch(catalog);
+        noteIfCopyIsFollowed();
         renewChain(leading.getAsLong(), now);
         try {
             if (broadcast != null) {
@@ -299,9 +303,23 @@ public final class Uplink implements Endpoint {
         return checkedEpoch;
     }
 
+    /** What the hubs have told this leader of its log's newest start on copied folders. Any thread may ask. */
+    public CopyCheck copyCheck() {
+        return copyCheck;
+    }
+
     /** Says why no hub could ever count this site's records, if a hub has shown so. Any thread may ask. */
     public Optional<String> schemaConflict() {
         return schemaConflict;
+    }
+
+    private void noteIfCopyIsFollowed() {
+        if (newestEpochOnCopies != 0
+                && copyCheck.epoch() == 0
+                && broadcast != null
+                && lines.stream().anyMatch(broadcast.delivery()::isFollowedBy)) {
+            copyCheck = CopyCheck.passed(history);
+        }
     }
 
     private void noteCheckedEpoch(Catalog catalog) {
@@ -342,6 +360,7 @@ public final class Uplink implements Endpoint {
             }
             case Message.Unproved(var digests) -> control.onUnproved(digests);
             case Message.ToVoter(var request) -> control.onRequest(request, line::sendVote, now);
+            case Message.LogWentBack(long lostSeal) -> copyCheck = copyCheck.with(CopyCheck.failed(history, lostSeal));
             case Message.Refused(String reason) -> line.onRefused(reason, now);
             case Relayed(String site, Message.ToVoter(var request)) ->
                 control.onRequest(request, (vote, later) -> line.sendVote(new Relayed(site, vote), later), now);

@@ -81,7 +81,7 @@ class LineFuzzTest {
         padded[end] = '\n';
         int lineFeed = fast.read(padded, 0, SiteTime.exactly(NOW), records);
         Batch byFast = records.build();
-        Optional<String> flaw = careful.read(padded, 0, end, NOW, records);
+        Optional<String> flaw = careful.read(padded, 0, end, SiteTime.exactly(NOW), records);
         Batch byJackson = records.build();
 
         boolean same = lineFeed == (flaw.isEmpty() ? end : JsonGrammar.BAD)

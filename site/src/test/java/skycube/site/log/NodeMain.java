@@ -16,6 +16,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -33,6 +34,8 @@ import skycube.site.SiteLog;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
+import skycube.site.log.state.CopyCheck;
+import skycube.site.log.state.FleetNews;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Definition;
 import skycube.wire.SignedEntry;
@@ -85,6 +88,13 @@ final class NodeMain implements SiteLog.Listener {
                         Long.getLong("checkpointBytes", 32 << 20),
                         4 << 20));
         log.serveTunnelsWith(tunnel -> tunnel.close("served by n" + number));
+        var _ = Executors.newSingleThreadScheduledExecutor()
+                .scheduleWithFixedDelay(this::passCopyCheck, 0, 200, TimeUnit.MILLISECONDS);
+    }
+
+    /** These sites have no hubs, so this stands in for one that finds no fault with a log on copied folders. */
+    private void passCopyCheck() {
+        log.note(new FleetNews(0, Optional.empty(), 0, CopyCheck.passed(log.history())));
     }
 
     public static void main(String[] arguments) throws Throwable {

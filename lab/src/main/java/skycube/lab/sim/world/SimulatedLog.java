@@ -10,6 +10,7 @@ import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.Terms;
+import skycube.wire.LogHistory.Folders;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
 
@@ -21,7 +22,7 @@ public final class SimulatedLog {
 
     private final TreeMap<Long, Long> sealPositions = new TreeMap<>();
     private long term;
-    private boolean isOnCopies;
+    private Folders folders = Folders.OWN;
 
     /** What a backup of the site's folders would hold now. */
     public SimulatedLog copy() {
@@ -36,9 +37,15 @@ public final class SimulatedLog {
         term = Terms.afterAcceptedLoss(term);
     }
 
-    /** The nodes will notice that their folders were copied. Without this call, a copy is like a snapshot of their disks. */
+    /** The nodes will notice that their disks may be old, as after a reboot. Without this call or the next, they notice nothing. */
     public SimulatedLog onCopiedFolders() {
-        isOnCopies = true;
+        folders = Folders.MAYBE_OLD;
+        return this;
+    }
+
+    /** The nodes will know that their folders are copies. */
+    public SimulatedLog onKnownCopies() {
+        folders = Folders.COPIED;
         return this;
     }
 
@@ -59,10 +66,10 @@ public final class SimulatedLog {
         return state;
     }
 
-    /** True at most once, for the next epoch. */
-    boolean takeIsOnCopies() {
-        boolean was = isOnCopies;
-        isOnCopies = false;
+    /** Only the next epoch begins on them. */
+    Folders takeFolders() {
+        Folders was = folders;
+        folders = Folders.OWN;
         return was;
     }
 

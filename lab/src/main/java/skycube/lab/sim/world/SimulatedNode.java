@@ -23,6 +23,7 @@ import skycube.site.PaneSource;
 import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
+import skycube.site.log.state.CopyCheck;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.SiteClock;
@@ -208,6 +209,10 @@ public final class SimulatedNode implements ControlLog {
 
     long confirmEpoch() {
         return requireNonNull(uplink).confirmEpoch(state.fleetNews().checkedEpoch());
+    }
+
+    CopyCheck copyCheck() {
+        return requireNonNull(uplink).copyCheck();
     }
 
     long neededFrom() {

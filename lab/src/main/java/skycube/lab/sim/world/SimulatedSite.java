@@ -143,14 +143,14 @@ public final class SimulatedSite {
                     term,
                     epochIds.nextLong(1, Long.MAX_VALUE),
                     winner.siteTime().wall(),
-                    log.takeIsOnCopies()));
+                    log.takeFolders()));
             winner.lead(term);
             var policy = new SealPolicy(LATENESS_MILLIS, log.state().sealedBefore() == 0, winner.siteTime());
             reign = new Reign(winner, world.seams().sealing(policy, winner.siteTime()));
         }
         if (reign != null) {
             seal(reign, inTouch);
-            noteCheckedEpoch(reign.leader());
+            noteChecksOfLog(reign.leader());
             inTouch.get(random.nextInt(inTouch.size())).catchUp();
         }
         nodes.forEach(node -> node.follow(leader()));
@@ -168,10 +168,10 @@ public final class SimulatedSite {
         }
     }
 
-    private void noteCheckedEpoch(SimulatedNode leader) {
-        long checked = leader.confirmEpoch();
-        if (checked != 0 && checked != log.state().fleetNews().checkedEpoch()) {
-            commit(new Command.NoteFleetNews(new FleetNews(0, Optional.empty(), checked)));
+    private void noteChecksOfLog(SimulatedNode leader) {
+        var news = new FleetNews(0, Optional.empty(), leader.confirmEpoch(), leader.copyCheck());
+        if (!log.state().fleetNews().with(news).equals(log.state().fleetNews())) {
+            commit(new Command.NoteFleetNews(news));
         }
     }
 

@@ -3,6 +3,7 @@ package skycube.site.log.state;
 import java.util.List;
 import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
+import skycube.wire.LogHistory;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteRequest;
 
@@ -38,10 +39,10 @@ public sealed interface Command {
 
     record NoteFleetNews(FleetNews news) implements Command {}
 
-    /** A leader's first command in its term. See {@link skycube.wire.LogHistory}. */
-    record BeginEpoch(long term, long id, long startMillis, boolean isOnCopies) implements Command {
+    /** A leader's first command in its term. See {@link LogHistory}. */
+    record BeginEpoch(long term, long id, long startMillis, LogHistory.Folders folders) implements Command {
         public BeginEpoch(long term, long id, long startMillis) {
-            this(term, id, startMillis, false);
+            this(term, id, startMillis, LogHistory.Folders.OWN);
         }
     }
 

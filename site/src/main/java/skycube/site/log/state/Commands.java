@@ -11,6 +11,7 @@ import skycube.site.SiteLog;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 import skycube.wire.ControlMessages;
+import skycube.wire.LogHistory.Folders;
 import skycube.wire.SignedEntry;
 
 /**
@@ -23,7 +24,7 @@ import skycube.wire.SignedEntry;
  * 3 term id:8 startMillis
  * 4 changes     see {@link SiteSettings}
  * 5 asOf keepFrom                                                          only read: 8 has replaced it
- * 6 like 3, for an epoch that begins on copied folders
+ * 6 like 3, for an epoch that begins on folders that may be old
  * 7 before keepFrom neededFrom
  * 8 asOf keepFrom neededFrom
  * 9 news     see {@link FleetNews}
@@ -32,6 +33,7 @@ import skycube.wire.SignedEntry;
  * 20 request     see {@link LeaseRequests}
  * 21 clockMillis
  * 22 like 0, and then a renewal of the lease if it is named, or else its attempt: id:8 digest:8 differsThrough repeats:8
+ * 40 like 3, for an epoch that begins on folders that are known to be copies
  * </pre>
  *
  * An entry of an earlier release has no context.
@@ -60,8 +62,8 @@ public final class Commands {
             case Command.Forget(List<Long> digests) -> out.oneByte(10).list(digests, out::fixed);
             case Command.Vote(var request) -> out.oneByte(11).bytes(ControlMessages.encode(request));
             case Command.NoteFleetNews(FleetNews news) -> news.write(out.oneByte(9));
-            case Command.BeginEpoch(long term, long id, long startMillis, boolean isOnCopies) ->
-                out.oneByte(isOnCopies ? 6 : 3).varint(term).fixed(id).signed(startMillis);
+            case Command.BeginEpoch(long term, long id, long startMillis, Folders folders) ->
+                out.oneByte(kindOfEpochOn(folders)).varint(term).fixed(id).signed(startMillis);
             case Command.ChangeLease(LeaseRequest request) -> LeaseRequests.write(request, out.oneByte(20));
             case Command.NoteServing(long clockMillis) -> out.oneByte(21).varint(clockMillis);
             case Command.Configure(SiteSettings changes) -> changes.write(out.oneByte(4));
@@ -81,7 +83,8 @@ public final class Commands {
             case 3 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
             case 4 -> new Command.Configure(SiteSettings.read(in));
             case 5 -> new Command.Expire(in.varint(), in.varint());
-            case 6 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), true);
+            case 6 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), Folders.MAYBE_OLD);
+            case 40 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), Folders.COPIED);
             case 7 -> new Command.Seal(in.varint(), in.varint(), in.varint());
             case 8 -> new Command.Expire(in.varint(), in.varint(), in.varint());
             case 9 -> new Command.NoteFleetNews(FleetNews.read(in));
@@ -90,6 +93,14 @@ public final class Commands {
             case 20 -> new Command.ChangeLease(LeaseRequests.read(in));
             case 21 -> new Command.NoteServing(in.varint());
             default -> throw new CorruptException("there is no command of kind " + kind);
+        };
+    }
+
+    private static int kindOfEpochOn(Folders folders) {
+        return switch (folders) {
+            case OWN -> 3;
+            case MAYBE_OLD -> 6;
+            case COPIED -> 40;
         };
     }
 

@@ -9,38 +9,46 @@ import skycube.cube.ByteWriter;
  * node knows it, also after an election or a restart.
  *
  * <pre>
- * regionsKnownThrough flags [schemaConflict] [checkedEpoch:8]      flags: 1 and 2 say which of the two follow
+ * regionsKnownThrough flags [schemaConflict] [checkedEpoch:8] [epoch:8 rejectsBefore]      flags: 1, 2 and 4 say which follow
  * </pre>
  *
  * @param regionsKnownThrough the site's catalog has every change of region that holds from this time or an earlier one
  * @param schemaConflict why no hub could count the site's records, if a hub has shown another schema
  * @param checkedEpoch see {@link skycube.wire.Message.Origin#checkedEpoch}
  */
-public record FleetNews(long regionsKnownThrough, Optional<String> schemaConflict, long checkedEpoch) {
-    public static final FleetNews NONE = new FleetNews(0, Optional.empty(), 0);
+public record FleetNews(
+        long regionsKnownThrough, Optional<String> schemaConflict, long checkedEpoch, CopyCheck copyCheck) {
+    public static final FleetNews NONE = new FleetNews(0, Optional.empty(), 0, CopyCheck.NONE);
 
     /** All that either of the two says. */
     public FleetNews with(FleetNews later) {
         return new FleetNews(
                 Math.max(regionsKnownThrough, later.regionsKnownThrough),
                 later.schemaConflict.or(() -> schemaConflict),
-                later.checkedEpoch == 0 ? checkedEpoch : later.checkedEpoch);
+                later.checkedEpoch == 0 ? checkedEpoch : later.checkedEpoch,
+                copyCheck.with(later.copyCheck));
     }
 
     void write(ByteWriter out) {
-        out.varint(regionsKnownThrough).varint((schemaConflict.isPresent() ? 1 : 0) | (checkedEpoch == 0 ? 0 : 2));
+        boolean hasCopyCheck = !copyCheck.equals(CopyCheck.NONE);
+        out.varint(regionsKnownThrough)
+                .varint((schemaConflict.isPresent() ? 1 : 0) | (checkedEpoch == 0 ? 0 : 2) | (hasCopyCheck ? 4 : 0));
         schemaConflict.ifPresent(out::text);
         if (checkedEpoch != 0) {
             out.fixed(checkedEpoch);
+        }
+        if (hasCopyCheck) {
+            out.fixed(copyCheck.epoch()).varint(copyCheck.rejectsBefore());
         }
     }
 
     static FleetNews read(ByteReader in) {
         long regionsKnownThrough = in.varint();
-        int flags = in.below(4);
+        int flags = in.below(8);
         return new FleetNews(
                 regionsKnownThrough,
                 (flags & 1) == 0 ? Optional.empty() : Optional.of(in.text()),
-                (flags & 2) == 0 ? 0 : in.fixed());
+                (flags & 2) == 0 ? 0 : in.fixed(),
+                (flags & 4) == 0 ? CopyCheck.NONE : new CopyCheck(in.fixed(), in.varint()));
     }
 }

@@ -226,7 +226,7 @@ public final class LogState {
         if (epoch.term() > epochTerm) {
             boolean lossAccepted = Terms.isLossAcceptedBetween(epochTerm, epoch.term());
             history = history.with(new LogHistory.Epoch(
-                    epoch.id(), position, sealedBefore, epoch.startMillis(), lossAccepted, epoch.isOnCopies()));
+                    epoch.id(), position, sealedBefore, epoch.startMillis(), lossAccepted, epoch.folders()));
             epochTerm = epoch.term();
             digests.onEpoch(history.newest());
         }
@@ -253,6 +253,7 @@ public final class LogState {
     private Outcome saveAndRenew(Submission submission, byte[] encoded) {
         Outcome outcome = refusalOf(submission.renewal())
                 .or(() -> recall(submission))
+                .or(() -> fleetNews.copyCheck().refusalOf(submission.batch(), history))
                 .orElseGet(() -> submission.batch().size() == 0 ? takeEmpty(submission) : save(submission, encoded));
         if (outcome instanceof Receipt && submission.renewal() instanceof LeaseRequest renewal) {
             leases.apply(renewal, sealedBefore + settings.latenessMillis());
