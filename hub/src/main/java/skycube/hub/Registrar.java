@@ -280,7 +280,7 @@ final class Registrar {
                 .forEach(line -> bytes.put(
                         line.site().name(),
                         reportedAs.stream()
-                                .mapToLong(id -> line.bytesPerMinute(id, polledAt.get()))
+                                .mapToLong(id -> line.traffic().bytesPerMinute(id, polledAt.get()))
                                 .sum()));
         return new StandingQuery(
                 name,

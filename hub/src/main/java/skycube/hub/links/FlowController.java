@@ -37,7 +37,9 @@ final class FlowController {
      * @param neededFrom by site, the start of the oldest window that still needs it
      */
     void tellSites(Catalog catalog, boolean hasWholeCatalog, ToLongFunction<String> neededFrom, Now now) {
-        long behind = sites.active().stream().filter(site -> site.isBehind(now)).count();
+        long behind = sites.active().stream()
+                .filter(site -> site.traffic().isBehind(now))
+                .count();
         for (SiteSession session : connections.siteSessions()) {
             if (sites.find(session.site()).orElse(null) instanceof SiteReceiver receiver) {
                 long shares = sharesFor(receiver, behind, now);
@@ -60,7 +62,7 @@ final class FlowController {
      */
     private long sharesFor(SiteReceiver receiver, long sitesBehind, Now now) {
         int all = Math.max(1, sites.active().size());
-        return receiver.isBehind(now) ? Math.min(all, Long.highestOneBit(2 * sitesBehind - 1)) : all;
+        return receiver.traffic().isBehind(now) ? Math.min(all, Long.highestOneBit(2 * sitesBehind - 1)) : all;
     }
 
     /** The small groups of a sealed window go into tails, unless the final answer is made from its exact values instead. */

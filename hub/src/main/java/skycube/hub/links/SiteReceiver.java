@@ -2,21 +2,12 @@ package skycube.hub.links;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +18,9 @@ import skycube.hub.asks.OrderBook;
 import skycube.hub.ledger.KnownLog;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowStore;
+import skycube.hub.links.ChainCheck.Refusal;
 import skycube.hub.links.FrameInbox.Decoded;
 import skycube.hub.links.FrameInbox.Waiting;
-import skycube.hub.model.Answer;
 import skycube.hub.model.Keeping;
 import skycube.hub.model.SiteStatus;
 import skycube.wire.Chain;
@@ -45,8 +36,6 @@ import skycube.wire.Message.Progress;
 import skycube.wire.Message.Role;
 import skycube.wire.PositionTimes;
 import skycube.wire.RateLimit;
-import skycube.wire.Report;
-import skycube.wire.SchemaFormat;
 
 /** Follows one site's chain of frames, by whichever way they come, and carries the hub's replies. */
 public final class SiteReceiver {
@@ -64,29 +53,20 @@ public final class SiteReceiver {
     /** A larger frame would hold up all else between the hubs. The site sends it to the other hub itself. */
     private static final int MAX_RELAYED_BYTES = 4 << 20;
 
-    /** Why the site's newest chain is not followed. */
-    private record Refusal(Chain chain, String reason, Optional<KnownLog.Fork> fork) {}
-
     private final FrameCodec codec;
     private final FrameInbox inbox = new FrameInbox();
     private final List<Message.ToSite> replies = new ArrayList<>();
     private final OutageTracker outages = new OutageTracker(UNREACHABLE_MILLIS);
-    private final Meter meter = new Meter();
-    private final Backlog backlog = new Backlog();
-    private final Map<Long, Meter> viewMeters = new HashMap<>();
+    private final SiteTraffic traffic = new SiteTraffic();
+    private final ChainCheck check;
 
     /** A site's own pace is far below these. What is over them is ignored, and the site sends it again. */
     private final RateLimit newChains = new RateLimit(100, 1_000);
 
     private final RateLimit relays = new RateLimit(2_000, 10);
     private final RateLimit firstFrameRelays = new RateLimit(100, 1_000);
-    private final RateLimit refusalLog = new RateLimit(10, 60_000);
-    private long metersPrunedAt;
     private long timeBeforeLastFrame = Long.MAX_VALUE;
     private FleetSite site;
-    private @Nullable Refusal refusal;
-    private PeerLog peerLog;
-    private OptionalLong partedAt = OptionalLong.empty();
     private @Nullable EncodedFrame firstFrame;
     private Chain chain = Chain.NONE;
     private FrameCodec.@Nullable Decoder decoder;
@@ -109,7 +89,7 @@ public final class SiteReceiver {
     private boolean relayed;
     private boolean leads;
     private long heardAt;
-    /** How long the site had been silent when this line began. It counts until the site is heard. */
+    /** How long the site had been silent when this receiver was made. It counts until the site is heard. */
     private final long earlierSilenceMillis;
 
     private boolean hasBeenHeard;
@@ -122,15 +102,12 @@ public final class SiteReceiver {
 
     private boolean hasFreshNews;
 
-    private long behindAt = Now.LONG_AGO;
     private long chainBeganAt;
     private long leaderChangedAt = Now.LONG_AGO;
-    private Set<Answer.Degradation> degradations = Set.of();
-    private long degradedAt = Now.LONG_AGO;
 
     SiteReceiver(FleetSite site, PeerLog peerLog, FrameCodec codec, long earlierSilenceMillis, Now now) {
         this.earlierSilenceMillis = earlierSilenceMillis;
-        this.peerLog = peerLog;
+        check = new ChainCheck(site.name(), peerLog);
         this.site = site;
         this.codec = codec;
         heardAt = now.elapsed();
@@ -147,8 +124,9 @@ public final class SiteReceiver {
 
     /** The hubs' finals with this site can differ if their windows end in this span, which is cut off at that time. */
     public Optional<Span> divergenceUpTo(long time) {
-        return peerLog.divergence()
-                .map(span -> peerLog.isUnresolved()
+        return peerLog()
+                .divergence()
+                .map(span -> peerLog().isUnresolved()
                         ? new Span(span.start(), Math.max(Span.sliceOf(time), span.start()))
                         : span);
     }
@@ -159,53 +137,27 @@ public final class SiteReceiver {
     }
 
     PeerLog peerLog() {
-        return peerLog;
+        return check.peerLog();
     }
 
     /** A chain that lacks what the other hub has heard is dropped, so the site's next one will be refused. */
     void onPeerLog(PeerLog next, KnownLog own) {
-        peerLog = next;
-        if (firstFrame != null && forkOf(firstFrame, own).isPresent()) {
+        check.setPeerLog(next);
+        if (firstFrame != null && check.forkOf(firstFrame, own).isPresent()) {
             dropChain();
         }
     }
 
     /** See {@link FollowedLog#partedAt}. While there is such a time, the site is refused. */
     void setPartedAt(OptionalLong time) {
-        if (time.isPresent() && !time.equals(partedAt)) {
+        if (check.setPartedAt(time)) {
             dropChain();
         }
-        partedAt = time;
-    }
-
-    private Optional<KnownLog.Fork> forkOf(EncodedFrame first, KnownLog own) {
-        Optional<KnownLog.Fork> byEpochs = forkByEpochs(first, own);
-        if (partedAt.isEmpty()) {
-            return byEpochs;
-        }
-        return Optional.of(new KnownLog.Fork(
-                Math.min(partedAt.getAsLong(), byEpochs.map(KnownLog.Fork::from).orElse(Long.MAX_VALUE)),
-                first.origin().orElseThrow().log(),
-                byEpochs.filter(KnownLog.Fork::isDeclared).isPresent()));
-    }
-
-    private Optional<KnownLog.Fork> forkByEpochs(EncodedFrame first, KnownLog own) {
-        KnownLog peersLog = peerLog.heard();
-        boolean isPeersLogOfUse = peersLog.lossEpoch() == own.lossEpoch()
-                && !peersLog.history().epochs().isEmpty();
-        return (isPeersLogOfUse ? Stream.of(own, peersLog) : Stream.of(own))
-                .flatMap(
-                        known -> known
-                                .forkOf(
-                                        first.origin().orElseThrow().log(),
-                                        first.progress().position())
-                                .stream())
-                .min(Comparator.comparingLong(KnownLog.Fork::from));
     }
 
     /** The history of the site's log that is refused because it lacks records, if there is one. */
     public Optional<KnownLog.Fork> fork() {
-        return refusal == null ? Optional.empty() : refusal.fork;
+        return check.refusal().flatMap(Refusal::fork);
     }
 
     /** Stops following the present chain, so that the site must begin another. */
@@ -213,7 +165,7 @@ public final class SiteReceiver {
         chain = Chain.NONE;
         firstFrame = null;
         decoder = null;
-        refusal = null;
+        check.setRefusal(Optional.empty());
         inbox.clear();
         orders = new OrderBook();
     }
@@ -322,42 +274,33 @@ public final class SiteReceiver {
             Keeping keeping,
             Now now) {
         String route = !isSpeaking(now) ? "" : relayed ? otherHub : hub;
-        Set<Answer.Degradation> degradedBy = now.since(degradedAt) < UNREACHABLE_MILLIS ? degradations : Set.of();
         return new SiteStatus(
                 site,
                 route,
-                isSpeaking(now) && refusal == null,
+                isSpeaking(now) && check.refusal().isEmpty(),
                 isRetired,
-                Optional.ofNullable(refusal).map(Refusal::reason),
+                check.refusal().map(Refusal::reason),
                 finalsInDoubt,
                 finalsHeldAfter,
                 silentMillis(now),
                 progress.position(),
-                meter.total(),
-                meter.perMinute(now),
+                traffic.meter().total(),
+                traffic.meter().perMinute(now),
                 1_000 * progress.kilobytesPerSecond(),
-                degradedBy,
-                backlog.bytes(debt),
+                traffic.degradedBy(now),
+                traffic.backlog().bytes(debt),
                 debt.windows(),
                 progress.silentProducers(),
-                isSpeaking(now) ? backlog.millis(debt, now) : -1,
+                isSpeaking(now) ? traffic.backlog().millis(debt, now) : -1,
                 keeping);
+    }
+
+    public SiteTraffic traffic() {
+        return traffic;
     }
 
     public OrderBook orders() {
         return orders;
-    }
-
-    /** The frames' bytes, shared out among their views by the cells that each had. */
-    public long bytesPerMinute(long view, Now now) {
-        Meter viewMeter = viewMeters.get(view);
-        return viewMeter == null ? 0 : viewMeter.perMinute(now);
-    }
-
-    /** Forgets what it has measured of all other views. */
-    public void retainViews(Predicate<Long> isInUse) {
-        viewMeters.keySet().removeIf(isInUse.negate());
-        backlog.retainViews(isInUse);
     }
 
     boolean mayRelay(EncodedFrame facts, Now now) {
@@ -371,44 +314,16 @@ public final class SiteReceiver {
      * @param excess see {@link WindowStore#excessOf}
      */
     Optional<String> refuse(EncodedFrame facts, Schema schema, KnownLog known, Optional<String> excess, Now now) {
-        if (facts.origin().orElse(null) instanceof Origin origin) {
-            Optional<Refusal> found = check(origin, facts, schema, known)
-                    .or(() -> excess.map(reason -> new Refusal(facts.chain(), reason, Optional.empty())));
-            if (found.isPresent()
-                    && (refusal == null || !refusal.reason.equals(found.get().reason))
-                    && refusalLog.admits(now)) {
-                LOG.error("Refusing the reports of {}: {}", site.name(), found.get().reason);
-            }
+        if (facts.origin().isPresent()) {
+            Optional<Refusal> found = check.check(facts, schema, known, excess, now);
             if (found.isPresent() && facts.chain().equals(chain)) {
                 dropChain(); // Another history of the log has given out the same term.
             }
-            refusal = found.orElse(null);
+            check.setRefusal(found);
         }
-        return Optional.ofNullable(refusal)
-                .filter(last -> last.chain.equals(facts.chain()))
+        return check.refusal()
+                .filter(last -> last.chain().equals(facts.chain()))
                 .map(Refusal::reason);
-    }
-
-    private Optional<Refusal> check(Origin origin, EncodedFrame facts, Schema schema, KnownLog known) {
-        if (origin.schemaDigest() != SchemaFormat.digest(schema, site.name())) {
-            String reason = "its topology gives it another schema. The cluster's is " + SchemaFormat.describe(schema);
-            return Optional.of(new Refusal(facts.chain(), reason, Optional.empty()));
-        }
-        return forkOf(facts, known).map(fork -> new Refusal(facts.chain(), explain(fork), Optional.of(fork)));
-    }
-
-    private String explain(KnownLog.Fork fork) {
-        String found = "its log is not the one that it reported from before, and may lack "
-                + (fork.from() == 0
-                        ? "all its records. "
-                        : "records from " + Instant.ofEpochMilli(fork.from()) + " on. ");
-        return found
-                + (fork.isDeclared()
-                        ? "The loss was accepted at the site, which counts again as soon as both hubs have agreed on that"
-                        : partedAt.isPresent()
-                                ? "Run `skycube accept-loss " + site.name() + "`"
-                                : "Stop all three of its nodes and then start them on their own folders, or if those are gone run `skycube accept-loss "
-                                        + site.name() + "`");
     }
 
     /** @param knownPosition the furthest that any chain of this site has reported; one before it is a deposed leader's */
@@ -444,11 +359,6 @@ public final class SiteReceiver {
     /** The time by the site's last frame but one, or {@link Long#MAX_VALUE} if there was none. */
     long earlierOpinionOfTime(Now now) {
         return timeBeforeLastFrame == Long.MAX_VALUE ? Long.MAX_VALUE : timeBeforeLastFrame + progressAge(now);
-    }
-
-    /** Whether the site has lately had more to say than it could. */
-    boolean isBehind(Now now) {
-        return now.since(behindAt) < QUIET_MILLIS;
     }
 
     void onHubResumed(Now now) {
@@ -487,7 +397,7 @@ public final class SiteReceiver {
         return inbox.decoding(requireNonNull(decoder), decoders);
     }
 
-    /** Takes the next batch of frames, once its {@link #decoding} is done. Different sites' lines may do so at the same time. */
+    /** Takes the next batch of frames, once its {@link #decoding} is done. Different sites' receivers may do so at the same time. */
     List<WindowStore.Arrival> takeDecoded(KnownViews views, FrameLimit limit, Now now) {
         try {
             List<Decoded> batch = inbox.takeDecoded().stream()
@@ -518,13 +428,11 @@ public final class SiteReceiver {
 
     private WindowStore.Arrival take(Waiting next, Frame frame, Now now) {
         EncodedFrame facts = next.facts();
-        account(frame, facts.frame().length, now);
         noteProgress(next, now);
-        backlog.onFrame(progress, facts.frame().length, now);
+        traffic.onFrame(frame, progress, facts.frame().length, now);
         appliedAt = now.elapsed();
-        behindAt = progress.backlogKilobytes() > 0 ? appliedAt : behindAt;
         applied++;
-        refusal = null;
+        check.setRefusal(Optional.empty());
         return new WindowStore.Arrival(
                 site.name(), chain, facts.number(), progress, facts.origin().map(Origin::log), cutTimes::lastAt, frame);
     }
@@ -559,7 +467,7 @@ public final class SiteReceiver {
         return !replies.isEmpty() || orders.hasNews();
     }
 
-    /** Call it only when what was decoded is on disk. Different sites' lines may do so at the same time. */
+    /** Call it only when what was decoded is on disk. Different sites' receivers may do so at the same time. */
     List<Message.ToSite> takeReplies(Now now) {
         orders.take(chain, applied, now).ifPresent(replies::add);
         List<Message.ToSite> taken = List.copyOf(replies);
@@ -597,52 +505,5 @@ public final class SiteReceiver {
             orders = new OrderBook();
         }
         leads = nowLeads;
-    }
-
-    private void account(Frame frame, int bytes, Now now) {
-        meter.add(bytes, now);
-        if (now.since(metersPrunedAt) >= Meter.MEMORY_MILLIS) {
-            metersPrunedAt = now.elapsed();
-            viewMeters.values().removeIf(viewMeter -> viewMeter.isIdle(now));
-        }
-        double weight =
-                frame.reports().stream().mapToLong(SiteReceiver::weightOf).sum();
-        for (Report report : frame.reports()) {
-            long share = Math.round(bytes * weightOf(report) / weight);
-            viewMeters.computeIfAbsent(report.view(), _ -> new Meter()).add(share, now);
-            backlog.onReport(report, share, now);
-        }
-        var forced = EnumSet.noneOf(Answer.Degradation.class);
-        frame.reports().forEach(report -> noteForced(report, forced));
-        if (!forced.isEmpty()) {
-            forced.addAll(now.since(degradedAt) < UNREACHABLE_MILLIS ? degradations : Set.of());
-            degradations = forced;
-            degradedAt = now.elapsed();
-        }
-    }
-
-    /** What the link has made the site give up, as against what no answer needs. */
-    private static void noteForced(Report report, Set<Answer.Degradation> forced) {
-        if (report.slowed()) {
-            forced.add(Answer.Degradation.TIME);
-        }
-        report.statuses().stream()
-                .map(Report.Status::withheld)
-                .filter(Objects::nonNull)
-                .filter(Report.Withheld::pressed)
-                .forEach(withheld -> {
-                    forced.add(Answer.Degradation.SKETCH);
-                    if (withheld.coarse() != null) {
-                        forced.add(Answer.Degradation.DIMENSIONS);
-                    }
-                });
-    }
-
-    private static long weightOf(Report report) {
-        return 2
-                + report.blocks().stream()
-                        .mapToLong(
-                                block -> block.totals().size() * report.shape().width())
-                        .sum();
     }
 }
