@@ -47,7 +47,7 @@ public final class Refinement {
         this.focus = focus;
     }
 
-    /** By site. It reads the sheets as they are now, so that what has come meanwhile is not asked for again. */
+    /** By site. It reads the sites' totals as they are now, so that what has come meanwhile is not asked for again. */
     public static Map<String, Ask> of(WindowId id, Plan plan, BoundsMerger evidence, Result result, Focus focus) {
         var refinement = new Refinement(plan, evidence, focus);
         Groups.Bounds unseen = evidence.groups().unseen();

@@ -39,7 +39,7 @@ public final class BoundsMerger {
     private final List<List<SiteContribution>> panels;
     private final Joined joined;
 
-    /** Reads the board, which must not change meanwhile. Afterwards {@link #groups} no longer depends on it. */
+    /** Reads the window's totals, which must not change meanwhile. Afterwards {@link #groups} no longer depends on it. */
     public BoundsMerger(Plan plan, Keys boardKeys, List<SiteContribution> witnesses) {
         this.plan = plan;
         this.boardKeys = boardKeys.snapshot();
@@ -60,7 +60,7 @@ public final class BoundsMerger {
         return joined.groups();
     }
 
-    /** A row of the groups, as the board numbers it. */
+    /** A row of the groups, as the window's keys number it. */
     public int boardRow(int row) {
         return joined.sourceRow(row);
     }
@@ -186,7 +186,7 @@ public final class BoundsMerger {
                 && !(sheet.caps() instanceof long[] caps && caps[measure] >= SAFE_TOTAL);
     }
 
-    /** Gives every row all the caps, less those of the sheets that have it: one pass, however many sites withhold. */
+    /** Gives every row all the caps, less those of the sites that have sent it: one pass, however many sites withhold. */
     private static void addUp(List<SiteTotals> sheets, int measure, long[] column) {
         ToLongFunction<SiteTotals> capOf = sheet -> sheet.caps() instanceof long[] caps ? caps[measure] : 0;
         Arrays.fill(column, sheets.stream().mapToLong(capOf).sum());

@@ -26,7 +26,7 @@ public final class Percentiles {
     private final int distribution;
     private final List<SiteTotals> sheets;
     private final Keys keys;
-    /** All sheets' buckets, by group: those of group {@code g} lie from {@code starts[g]} to {@code starts[g + 1]}. */
+    /** All sites' buckets, by group: those of group {@code g} lie from {@code starts[g]} to {@code starts[g + 1]}. */
     private final int[] starts;
 
     private final short[] buckets;
@@ -85,7 +85,7 @@ public final class Percentiles {
         }
     }
 
-    /** The finest pieces in which a sheet has one bucket of one group. */
+    /** The finest pieces in which a site has sent one bucket of one group. */
     public static List<Piece> pieces(SiteTotals sheet, int distribution, int group, Name name, int bucket) {
         Tally tally = sheet.histogram(distribution);
         int row = tally.find(SiteTotals.cellOf(group, bucket));

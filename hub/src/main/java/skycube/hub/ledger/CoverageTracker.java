@@ -17,7 +17,7 @@ import skycube.wire.Report.Status;
 
 /**
  * How far one site's reports of one view have come. A report speaks for all open windows of its series, named or not,
- * so this, and not a sheet, is an open window's coverage. A series that a site no longer reports keeps its last
+ * so this, and not its {@link SiteTotals}, is an open window's coverage. A series that a site no longer reports keeps its last
  * position.
  */
 final class CoverageTracker {

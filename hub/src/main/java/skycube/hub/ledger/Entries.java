@@ -14,9 +14,9 @@ import skycube.hub.model.StoreTable;
  * A {@link WindowTotals} on disk.
  *
  * <pre>
- * key    'b', the board, a serial number
+ * key    'b', the window's id, a serial number
  * value  one or more entries
- * entry  site, the board's keys that no earlier entry has, a body
+ * entry  site, the window's keys that no earlier entry has, a body
  * </pre>
  *
  * Keys that would make a value too long go before it, in entries that have an empty site and no body.

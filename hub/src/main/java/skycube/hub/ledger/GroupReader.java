@@ -10,7 +10,7 @@ public interface GroupReader {
     /**
      * The next lot, which is empty only at the end.
      *
-     * @throws java.util.NoSuchElementException if the board has been thrown away meanwhile
+     * @throws java.util.NoSuchElementException if the window's totals have been thrown away meanwhile
      */
     Cells next();
 

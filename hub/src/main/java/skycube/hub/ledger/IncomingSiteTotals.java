@@ -13,11 +13,11 @@ import skycube.cube.Span;
 import skycube.wire.Plain;
 
 /**
- * Takes the parts of an {@link OutgoingSiteTotals}, wherever they were cut. Its keys go into a table that can spill. A board then
- * stores it as a <em>lesson</em>:
+ * Takes the parts of an {@link OutgoingSiteTotals}, wherever they were cut. Its keys go into a table that can spill. The window
+ * then stores it as a <em>lesson</em>:
  *
  * <pre>
- * the number of the sheet's groups, the row of each on this board, the whole sheet
+ * the number of the site's groups, the row of each in this window's keys, all the site's totals
  * </pre>
  */
 public final class IncomingSiteTotals {
@@ -36,7 +36,7 @@ public final class IncomingSiteTotals {
         this.window = window;
     }
 
-    /** @throws CorruptException if the copy has a flaw. That shows with the last part at the latest, before any board is changed. */
+    /** @throws CorruptException if the copy has a flaw. That shows with the last part at the latest, before any window is changed. */
     public void add(byte[] part, boolean isLast) {
         rest.raw(part, 0, part.length);
         if (shape == null || keys.size() < groups) {
@@ -46,12 +46,13 @@ public final class IncomingSiteTotals {
             var sheet = new SiteTotals(requireNonNull(shape), window);
             sheet.read(new ByteReader(rest.toArray()));
             if (keys.size() != groups || sheet.groups().size() != groups) {
-                throw new CorruptException("expected a sheet of " + groups + " groups, found " + keys.size() + " keys");
+                throw new CorruptException(
+                        "expected a site's totals of " + groups + " groups, found " + keys.size() + " keys");
             }
         }
     }
 
-    /** Writes its lesson and adds its keys to the board's, unless it is about records that have yet to come to that sheet. */
+    /** Writes its lesson and adds its keys to the window's, unless it is about records that have yet to come to those totals. */
     boolean writeLesson(SiteTotals sheet, Shape boardShape, Keys boardKeys, ByteWriter out) {
         if (records > sheet.total(0) || !boardShape.equals(shape)) {
             return false;
@@ -64,7 +65,7 @@ public final class IncomingSiteTotals {
         return true;
     }
 
-    /** @param blank to read the other hub's sheet into */
+    /** @param blank to read the other hub's totals into */
     static void replayLesson(ByteReader in, SiteTotals sheet, SiteTotals blank, Keys boardKeys) {
         int[] groupOfRow = new int[in.count()];
         Arrays.setAll(groupOfRow, _ -> in.below(boardKeys.size()));

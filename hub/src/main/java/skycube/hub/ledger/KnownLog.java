@@ -11,7 +11,7 @@ import skycube.wire.LogHistory.Epoch;
 import skycube.wire.Message.Origin;
 
 /**
- * The prefix of a site's log that the window store's facts come from. Facts of two histories must never be merged, so a new
+ * The prefix of a site's log that the window store's totals come from. Totals of two histories must never be merged, so a new
  * chain is followed only if its log holds this prefix.
  *
  * @param history empty until the site has been heard

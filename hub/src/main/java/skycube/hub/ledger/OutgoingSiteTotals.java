@@ -8,11 +8,11 @@ import skycube.cube.Shape;
 import skycube.wire.Plain;
 
 /**
- * A copy of a sheet as it was at one moment, for the other hub, whose board numbers the groups differently. The keys are most
- * of it, and are read from the board's own as they are sent.
+ * A copy of one site's totals as they were at one moment, for the other hub, which numbers the groups differently. The keys are most
+ * of it, and are read from the window's own keys as they are sent.
  *
  * <pre>
- * records, shape, the number of the sheet's groups, the key of each, the whole sheet
+ * records, shape, the number of the site's groups, the key of each, all the site's totals
  * </pre>
  */
 public final class OutgoingSiteTotals {

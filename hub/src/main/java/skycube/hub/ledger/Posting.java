@@ -16,7 +16,7 @@ import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
 /**
- * An update on its way onto a board: its groups, which the site gave by name, get the board's rows.
+ * An update on its way into a window's totals. Its groups, which the site gave by name, get the rows of that window's keys.
  *
  * <pre>
  * chain, frame, whether it voids the caps, status if any; for each block its groups (row, totals) and buckets (cell, count)
@@ -25,7 +25,7 @@ import skycube.wire.Report.Withheld;
  * A large one is written in pieces of that form. Each has the next of the cells, and only the first has the status.
  */
 final class Posting {
-    /** @param rows by cell, the board's row of its group */
+    /** @param rows by cell, the window's row of its group */
     private record Table(Cells cells, boolean isHistogram, int[] rows) {}
 
     /** A total takes ten bytes at most. */

@@ -40,7 +40,7 @@ public record SiteContribution(
         return sheet == null ? Tail.NONE : sheet.tail();
     }
 
-    /** Whether its sheet and its tail together have every record of the sealed window. */
+    /** Whether its totals in memory and its tail together have every record of the sealed window. */
     public boolean hasSentAll() {
         return isComplete() && (caps() == null || tail().isWhole());
     }

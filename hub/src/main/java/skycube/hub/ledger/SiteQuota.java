@@ -7,19 +7,19 @@ import java.util.concurrent.atomic.AtomicLong;
 import skycube.hub.model.Store;
 
 /**
- * Counts what each site's facts take, and says when one site has so much that the hub would soon stop. A site that heeds the
+ * Counts what each site's totals take, and says when one site has so much that the hub would soon stop. A site that heeds the
  * {@link WindowTotalsBudget} comes near that only on a hub that is far too small. Safe for any thread.
  */
 final class SiteQuota {
     /** The disk is nearly full once only this fraction is left of the most room that it has had since the hub started. */
     private static final long FULL_DIVISOR = 16;
 
-    /** A site is then refused if its facts are this many times the room that is left. The store compresses them. */
+    /** A site is then refused if its totals are this many times the room that is left. The store compresses them. */
     private static final long DISK_FACTOR = 8;
 
     /**
      * The store copies up to this much when it merges its files, and fails if there is no room for that. So a small disk whose
-     * room is half gone takes no more from a site whose facts would not fit into the rest.
+     * room is half gone takes no more from a site whose totals would not fit into the rest.
      */
     private static final long MERGE_BYTES = 512 << 20;
 

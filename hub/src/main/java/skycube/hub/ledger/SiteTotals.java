@@ -30,7 +30,7 @@ import skycube.wire.Report.Withheld;
 /**
  * What is known of one site's records in one window of one view. A group's true totals lie between what is
  * {@linkplain Tally#known known} and {@link #furthest}, which are equal for a <em>current</em> group; those of a group
- * that is not here lie within the {@link #caps}. Groups go by their row in the board's keys.
+ * that is not here lie within the {@link #caps}. Groups go by their row in the window's keys.
  */
 public final class SiteTotals {
     private static final int BUCKET_BITS = 32 - Integer.numberOfLeadingZeros(Buckets.COUNT);
@@ -108,13 +108,13 @@ public final class SiteTotals {
         return ceilings == null || row >= ceilings.size() ? bound : nearer(measure, bound, ceilings.get(row, measure));
     }
 
-    /** What is known of a group's sum, in full. The group need not be on this sheet. */
+    /** What is known of a group's sum, in full. The group need not be among these totals. */
     public BigInteger leastSum(int group, int measure) {
         int row = groups.find(group);
         return row == Keys.ABSENT ? BigInteger.ZERO : groups.knownSum(row, measure);
     }
 
-    /** How large a group's sum can be, in full. The group need not be on this sheet. */
+    /** How large a group's sum can be, in full. The group need not be among these totals. */
     public BigInteger greatestSum(int group, int measure) {
         int row = groups.find(group);
         return row == Keys.ABSENT ? Sums.of(caps == null ? 0 : caps[measure]) : furthestSum(row, measure);
@@ -222,7 +222,7 @@ public final class SiteTotals {
     void begin(Chain chain, long frame, boolean advances, @Nullable Status news) {
         boolean replacesCaps = (advances && !isComplete()) || sources.isEmpty();
         var source = new Source(chain, frame, frame);
-        // The frames that went into a tail taught the sheet nothing, so its sources must not span them.
+        // The frames that went into a tail added nothing to these totals, so their sources must not span them.
         sources.add(follows(chain) && !tail.exists() ? sources.removeLast().joinedWith(source) : source);
         if (news == null) {
             return;
@@ -259,10 +259,10 @@ public final class SiteTotals {
     }
 
     /**
-     * Comes to know all that the other hub's sheet does. That must be about no more records than this one, so that its
+     * Takes in all that the other hub has of this site. That copy must be about no more records than this one, so that its
      * lower bounds hold here. If it is about as many, they are the same records, and its upper bounds hold too.
      *
-     * @param groupOfRow for each row of the other's groups, that group's row in this board's keys
+     * @param groupOfRow for each row of the other's groups, that group's row in this window's keys
      */
     void learnFrom(SiteTotals other, int[] groupOfRow) {
         int knownRows = groups.size();
@@ -365,7 +365,7 @@ public final class SiteTotals {
         splitBytes += split.bytes() - (splits.put(split.range(), split) instanceof Split old ? old.bytes() : 0);
     }
 
-    /** The last source stays that of the chain which this sheet follows. */
+    /** The last source stays that of the chain which these totals follow. */
     private void addSource(Source source) {
         if (sources.stream().noneMatch(source::overlaps)) {
             sources.addFirst(source);

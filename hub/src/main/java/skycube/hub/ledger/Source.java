@@ -5,7 +5,7 @@ import skycube.cube.ByteWriter;
 import skycube.wire.Chain;
 
 /**
- * The frames of one chain that a sheet has learned from. A sheet with all of another's sources knows at least as much.
+ * The frames of one chain that went into a {@link SiteTotals}. One with all of another's sources knows at least as much.
  */
 public record Source(Chain chain, long firstFrame, long lastFrame) {
     public boolean includes(Source other) {

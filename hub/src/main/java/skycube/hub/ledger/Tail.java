@@ -4,8 +4,8 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
 /**
- * What a site has sent of a sealed window since its board became full. It lies on disk, a {@link Run} for each report,
- * and its sheet stays as it was before, with bounds that are still true. Only a final answer reads it.
+ * What a site has sent of a sealed window since that became full. It lies on disk, a {@link Run} for each report,
+ * and the site's totals stay as they were before, with bounds that are still true. Only a final answer reads it.
  *
  * @param firstRun those before it belong to a chain that has started over
  * @param isWhole whether the site withholds nothing more

@@ -26,11 +26,11 @@ import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
 
 /**
- * Applies one view's reports within a commit. Views share no bookmarks and no boards, so they are applied side by side. It holds one board at a time
+ * Applies one view's reports within a commit. Views share no coverage marks and no windows, so they are applied side by side. It holds one window at a time
  * and none of the changes, so the heap that it takes does not grow with the windows that its reports name.
  */
 final class ViewReportApplier {
-    /** Boards with larger sheets are rewritten one after the other. */
+    /** Windows in which a site's totals are larger are rewritten one after the other. */
     private static final long SMALL_SHEET_BYTES = 1 << 20;
 
     /** What all views' parts of one commit share. */
@@ -79,12 +79,12 @@ final class ViewReportApplier {
         return news.stream().map(this::inLightOfPressure).toList();
     }
 
-    /** The boards that it has changed, and that are {@linkplain WindowTotalsBudget#isWorthLimiting worth limiting}. */
+    /** The windows that it has changed, and that are {@linkplain WindowTotalsBudget#isWorthLimiting worth limiting}. */
     List<WindowId> grown() {
         return grown;
     }
 
-    /** Sorts a report's contents by window, and moves the site's bookmarks. Its news names windows only once those are applied. */
+    /** Sorts a report's contents by window, and moves the site's coverage marks. Its news names windows only once those are applied. */
     private News sort(Arrival arrival, Report report) {
         long marksBytes = coverageTracker.get(arrival.site()) instanceof CoverageTracker old ? old.heapBytes() : 0;
         CoverageTracker marks = coverageTracker.computeIfAbsent(arrival.site(), _ -> new CoverageTracker());
@@ -125,7 +125,7 @@ final class ViewReportApplier {
     }
 
     /**
-     * Two shapes can meet only if a site has lied about a view before the hub knew it. The board then starts over, and its
+     * Two shapes can meet only if a site has lied about a view before the hub knew it. The window then starts over, and its
      * sites are asked again, since none must count as empty because its totals were dropped.
      */
     private void apply(WindowId id, List<Pending> pending) {
@@ -153,8 +153,8 @@ final class ViewReportApplier {
     }
 
     /**
-     * A failure leaves the board half changed, so its sites must send the window again. A failing disk stops the hub
-     * instead: nothing of these frames has taken effect there, so the next start finds the board as it was shown.
+     * A failure leaves the totals half changed, so the sites must send the window again. A failing disk stops the hub
+     * instead: nothing of these frames has taken effect there, so the next start finds the window as it was shown.
      */
     private void applyAndCharge(WindowTotals board, List<Update> updates) {
         long bytesBefore = board.diskBytes();

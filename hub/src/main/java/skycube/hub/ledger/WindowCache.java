@@ -27,9 +27,9 @@ import skycube.hub.model.WorkerPool;
 import skycube.wire.Plain;
 
 /**
- * The boards: all on disk, and the ones in use in memory too. Several threads may find boards, and add those of different views.
+ * Holds the windows' totals. All are on disk, and those in use are in memory too. Several threads may find windows, and add those of different views.
  *
- * <p>The boards in memory, the index of them all, the bookmarks and the frames in hand share half of the heap. So any board may leave memory
+ * <p>The windows in memory, the index of them all, the coverage marks and the frames in hand share half of the heap. So any window may leave memory
  * whenever one is loaded or grows, and one that has changed must not be looked for again until its changes are written.
  */
 final class WindowCache {
@@ -43,9 +43,9 @@ final class WindowCache {
         Shape shape;
 
         volatile @Nullable WindowTotals board;
-        /** The board's, when it last changed. */
+        /** What the window's totals took when they last changed. */
         volatile long heapBytes;
-        /** Whether facts were thrown away, so that having no sheet no longer means having no records. */
+        /** Whether totals were thrown away, so that a site without totals may still have records. */
         boolean wasCleared;
         /** Whether a failure threw them away, while answers still rested on them. */
         boolean hasLostFacts;
@@ -61,7 +61,7 @@ final class WindowCache {
     private final WorkerPool workerPool;
     private final Map<WindowId, Slot> slots = new ConcurrentHashMap<>();
     private final long maxHeapBytes;
-    /** The boards are trimmed whenever they have grown by this much, and may always keep as much. */
+    /** The windows are trimmed whenever they have grown by this much, and may always keep as much. */
     private final long stepBytes;
 
     private long untrimmedBytes;
@@ -118,7 +118,7 @@ final class WindowCache {
         return board;
     }
 
-    /** Counts what the board now takes of the heap. */
+    /** Counts what the window now takes of the heap. */
     void onChanged(WindowTotals board) {
         if (slots.get(board.id()) instanceof Slot slot) {
             long growth = board.heapBytes() - slot.heapBytes;
@@ -127,7 +127,7 @@ final class WindowCache {
         }
     }
 
-    /** Leaves that much of its share to frames and bookmarks, until the next call. */
+    /** Leaves that much of its share to frames and coverage marks, until the next call. */
     void leaveRoomFor(long bytes) {
         long more = bytes - reservedBytes;
         reservedBytes = bytes;
@@ -148,7 +148,7 @@ final class WindowCache {
         return board;
     }
 
-    /** Changes every board in turn, and leaves in memory only those that were there. */
+    /** Changes every window in turn, and leaves in memory only those that were there. */
     void forEach(Consumer<WindowTotals> change) {
         for (WindowId id : slots.keySet().stream().sorted().toList()) {
             boolean wasInMemory = isInMemory(id);
@@ -162,7 +162,7 @@ final class WindowCache {
         }
     }
 
-    /** The board must be on the window cache. */
+    /** The window must be in this cache. */
     WindowTotalsCharge chargeOf(WindowId id) {
         return requireNonNull(slots.get(id)).charge;
     }
@@ -210,7 +210,7 @@ final class WindowCache {
                 .toList();
     }
 
-    /** @param coveredBy a site whose bookmark still covers the window, so that the loss of its facts must be remembered */
+    /** @param coveredBy a site whose coverage mark still covers the window, so that the loss of its totals must be remembered */
     void discard(WindowId id, Optional<String> coveredBy, Consumer<Store.Change> changes) {
         Slot old = slots.remove(id);
         if (old != null && old.shape != null) {
@@ -230,7 +230,7 @@ final class WindowCache {
         }
     }
 
-    /** Throws away a board that answers still rest on, and remembers that. */
+    /** Throws away totals that answers still rest on, and remembers that. */
     void discardAsLost(WindowId id, Consumer<Store.Change> changes) {
         Slot slot = requireNonNull(slots.get(id));
         slot.shape = null;
@@ -241,20 +241,20 @@ final class WindowCache {
         changes.accept(index(id, slot));
     }
 
-    /** Lets go of the boards that are idle. All their entries must have been written. */
+    /** Lets go of the windows that are idle. All their entries must have been written. */
     void trim(long memoryBytes, Now time) {
         now = time.elapsed();
         long held = 0;
         for (Use use : latestUses()) {
             held += use.board.memoryBytes();
-            // A board that is still being reported to would only be read straight back, and large ones spill anyway.
+            // A window that is still being reported to would only be read straight back, and large ones spill anyway.
             if (now - use.at > (held > memoryBytes ? 10_000 : IDLE_MILLIS)) {
                 use.slot.board = null;
             }
         }
     }
 
-    /** Lets go of those that the heap has no room for. Other threads that add to the boards wait meanwhile. */
+    /** Lets go of those that the heap has no room for. Other threads that add to the windows wait meanwhile. */
     private synchronized void trimIfDue(long growth) {
         untrimmedBytes += growth;
         if (untrimmedBytes > stepBytes) {
@@ -273,7 +273,7 @@ final class WindowCache {
         return Math.max(stepBytes, maxHeapBytes - WindowTotalsCharge.INDEX_BYTES * slots.size() - reservedBytes);
     }
 
-    /** Of the boards in memory, the latest first. */
+    /** Of the windows in memory, the latest first. */
     private List<Use> latestUses() {
         return slots.values().stream()
                 .map(slot -> slot.board instanceof WindowTotals board ? new Use(slot, board, slot.usedAt) : null)
@@ -284,7 +284,7 @@ final class WindowCache {
 
     /**
      * Null if the entries cannot be replayed, although the store found them sound. That is a bug, which the other hub
-     * would meet too, and at each start. So it costs this board and not the store.
+     * would meet too, and at each start. So it costs this window and not the store.
      */
     private @Nullable WindowTotals load(WindowId id, Shape shape) {
         var board = new WindowTotals(id, shape);

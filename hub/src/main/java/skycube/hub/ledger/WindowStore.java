@@ -38,7 +38,7 @@ import skycube.wire.LogHistory;
 import skycube.wire.Message;
 import skycube.wire.Report;
 
-/** Every site's facts. They take effect in memory and reach the disk in one step, {@link #commit}. */
+/** Holds every site's totals. Reports take effect in memory and reach the disk in one step, {@link #commit}. */
 public final class WindowStore {
     private static final StoreTable KNOWN_LOGS = StoreTable.KNOWN_LOGS;
     /** A known log's position is also stored alone, with its seal, so that a frame does not write all the log's epochs again. */
@@ -47,7 +47,7 @@ public final class WindowStore {
     /** The other hub may still be asking about a window that is final here. */
     public static final long LINGER_MILLIS = 20_000;
 
-    /** A smaller heap is given its limits as if it were this large, since a few boards would exceed them. */
+    /** A smaller heap is given its limits as if it were this large, since a few windows would exceed them. */
     private static final long LEAST_HEAP_BYTES = 64 << 20;
 
     /**
@@ -114,14 +114,15 @@ public final class WindowStore {
         return logs.getOrDefault(site, KnownLog.NONE);
     }
 
-    /** Forgets all facts of the site if it has lost data since they came. Returns whether it did. */
+    /** Forgets all totals of the site if it has lost data since they came. Returns whether it did. */
     public boolean applyLosses(FleetSite site) {
         String name = site.name();
         if (site.losses().isEmpty()
                 || site.losses().getLast().epoch() == knownLog(name).lossEpoch()) {
             return false;
         }
-        // The bookmarks go first: with a bookmark, a window without a sheet would count as empty after a crash.
+        // The coverage marks go first: with a coverage mark, a window without the site's totals would count as empty
+        // after a crash.
         dropBookmarks(name);
         windowCache.forEach(board -> removeSheet(board, name));
         recountQuota();
@@ -130,7 +131,7 @@ public final class WindowStore {
         return true;
     }
 
-    /** How many series the site's bookmarks of that view have. Each report of the view goes through them. */
+    /** How many series the site's coverage marks of that view have. Each report of the view goes through them. */
     public int bookmarkedSeries(String site, long view) {
         return marksOf(view).get(site) instanceof CoverageTracker marks ? marks.size() : 0;
     }
@@ -139,7 +140,7 @@ public final class WindowStore {
         return store.freeBytes();
     }
 
-    /** Why the hub has no room for more of that site's facts, if it has none. */
+    /** Why the hub has no room for more of that site's totals, if it has none. */
     public Optional<String> excessOf(String site) {
         return quota.excessOf(site);
     }
@@ -162,7 +163,7 @@ public final class WindowStore {
         return windowCache.isInMemory(id);
     }
 
-    /** Whether those keys, or a snapshot of them, belong to that board as it is in memory. */
+    /** Whether those keys, or a snapshot of them, belong to that window as it is in memory. */
     public boolean sharesKeys(WindowId id, Keys keys) {
         return windowCache
                 .ifInMemory(id)
@@ -203,7 +204,7 @@ public final class WindowStore {
         return marks != null && marks.isFollowed(chain, id.window()) && !windowCache.wasCleared(id);
     }
 
-    /** The boards that have, or are bound to get, more groups than one may hold. */
+    /** The windows that have, or are bound to get, more groups than one may hold. */
     public Set<WindowId> full() {
         return budget.full();
     }
@@ -213,7 +214,7 @@ public final class WindowStore {
         return seals.getOrDefault(site, storedSeals.getOrDefault(site, Long.MAX_VALUE));
     }
 
-    /** Tails hold no histograms, so such a board is of no use to a merge on disk. */
+    /** Tails hold no histograms, so such a window is of no use to a merge on disk. */
     public boolean hasHistograms(WindowId id) {
         return windowCache.hasHistograms(id);
     }
@@ -223,32 +224,32 @@ public final class WindowStore {
     }
 
     /**
-     * Whether a failure has cost that board facts which answers may have shown. It fills again as the sites repeat the
+     * Whether a failure has cost that window totals which answers may have shown. It fills again as the sites repeat the
      * window, but only a final answer is sure not to regress from those.
      */
     public boolean hasLostFacts(WindowId id) {
         return windowCache.hasLostFacts(id);
     }
 
-    /** Those sites' groups with their {@link Tail}s. It no longer depends on the board. */
+    /** Those sites' groups with their {@link Tail}s. The result no longer depends on the window's totals. */
     public SortedGroups sorted(WindowTotals board, List<SiteContribution> witnesses) {
         return new SortedGroups(store, board, witnesses);
     }
 
-    /** Room on disk to put that board's groups in another order. Sorts in the same space write over each other. */
+    /** Room on disk to put that window's groups in another order. Sorts in the same space write over each other. */
     public ExternalSort sortOf(WindowTotals board, int space, List<Fold> folds) {
         return new ExternalSort(store, board.id(), space, folds);
     }
 
     /**
-     * One site's sheet, for the other hub to {@link #learnFrom}. Empty if there is none, or if its totals alone take more of the
+     * One site's totals, for the other hub to {@link #learnFrom}. Empty if there are none, or if without their keys they take more of the
      * heap than an evaluation may, so that no reader can have seen them.
      */
     public Optional<OutgoingSiteTotals> copyOf(WindowId id, String site) {
         return Optional.ofNullable(windowCache.find(id)).flatMap(board -> board.copyOf(site, heapBytes / 6));
     }
 
-    /** Syncs what it has learned. Empty if the copy is ahead of this hub's sheet, and must be offered again later. */
+    /** Syncs what it has learned. Empty if the copy is ahead of this hub's totals, and must be offered again later. */
     public Optional<News> learnFrom(WindowId id, String site, IncomingSiteTotals copy) {
         AtomicWrite changes = newWrite();
         if (!(windowCache.find(id) instanceof WindowTotals board && board.learnFrom(site, copy, changes))) {
@@ -263,7 +264,7 @@ public final class WindowStore {
     /**
      * Applies the frames and syncs them.
      *
-     * @param copies how many copies of a board's totals the answers that rest on it hold
+     * @param copies how many copies of a window's totals the answers that rest on it hold
      */
     public List<News> commit(List<Arrival> arrivals, ToIntFunction<WindowId> copies) {
         AtomicWrite changes = newWrite();
@@ -299,7 +300,7 @@ public final class WindowStore {
      * Throws away what no answer needs any more, and keeps memory within bounds.
      *
      * @param unfinished by view, each query's windows from the oldest that is not final on
-     * @param hasLeftBy whether a site is retired or written off for a window, so that its bookmark does not count there
+     * @param hasLeftBy whether a site is retired or written off for a window, so that its coverage mark does not count there
      */
     public void tidy(
             Predicate<WindowId> isNeeded,
@@ -337,7 +338,7 @@ public final class WindowStore {
         return new AtomicWrite(store, heapBytes / 32);
     }
 
-    /** A board that only this site had goes too. */
+    /** A window that only this site had goes too. */
     private void removeSheet(WindowTotals board, String site) {
         AtomicWrite changes = newWrite();
         board.remove(site, changes);

@@ -24,9 +24,9 @@ import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
 /**
- * All sites' sheets for one window of one view, over one set of keys, so that merging them is arithmetic on arrays.
+ * All sites' totals for one window of one view, over one set of keys, so that merging them is arithmetic on arrays.
  *
- * <p>On disk a board is its {@link Entries}, and in memory it is what replaying them gives: a sheet is changed by writing
+ * <p>On disk it is its {@link Entries}, and in memory it is what replaying them gives: a site's totals are changed by writing
  * an entry's body and reading that back, so the two cannot differ. A body is its {@link Kind}, and what that names.
  */
 public final class WindowTotals {
@@ -35,7 +35,7 @@ public final class WindowTotals {
         POSTING,
         /** A whole {@link SiteTotals}. These replace the entries so far, once they have grown long. */
         SHEET,
-        /** The sheet's {@link Tail}, which has grown by a run. */
+        /** A site's {@link Tail}, which has grown by a run. */
         TAIL,
         /** What an {@link IncomingSiteTotals} has taught. */
         LESSON;
@@ -48,7 +48,7 @@ public final class WindowTotals {
     /** Too few to be worth handing to other threads. */
     private static final long FEW_CELLS = 20_000;
 
-    /** Of a site's records. It sends larger groups even to a full board, and there are at most 20,000 of those. */
+    /** Of a site's records. It sends larger groups even to a full window, and there are at most 20,000 of those. */
     private static final double SMALL_SHARE = 0.00005;
 
     private static final long EMPTY_BYTES = 600;
@@ -59,7 +59,7 @@ public final class WindowTotals {
     private final Entries entries;
     private final Map<String, SiteTotals> sheets = new TreeMap<>();
 
-    /** These are kept as the sheets change: thousands of boards are asked for them again and again. */
+    /** These are kept as the sites' totals change: thousands of windows are asked for them again and again. */
     private int pressed;
 
     private int withholding;
@@ -111,7 +111,7 @@ public final class WindowTotals {
     }
 
     /**
-     * Ask only a large board. That is a flood's, so each record that is withheld may be a group of its own. When dozens of
+     * Ask only a large window. That is a flood's, so each record that is withheld may be a group of its own. When dozens of
      * sites are pressed at once, that is only the beginning, and what is let in meanwhile weighs on every revision.
      */
     boolean outgrows(long mostKeys) {
@@ -177,12 +177,12 @@ public final class WindowTotals {
         return tailBytes;
     }
 
-    /** Whether its entries are far longer than its sheets. */
+    /** Whether its entries are far longer than the totals that they give. */
     boolean isLong() {
         return entries.bytes() > 2 * (memoryBytes() + objectBytes) + 100_000L * sheets.size();
     }
 
-    /** Replaces the entries by the sheets, unless one of those is too large to write in one piece. */
+    /** Replaces the entries by the sites' totals, unless one site's are too large to write in one piece. */
     void rewriteIfLong(long maxSheetBytes, Consumer<Store.Change> changes) {
         if (isLong() && sheets.values().stream().allMatch(sheet -> sheet.fitsIn(maxSheetBytes))) {
             rewrite(changes);
@@ -199,7 +199,7 @@ public final class WindowTotals {
                 && status.withheld() != null;
     }
 
-    /** The most groups that it and its tails can come to have, if each record that the sheets lack is one. */
+    /** The most groups that it and its tails can come to have, if each record that the sites' totals lack is one. */
     public long mostGroups() {
         return keys.size()
                 + withheld().stream()
@@ -214,7 +214,7 @@ public final class WindowTotals {
                 .toList();
     }
 
-    /** Empty if there is no such sheet, or if it does not fit in that many bytes without its keys. */
+    /** Empty if the site has no totals here, or if they do not fit in that many bytes without their keys. */
     Optional<OutgoingSiteTotals> copyOf(String site, long mostBytes) {
         return Optional.ofNullable(sheets.get(site))
                 .filter(sheet -> sheet.fitsIn(mostBytes))
@@ -231,7 +231,7 @@ public final class WindowTotals {
         return learns;
     }
 
-    /** Drops the site's sheet. */
+    /** Drops the site's totals. */
     void remove(String site, Consumer<Store.Change> changes) {
         if (sheets.remove(site) instanceof SiteTotals sheet) {
             count(sheet, -1);
@@ -254,7 +254,7 @@ public final class WindowTotals {
         return waves;
     }
 
-    /** Large groups and replies go on the sheet for as long as they can. A small group that is new here ends that. */
+    /** Large groups and replies go into the site's totals for as long as they can. A small group that is new here ends that. */
     private boolean beginsTail(SiteTotals sheet, Update update) {
         double small = Math.max(1, SMALL_SHARE * sheet.total(0));
         return sheet.isComplete()
@@ -276,7 +276,7 @@ public final class WindowTotals {
         return Run.write(Run.key(id, update.site(), tail.endRun()), shape, update.blocks(), changes);
     }
 
-    /** Sheets share only the keys, so all but adding new ones is done side by side. */
+    /** The sites' totals share only the keys, so all but adding new ones is done side by side. */
     private void record(List<Update> wave, WorkerPool workerPool, Consumer<Store.Change> changes) {
         WorkerPool hands = wave.stream().mapToLong(Update::cells).sum() > FEW_CELLS ? workerPool : WorkerPool.NONE;
         var postings = new ArrayList<>(hands.map(wave, update -> new Posting(update, shape, keys)));
@@ -328,7 +328,7 @@ public final class WindowTotals {
         }
     }
 
-    /** A sheet leaves the board's accounts while it changes, and is then counted in again. */
+    /** A site's totals leave the window's accounts while they change, and are then counted in again. */
     private SiteTotals takeOut(String site) {
         if (sheets.get(site) instanceof SiteTotals old) {
             count(old, -1);

@@ -12,20 +12,20 @@ import skycube.hub.model.Capacity;
 import skycube.hub.model.Store;
 
 /**
- * Decides which boards are <em>full</em>. Sites withhold the small groups of a full board while its window is open, and
- * afterwards those go into {@link Tail}s on disk. A board stays full until it is discarded.
+ * Decides which windows are <em>full</em>. Sites withhold the small groups of a full window while it is open, and
+ * afterwards those go into {@link Tail}s on disk. A window stays full until it is discarded.
  *
  * <p>There are two limits. That on groups sees a flood coming, from what the sites withhold. That on bytes holds for
  * whatever the first misses: many windows of middling size, long keys, a small disk.
  */
 final class WindowTotalsBudget {
-    /** A board counts as large from this fraction of a limit on. */
+    /** A window counts as large from this fraction of a limit on. */
     private static final int LARGE_DIVISOR = 16;
-    /** A board that no site is pressed on is no flood's, and is full only when all boards hold this many times as much. */
+    /** A window that no site is pressed on is no flood's, and is full only when all windows hold this many times as much. */
     private static final long CALM_FACTOR = 4;
-    /** All boards may double at once, and the tables that they leave behind stay on the disk for a while. */
+    /** All windows may double at once, and the tables that they leave behind stay on the disk for a while. */
     private static final int DISK_DIVISOR = 4;
-    /** Withholding from a smaller board would save nothing worth having. */
+    /** Withholding from a smaller window would save nothing worth having. */
     private static final long SMALL_BYTES = 1 << 18;
 
     private final Capacity capacity;
@@ -58,7 +58,7 @@ final class WindowTotalsBudget {
 
     /**
      * @param grown only those that are {@linkplain #isWorthLimiting worth limiting}. One that the heap had no room to keep is full.
-     * @param copies how many copies of a board's totals the answers that rest on it hold
+     * @param copies how many copies of a window's totals the answers that rest on it hold
      */
     void onGrown(List<WindowId> grown, ToIntFunction<WindowId> copies) {
         var suspects = new ArrayList<WindowTotals>();
@@ -71,8 +71,8 @@ final class WindowTotalsBudget {
     }
 
     /**
-     * A large board may have the room that the other large boards, and the copies of them all, have left. What one has
-     * taken beyond all the room is not charged to the others, or it would fill every board until its tails have come.
+     * A large window may have the room that the other large windows, and the copies of them all, have left. What one has
+     * taken beyond all the room is not charged to the others, or it would fill every window until its tails have come.
      */
     private void limitGroups(List<WindowTotals> suspects, List<WindowTotals> all, ToIntFunction<WindowId> copies) {
         long limit = capacity.boardKeys();
@@ -90,7 +90,7 @@ final class WindowTotalsBudget {
     }
 
     /**
-     * Once the boards that are open or large take too much together, those above an equal share are full. The others
+     * Once the windows that are open or large take too much together, those above an equal share are full. The others
      * have stopped growing, and leave memory when it is short.
      */
     private void limitBytes(List<WindowTotals> suspects, List<WindowTotals> all) {

@@ -3,7 +3,7 @@ package skycube.hub.ledger;
 import skycube.hub.ledger.SiteQuota.Usage;
 
 /**
- * What one board costs, and which site is charged for it. A site that has caused more than half of its growth is that site.
+ * What one window costs, and which site is charged for it. A site that has caused more than half of its growth is that site.
  * It is found by a weighted majority vote, which takes no memory for each site. It is not stored.
  */
 final class WindowTotalsCharge {
@@ -16,7 +16,7 @@ final class WindowTotalsCharge {
     private long diskBytes;
     private long pinnedBytes;
 
-    /** Empty if the board has not grown since the hub started. */
+    /** Empty if the window has not grown since the hub started. */
     String site() {
         return site;
     }
@@ -25,13 +25,13 @@ final class WindowTotalsCharge {
         return new Usage(diskBytes, INDEX_BYTES + pinnedBytes);
     }
 
-    /** Makes it that site's, as when the site's bookmark alone keeps an entry for the board. */
+    /** Makes it that site's, as when the site's coverage mark alone keeps an entry for the window. */
     void assignTo(String owner) {
         site = owner;
     }
 
     /**
-     * A board shrinks whenever its entries are rewritten, so only what lies above its peak counts as growth.
+     * A window shrinks whenever its entries are rewritten, so only what lies above its peak counts as growth.
      *
      * @param tailBytes what was added to its tails, which are in neither size
      * @param pinned what it needs of the heap, if that is too much for loading it on demand to help
