@@ -14,6 +14,7 @@
     <module>cube</module>
     <module>sql</module>
     <module>duckdb</module>
+    <module>postgres</module>
     <module>wire</module>
     <module>site</module>
     <module>hub</module>
@@ -79,6 +80,11 @@
         <groupId>com.fasterxml.jackson.core</groupId>
         <artifactId>jackson-databind</artifactId>
         <version>2.23.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
       </dependency>
       <dependency>
         <groupId>org.duckdb</groupId>

@@ -1,0 +1,100 @@
+package skycube.postgres;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import skycube.postgres.protocol.Field;
+import skycube.postgres.protocol.ReplyWriter;
+import skycube.postgres.protocol.ReplyWriter.Signal;
+import skycube.postgres.protocol.Request.Formats;
+import skycube.postgres.protocol.SqlState;
+import skycube.postgres.text.Statement;
+
+/** A statement with its parameters. It is run when its columns or rows are first wanted, and keeps the rows until they are sent. */
+final class Portal implements AutoCloseable {
+    /** About what a token takes of the heap. */
+    private static final long TOKEN_BYTES = 128;
+
+    private final Statement statement;
+    private final Formats formats;
+    private final StatementRunner runner;
+    private final ResultBudget.Share memory;
+    private final @Nullable List<Field> fields;
+    private @Nullable Outcome outcome;
+
+    /** @param described the columns that the client expects, if it was told of any */
+    Portal(
+            Statement statement,
+            Formats formats,
+            @Nullable List<Field> described,
+            StatementRunner runner,
+            ResultBudget budget) {
+        this.statement = statement;
+        this.formats = formats;
+        this.fields = described;
+        this.runner = runner;
+        this.memory = budget.newShare();
+        memory.add(TOKEN_BYTES * statement.tokens().size() + statement.text().length());
+    }
+
+    void describe(ReplyWriter out) throws IOException, InterruptedException {
+        if (StatementRunner.givesRows(statement) && outcome() instanceof Outcome.Rows rows) {
+            out.rowDescription(rows.fields(), formats);
+        } else {
+            out.signal(Signal.NO_DATA);
+        }
+    }
+
+    /** @param maxRows 0 for all that are left */
+    void execute(int maxRows, ReplyWriter out) throws IOException, InterruptedException {
+        switch (outcome()) {
+            case Outcome.Done(String tag) when tag.isEmpty() -> out.signal(Signal.EMPTY_QUERY);
+            case Outcome.Done(String tag) -> out.complete(tag);
+            case Outcome.Rows rows -> send(rows, maxRows == 0 ? Long.MAX_VALUE : maxRows, out);
+        }
+    }
+
+    @Override
+    public void close() {
+        memory.release();
+    }
+
+    private void send(Outcome.Rows result, long maxRows, ReplyWriter out) throws IOException {
+        if (result.notice().isPresent()) {
+            out.notice(result.notice().get());
+            outcome = result.withoutNotice();
+        }
+        long sent = 0;
+        for (; sent < maxRows && result.rows().hasNext(); sent++) {
+            runner.connection().requireNoCancel();
+            out.row(result.rows().next(), result.fields(), formats);
+        }
+        if (result.rows().hasNext()) {
+            out.signal(Signal.PORTAL_SUSPENDED);
+        } else {
+            out.complete("SELECT " + sent);
+            outcome = new Outcome.Rows(result.fields(), Collections.emptyIterator(), 0, Optional.empty());
+            memory.remove(result.memoryBytes());
+        }
+    }
+
+    private Outcome outcome() throws InterruptedException {
+        if (outcome == null) {
+            Outcome given = runner.run(statement);
+            outcome = given instanceof Outcome.Rows rows ? kept(rows) : given;
+        }
+        return outcome;
+    }
+
+    private Outcome.Rows kept(Outcome.Rows rows) {
+        if (fields != null && fields.size() != rows.fields().size()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error("the statement's columns have changed; prepare it again");
+        }
+        formats.requireFit(rows.fields().size());
+        memory.add(rows.memoryBytes());
+        return new Outcome.Rows(
+                fields != null ? fields : rows.fields(), rows.rows(), rows.memoryBytes(), rows.notice());
+    }
+}

@@ -1,0 +1,142 @@
+package skycube.postgres;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.duckdb.DuckDbPool;
+import skycube.postgres.protocol.PostgresError;
+import skycube.postgres.protocol.SqlState;
+
+/** Listens on a port, and serves each connection on a virtual thread. */
+public final class PostgresServer implements AutoCloseable {
+    /**
+     * @param strangers connections that have yet to show a token
+     * @param resultBytes for the rows that wait for their clients
+     * @param loginMillis from a connection's opening until it has shown a token
+     * @param idleMillis for a session's next message
+     * @param writeMillis for a client to take the next piece of a reply
+     */
+    public record Limits(
+            int strangers, int sessions, long resultBytes, long loginMillis, long idleMillis, long writeMillis) {
+        public Limits(int strangers, int sessions, long resultBytes) {
+            this(strangers, sessions, resultBytes, 10_000, 3_600_000, 60_000);
+        }
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresServer.class);
+    private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final int BACKLOG = 512;
+
+    /** A client's SQL about the catalog runs in a child of its own, which has seen no lookup and no answer. */
+    private final DuckDbPool catalogPool = new DuckDbPool(DuckDbPool.Limits.of(1));
+
+    private final ServerSocket listener = new ServerSocket();
+    private final LongAdder failures = new LongAdder();
+    private final Optional<SSLContext> tls;
+    private final Database.Login login;
+    private final Limits limits;
+    private final Connections connections;
+    private final ResultBudget budget;
+
+    /** @param tls if it is present, no client is served without it */
+    public PostgresServer(InetSocketAddress address, Optional<SSLContext> tls, Database.Login login, Limits limits)
+            throws IOException {
+        this.tls = tls;
+        this.login = login;
+        this.limits = limits;
+        connections = new Connections(limits);
+        budget = new ResultBudget(limits.resultBytes());
+        listener.setReuseAddress(true);
+        listener.bind(address, BACKLOG);
+        Thread.ofPlatform().name("postgres-accept").daemon().start(this::acceptAll);
+        Thread.ofPlatform().name("postgres-deadlines").daemon().start(this::closeOverdue);
+    }
+
+    public int port() {
+        return listener.getLocalPort();
+    }
+
+    public int sessions() {
+        return connections.sessions();
+    }
+
+    /** How many connections have ended by a fault of the server's own. */
+    public long failures() {
+        return failures.sum();
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        connections.all().forEach(Connection::close);
+        catalogPool.close();
+    }
+
+    private void acceptAll() {
+        while (!listener.isClosed()) {
+            try {
+                var connection = new Connection(listener.accept(), limits);
+                connections.addStranger(connection);
+                Thread.startVirtualThread(() -> serveAndClose(connection));
+            } catch (IOException e) {
+                LOG.debug("No connection could be accepted: {}", e.toString());
+                LockSupport.parkNanos(PAUSE.toNanos()); // The process may have run out of files.
+            }
+        }
+    }
+
+    private void closeOverdue() {
+        while (!listener.isClosed()) {
+            LockSupport.parkNanos(PAUSE.toNanos());
+            connections.all().stream().filter(Connection::isOverdue).forEach(Connection::close);
+        }
+    }
+
+    private void serveAndClose(Connection connection) {
+        try {
+            try {
+                serve(connection);
+            } catch (PostgresError e) {
+                connection.out().error(e, true);
+            } catch (RuntimeException e) {
+                failures.increment();
+                LOG.error("A PostgreSQL session failed", e);
+                connection.out().error(SqlState.INTERNAL_ERROR.error("the hub failed, and its log says why"), true);
+            }
+        } catch (IOException | InterruptedException e) {
+            LOG.debug("The PostgreSQL client at {} is gone: {}", connection.address(), e.toString());
+        } finally {
+            connections.remove(connection);
+        }
+    }
+
+    private void serve(Connection connection) throws IOException, InterruptedException {
+        if (!(new Handshake(connection, tls, connections).run().orElse(null)
+                instanceof Handshake.Credentials(var startup, String token))) {
+            return;
+        }
+        if (login.open(token).isEmpty()) {
+            throw SqlState.INVALID_PASSWORD.error(
+                    "password authentication failed: the password must be an operator's token");
+        }
+        var settings = new Settings(startup.parameters());
+        long cancelKey = connections.promote(connection);
+        connection.onLogin();
+        connection.out().loggedIn(cancelKey);
+        try (var session = new Session(connection, settings, () -> databaseOf(token), catalogPool, budget)) {
+            session.serve();
+        }
+    }
+
+    private Database databaseOf(String token) {
+        return login.open(token)
+                .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION.error("the session's token has been revoked"));
+    }
+}

@@ -1,0 +1,110 @@
+package skycube.postgres.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import skycube.postgres.protocol.SqlState;
+
+/** One statement, without its semicolon. */
+public record Statement(List<Token> tokens) {
+    public static final Statement EMPTY = new Statement(List.of());
+
+    /** With its parameters filled in. One parameter can stand in many places, so the size of a message does not bound this. */
+    private static final int MAX_CHARACTERS = 1 << 20;
+
+    private static final int MAX_PARAMETERS = 65_535;
+    private static final Token NOTHING = new Token(Token.Kind.SYMBOL, "", "");
+
+    /** The statements of a text that are not empty. */
+    public static List<Statement> allIn(String sql) {
+        var statements = new ArrayList<Statement>();
+        List<Token> tokens = Lexer.tokens(sql);
+        for (int start = 0, end = 0; end <= tokens.size(); end++) {
+            if (end == tokens.size() || tokens.get(end).is(";")) {
+                if (start < end) {
+                    statements.add(new Statement(List.copyOf(tokens.subList(start, end))));
+                }
+                start = end + 1;
+            }
+        }
+        return statements;
+    }
+
+    /** Beyond either end there is a token that matches nothing. */
+    public Token at(int place) {
+        return place >= 0 && place < tokens.size() ? tokens.get(place) : NOTHING;
+    }
+
+    /** Whether those words and symbols stand from that place on. */
+    public boolean has(int place, String... wanted) {
+        return IntStream.range(0, wanted.length).allMatch(i -> at(place + i).is(wanted[i]));
+    }
+
+    /** The place of the parenthesis that closes the one at that place, or the end. */
+    public int closing(int opening) {
+        int place = opening;
+        for (int depth = 0; place < tokens.size(); place++) {
+            depth += at(place).is("(") ? 1 : at(place).is(")") ? -1 : 0;
+            if (depth == 0) {
+                break;
+            }
+        }
+        return place;
+    }
+
+    public Statement part(int from, int to) {
+        return new Statement(tokens.subList(Math.min(from, to), to));
+    }
+
+    /** The greatest number that a parameter has. */
+    public int parameterCount() {
+        return tokens.stream()
+                .filter(token -> token.kind() == Token.Kind.PARAMETER)
+                .mapToInt(Statement::numberOf)
+                .max()
+                .orElse(0);
+    }
+
+    /** Whether that place is the count of a LIMIT or an OFFSET. */
+    public boolean isCountOfRows(int place) {
+        return at(place - 1).is("limit") || at(place - 1).is("offset");
+    }
+
+    /** @param constants gives the SQL for a parameter, by its index from 0 and whether it {@link #isCountOfRows} */
+    public Statement withParameters(BiFunction<Integer, Boolean, String> constants) {
+        var filled = new ArrayList<>(tokens);
+        long characters = 0;
+        for (int place = 0; place < tokens.size(); place++) {
+            if (at(place).kind() == Token.Kind.PARAMETER) {
+                filled.set(
+                        place,
+                        at(place)
+                                .replacedBy(
+                                        " " + constants.apply(numberOf(at(place)) - 1, isCountOfRows(place)) + " "));
+                characters += filled.get(place).text().length();
+            }
+            if (characters > MAX_CHARACTERS) {
+                throw SqlState.PROGRAM_LIMIT_EXCEEDED.error(
+                        "with its parameters, the statement has over " + MAX_CHARACTERS + " characters");
+            }
+        }
+        return new Statement(filled);
+    }
+
+    public String text() {
+        var text = new StringBuilder();
+        tokens.forEach(token -> text.append(token.before()).append(token.text()));
+        return text.toString();
+    }
+
+    private static int numberOf(Token parameter) {
+        int number = parameter.text().length() > 6
+                ? 0
+                : Integer.parseInt(parameter.text().substring(1));
+        if (number < 1 || number > MAX_PARAMETERS) {
+            throw SqlState.UNDEFINED_PARAMETER.error("parameters are numbered from 1 to " + MAX_PARAMETERS);
+        }
+        return number;
+    }
+}
