@@ -459,6 +459,10 @@ final class PendingAnswer {
         }
     }
 
+    Set<String> expiredAt() {
+        return Set.copyOf(expiredAt);
+    }
+
     boolean isExpiredAtSite() {
         return !expiredAt.isEmpty();
     }
