@@ -34,22 +34,24 @@ final class EarlierFinals {
      * notes on the finals that a write-off may cost. Without any, the windows that still wait for one can be made.
      */
     Claims claims(Fleet fleet, long claimant, long time, long diskLostAt) {
-        boolean mayLackSome = mayLackSome();
+        long suspected = suspectedUpTo();
         var lostUpTo = new TreeMap<String, Long>();
         for (FleetSite site : fleet.sites()) {
             site.writeOff()
-                    .ifPresent(off -> lostUpTo.put(
-                            site.name(), Math.max(off.lostUpTo(), mayLackSome ? off.heardUpTo() : off.from())));
+                    .ifPresent(off ->
+                            lostUpTo.put(site.name(), Math.max(off.lostUpTo(), Math.min(off.heardUpTo(), suspected))));
         }
         return Claims.of(claimant, Frontier.everythingBy(time))
                 .with(Claims.of(Claims.UNKNOWN_CLAIMANT, new Frontier(diskLostAt, lostUpTo)));
     }
 
-    private boolean mayLackSome() {
-        var hasNote = new AtomicBoolean(
-                store.get(FOUND_OLD_KEY) instanceof byte[] upTo && new ByteReader(upTo).signed() != Long.MIN_VALUE);
+    private long suspectedUpTo() {
+        var wasAway = new AtomicBoolean();
         Stream.of(StoreTable.MISSED_REPORTS, StoreTable.HIDDEN_SITES)
-                .forEach(table -> store.scan(table.prefix(), (_, _) -> hasNote.set(true)));
-        return hasNote.get() || store.isKnownOld();
+                .forEach(table -> store.scan(table.prefix(), (_, _) -> wasAway.set(true)));
+        if (wasAway.get() || store.isKnownOld()) {
+            return Long.MAX_VALUE;
+        }
+        return store.get(FOUND_OLD_KEY) instanceof byte[] upTo ? new ByteReader(upTo).signed() : Long.MIN_VALUE;
     }
 }

@@ -149,7 +149,9 @@ final class FleetChanges {
 
     private Optional<ChangeOutcome> advance(Change change, Now now) {
         Fleet fleet = active.get();
-        if (fleet.isDraft() || isDeciding(change, now)) {
+        // A proposal that cannot be decided gives way to a later one, which may be the write-off or the removal that
+        // ends it.
+        if (fleet.isDraft() || proposer.isUnderWay(now)) {
             return Optional.empty();
         }
         long time = links.sites().latestTime(now);
@@ -171,11 +173,6 @@ final class FleetChanges {
         } catch (TopologyRefusedException refusal) {
             return Optional.of(new Refused(String.valueOf(refusal.getMessage())));
         }
-    }
-
-    /** A proposal that cannot be decided gives way to a later change, which may be the write-off or the removal that ends it. */
-    private boolean isDeciding(Change change, Now now) {
-        return !open.isEmpty() && ((change.isProposed && open.isOwn()) || proposer.isUnderWay(now));
     }
 
     private Optional<String> obstacleTo(Fleet next, Change change, Now now) {

@@ -80,11 +80,6 @@ final class OpenProposals {
         return state;
     }
 
-    /** Whether the newest proposal is this hub's, and still stands. */
-    boolean isOwn() {
-        return state == State.ASKED || state == State.AGREED;
-    }
-
     /** Call it only if the state is not {@link State#NONE}. */
     Fleet newest() {
         return versions.getLast();

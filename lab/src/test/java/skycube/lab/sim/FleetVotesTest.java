@@ -132,6 +132,22 @@ class FleetVotesTest {
     }
 
     @Test
+    void aRemovalThatHasLostItsQuorumIsDecidedWithTheWriteOffs() {
+        TwoHubs hubs = cluster(2);
+        hubs.machine(WEST).kill();
+        motions.lose(VoteRequest.Fence.class);
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+        hubs.stopSite(1);
+        hubs.run(20);
+        motions.loseNone();
+
+        assertThat(writeOff(hubs, "s1")).isInstanceOf(ChangeOutcome.Made.class);
+
+        assertThat(hubs.hub(EAST).fleet().hubNames()).containsExactly("east");
+    }
+
+    @Test
     void theOnlySitesWriteOffSparesWhatALostDiskMayHaveShown() {
         TwoHubs hubs = cluster(1);
         hubs.machine(WEST).kill();
