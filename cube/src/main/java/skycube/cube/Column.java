@@ -22,6 +22,11 @@ public sealed interface Column {
         return name();
     }
 
+    /** Its type in DuckDB's SQL. */
+    default String sqlType() {
+        return this instanceof Time ? "TIMESTAMP" : type() == Type.TEXT ? "VARCHAR" : "BIGINT";
+    }
+
     /** The greatest value that an integer column can have. */
     default long greatest() {
         return MAX_INTEGER;

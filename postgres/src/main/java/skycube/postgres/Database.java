@@ -18,12 +18,14 @@ public interface Database {
      * @param rows they are read once. Their values are those of a {@link skycube.duckdb.ResultTable}
      * @param memoryBytes about what it costs to keep the rows until the client has read them
      * @param shortfall why the rows are not the whole truth, if they are not
+     * @param remark what else the client should know of them
      */
     record Answer(
             List<TypedColumn> columns,
             Iterable<? extends List<?>> rows,
             long memoryBytes,
-            Optional<String> shortfall) {}
+            Optional<String> shortfall,
+            Optional<String> remark) {}
 
     List<Relation> relations();
 

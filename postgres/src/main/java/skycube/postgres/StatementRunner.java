@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.ResultTable;
@@ -101,7 +102,8 @@ record StatementRunner(
                 Outcome.Rows.fieldsOf(answer.columns()),
                 answer.rows().iterator(),
                 answer.memoryBytes(),
-                answer.shortfall());
+                Stream.concat(answer.shortfall().stream(), answer.remark().stream())
+                        .reduce((one, other) -> one + ". " + other));
     }
 
     private static String questionOf(Statement statement) {

@@ -50,7 +50,7 @@ final class DuckDatabase implements Database, AutoCloseable {
             Thread.sleep(10);
         }
         ResultTable result = run(sql, () -> false);
-        return new Answer(result.columns(), result, result.memoryBytes(), shortfall);
+        return new Answer(result.columns(), result, result.memoryBytes(), shortfall, Optional.empty());
     }
 
     @Override

@@ -24,6 +24,7 @@ final class EchoDatabase implements Database {
     @Override
     public Answer answer(String sql, long timeoutMillis, BooleanSupplier isCancelled) {
         int rows = sql.contains("many") ? 1_000_000 : 1;
-        return new Answer(COLUMNS, Collections.nCopies(rows, List.of(sql)), 40L * rows, Optional.empty());
+        return new Answer(
+                COLUMNS, Collections.nCopies(rows, List.of(sql)), 40L * rows, Optional.empty(), Optional.empty());
     }
 }

@@ -110,6 +110,14 @@ record CompiledPlan(
     }
 
     @Override
+    public boolean fitsLong(int output) {
+        Expression value = select.get(output).value();
+        return value.type() == OutputType.INTEGER
+                && !(value instanceof Quantity quantity
+                        && (quantity.term() instanceof Total.Sum || !(quantity.term() instanceof Total)));
+    }
+
+    @Override
     public Plan rolledUp(Schema schema, int limit) {
         List<Column> keys = groupBy.stream().map(schema::coarser).distinct().toList();
         var outputs = new LinkedHashMap<String, Output>();

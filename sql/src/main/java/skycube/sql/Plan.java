@@ -120,6 +120,9 @@ public interface Plan {
 
     List<OutputType> outputTypes();
 
+    /** Whether that output is an integer which never leaves a long's range, as a sum may. */
+    boolean fitsLong(int output);
+
     /** Those of the {@link #outputs} that are group columns, and so say which group a row is. */
     List<String> keyOutputs();
 

@@ -7,7 +7,7 @@ import skycube.app.answers.AnswerPages;
 import skycube.app.answers.PageRequest;
 import skycube.app.http.Routes;
 
-/** Everything that a hub serves over HTTP. */
+/** Everything that a hub serves over HTTP. It opens the PostgreSQL port too, which asks the same SQL. */
 final class HubRoutes {
     private HubRoutes() {}
 
@@ -15,6 +15,7 @@ final class HubRoutes {
         var sql = HubSql.of(node.topology().schema(), hubCaller);
         var queries = new QueryHandlers(hubCaller, node.topology().schema());
         var answers = new AnswerHandlers(hubCaller, node.topology().schema(), sql, pages);
+        var postgres = PostgresPort.open(node, sql);
         var monitor = HubMonitor.start(hubCaller);
         var sites = new SiteHandlers(hubCaller, monitor, node);
         var routes = new Routes();
@@ -27,6 +28,7 @@ final class HubRoutes {
                 .metrics(node, metrics -> {
                     hubCaller.loop().report(metrics);
                     answers.report(metrics);
+                    postgres.ifPresent(port -> port.report(metrics));
                     HubMetrics.report(hubCaller, monitor, metrics);
                 })
                 .add("GET", "/v1/queries", OPERATOR, queries::list)

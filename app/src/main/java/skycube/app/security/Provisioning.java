@@ -67,6 +67,9 @@ public final class Provisioning {
     private void certify(Identity identity, FormerAuthorities former, Duration life, boolean renew) {
         String node = identity.node();
         var hosts = new TreeSet<>(List.of(topology.httpOf(node).host(), "localhost", "127.0.0.1"));
+        if (identity.role() == Identity.Role.HUB) {
+            topology.hub(node).postgres().ifPresent(address -> hosts.add(address.host()));
+        }
         write(
                 secrets.credential(node),
                 renew,

@@ -8,7 +8,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.app.http.Problem;
-import skycube.cube.Column;
 import skycube.cube.Scalar;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.Table;
@@ -68,7 +67,7 @@ final class DuckDbScalars implements Scalar.Evaluator {
     private static Table arguments(Scalar scalar, List<List<Object>> rows) {
         var columns = new ArrayList<>(List.of(new TypedColumn(ROW, "BIGINT")));
         scalar.constants().keySet().forEach(name -> columns.add(new TypedColumn(name, "VARCHAR")));
-        scalar.columns().forEach(column -> columns.add(new TypedColumn(column.name(), typeOf(column))));
+        scalar.columns().forEach(column -> columns.add(new TypedColumn(column.name(), column.sqlType())));
         List<List<Object>> numbered = IntStream.range(0, rows.size())
                 .mapToObj(
                         row -> Stream.of(List.of((long) row), scalar.constants().values(), rows.get(row))
@@ -76,9 +75,5 @@ final class DuckDbScalars implements Scalar.Evaluator {
                                 .toList())
                 .toList();
         return new Table("", "arguments", columns, numbered);
-    }
-
-    private static String typeOf(Column column) {
-        return column instanceof Column.Time ? "TIMESTAMP" : column.type() == Column.Type.TEXT ? "VARCHAR" : "BIGINT";
     }
 }

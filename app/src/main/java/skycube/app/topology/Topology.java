@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.app.Failure;
 import skycube.cube.RollUpDimensions;
@@ -22,7 +23,8 @@ public record Topology(
         List<Hub> hubs,
         List<Site> sites) {
     /** @param via by hub, the address that stands in for its {@code link} */
-    public record Hub(String name, Address http, Address link, Map<String, Address> via) {}
+    /** @param postgres where it serves PostgreSQL's protocol, if it does */
+    public record Hub(String name, Address http, Address link, Optional<Address> postgres, Map<String, Address> via) {}
 
     /** @param producerWaitMillis how long the site holds its seal for a silent producer with a lease */
     public record Site(Layout.Site layout, long producerWaitMillis, Map<String, Address> via, List<SiteNode> nodes) {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import skycube.cube.Place;
@@ -61,9 +62,13 @@ final class TopologyReader {
     }
 
     private Topology.Hub hub(Setting hub) {
-        hub.allowing("name", "http", "link", "via");
+        hub.allowing("name", "http", "link", "postgres", "via");
         return new Topology.Hub(
-                newName(hub), newAddress(hub.get("http")), newAddress(hub.get("link")), via(hub.get("via")));
+                newName(hub),
+                newAddress(hub.get("http")),
+                newAddress(hub.get("link")),
+                Optional.of(hub.get("postgres")).filter(Setting::isPresent).map(this::newAddress),
+                via(hub.get("via")));
     }
 
     private Topology.Site site(Setting site) {

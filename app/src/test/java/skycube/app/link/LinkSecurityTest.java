@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -144,6 +145,7 @@ class LinkSecurityTest {
                 "west",
                 new Address("127.0.0.1", 1),
                 cluster.topology().hub("east").link(),
+                Optional.empty(),
                 Map.of());
         Topology real = cluster.topology();
         var misled = new Topology(

@@ -62,8 +62,7 @@ public record Cut(
         List<Output> columns = IntStream.range(0, plan.outputs().size())
                 .mapToObj(place -> new Output(
                         plan.outputs().get(place),
-                        plan.keyOutputs().contains(plan.outputs().get(place))
-                                        && plan.outputTypes().get(place) == Plan.OutputType.INTEGER
+                        plan.fitsLong(place)
                                 ? "BIGINT"
                                 : typeOf(plan.outputTypes().get(place)),
                         plan.keyOutputs().contains(plan.outputs().get(place)) ? Bounds.KEY : Bounds.OF_PART,

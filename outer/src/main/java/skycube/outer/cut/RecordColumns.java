@@ -19,10 +19,7 @@ record RecordColumns(Schema schema) {
     private static final long LAST_MILLIS = 1L << 45;
 
     static String typeOf(Column column) {
-        if (column instanceof Column.Time) {
-            return "TIMESTAMP";
-        }
-        return column.type() == Column.Type.TEXT ? "VARCHAR" : "BIGINT";
+        return column.sqlType();
     }
 
     /** The greatest value of an integer or time column, of which the least is 0. */

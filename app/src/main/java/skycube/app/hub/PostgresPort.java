@@ -1,0 +1,60 @@
+package skycube.app.hub;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.app.Failure;
+import skycube.app.Node;
+import skycube.app.ProcessLimits;
+import skycube.app.http.Metrics;
+import skycube.app.security.Tls;
+import skycube.app.security.Tokens;
+import skycube.app.topology.Address;
+import skycube.postgres.Database;
+import skycube.postgres.PostgresServer;
+
+/** A hub's port for PostgreSQL's protocol. It has the HTTP port's certificate and tokens. */
+record PostgresPort(PostgresServer server) {
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresPort.class);
+
+    /** A TLS connection with its buffers. */
+    private static final long STRANGER_BYTES = 64 << 10;
+
+    /** A session whose prepared statements take all that they may. */
+    private static final long SESSION_BYTES = 1 << 20;
+
+    /** Empty unless the topology gives this hub such a port. */
+    static Optional<PostgresPort> open(Node node, HubSql sql) {
+        return node.topology().hub(node.name()).postgres().map(address -> open(node, node.listenOn(address), sql));
+    }
+
+    void report(Metrics metrics) {
+        metrics.gauge(
+                "skycube_postgres_sessions", "Clients that are logged in by PostgreSQL's protocol.", server.sessions());
+        metrics.counter(
+                "skycube_postgres_failures_total",
+                "PostgreSQL sessions that ended by a fault of the hub's own.",
+                server.failures());
+    }
+
+    private static PostgresPort open(Node node, Address address, HubSql sql) {
+        var tokens = new Tokens(node.secrets());
+        Database database = new HubDatabase(node.topology().schema(), sql);
+        Database.Login login = token ->
+                tokens.bearerOf(token).filter(Tokens.Bearer::isOperator).map(_ -> database);
+        var process = ProcessLimits.current();
+        var limits = new PostgresServer.Limits(
+                Math.min(1_024, process.connections(STRANGER_BYTES, 32, 32)),
+                Math.min(1_024, process.connections(SESSION_BYTES, 8, 16)),
+                process.heapBytes() / 8);
+        try {
+            var server = new PostgresServer(
+                    address.resolve(), node.credentials().httpsTls().map(Tls::context), login, limits);
+            LOG.info("Hub {} serves PostgreSQL's protocol on {}", node.name(), address);
+            return new PostgresPort(server);
+        } catch (IOException e) {
+            throw new Failure("cannot listen on " + address + " for PostgreSQL's protocol: " + e.getMessage());
+        }
+    }
+}

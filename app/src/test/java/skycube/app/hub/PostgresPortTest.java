@@ -1,0 +1,62 @@
+package skycube.app.hub;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.app.Clock;
+import skycube.app.Node;
+import skycube.app.SmallCluster;
+import skycube.app.link.LinkLoop;
+import skycube.app.topology.Topology;
+import skycube.hub.Hub;
+
+class PostgresPortTest {
+    @Test
+    void itTakesOnlyAnOperatorsTokenAndOnlyUnderTheClustersCertificate(@TempDir Path folder) throws Exception {
+        SmallCluster cluster = withPostgres(SmallCluster.in(folder, true));
+        Node node = cluster.open("east");
+        var reserve = new DiskReserve(folder, 0, () -> 0);
+        var loop = new LinkLoop();
+        String verified = "sslmode=verify-full&sslrootcert=" + cluster.secrets().authorityCertificate();
+        Path operator = cluster.secrets().operatorToken();
+        try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
+            var hubCaller = new HubCaller(loop, new Hub(HubProcess.parts(node, loop, store), Clock.now()), reserve);
+            try (var server = PostgresPort.open(
+                                    node, HubSql.of(cluster.topology().schema(), hubCaller))
+                            .orElseThrow()
+                            .server();
+                    var connection = connect(server.port(), verified, operator);
+                    var row = connection.createStatement().executeQuery("SHOW skycube.partial")) {
+                assertThat(row.next()).isTrue();
+                assertThatThrownBy(() -> connect(server.port(), "sslmode=disable", operator))
+                        .hasMessageContaining("needs TLS");
+                assertThatThrownBy(() -> connect(
+                                server.port(), verified, cluster.secrets().ingestToken()))
+                        .hasMessageContaining("an operator's token");
+            }
+        }
+    }
+
+    private static Connection connect(int port, String options, Path token) throws Exception {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + port + "/any?" + options,
+                "any",
+                Files.readString(token).strip());
+    }
+
+    private static SmallCluster withPostgres(SmallCluster cluster) throws Exception {
+        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String text = Files.readString(cluster.file())
+                    .replace("name: east,", "name: east, postgres: '127.0.0.1:" + free.getLocalPort() + "',");
+            return new SmallCluster(cluster.folder(), Topology.load(Files.writeString(cluster.file(), text)));
+        }
+    }
+}
