@@ -15,7 +15,7 @@ import skycube.app.Failure;
  */
 public record Fault(List<String> targets, Kind kind, double amount, long atMillis, long forMillis) {
     public static final String HELP = "TARGETS:KIND[=AMOUNT]@SECOND+SECONDS, as in s0,s1:squeeze=0.1@60+90. Targets are"
-            + " names, or `sites` or `hubs`. Kinds: squeeze, cut, reset, flood, kill, pause. May be repeated.";
+            + " names, or `sites` or `hubs`. Kinds: squeeze, cut, reset, flood, kill, pause, hold. May be repeated.";
 
     /** The least share of a link under which freshness is still promised. */
     private static final double PROMISED_SHARE = 0.1;
@@ -33,7 +33,9 @@ public record Fault(List<String> targets, Kind kind, double amount, long atMilli
         /** SIGKILL for a hub or for a site's leader, and a restart at the end. */
         KILL(0),
         /** Likewise, with SIGSTOP and SIGCONT. */
-        PAUSE(0);
+        PAUSE(0),
+        /** A producer with a lease is silent, so that the site seals nothing. Its other producers go on. */
+        HOLD(0);
 
         public final double usualAmount;
 
@@ -77,7 +79,7 @@ public record Fault(List<String> targets, Kind kind, double amount, long atMilli
             case CUT -> hits(site, false);
             case SQUEEZE -> hits(site, false) && amount < PROMISED_SHARE;
             case KILL, PAUSE -> hits(hub, true);
-            case RESET, FLOOD -> false;
+            case RESET, FLOOD, HOLD -> false;
         };
     }
 

@@ -3,6 +3,9 @@ package skycube.lab.cluster;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,7 +13,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import skycube.app.Failure;
+import skycube.lab.client.Api;
 import skycube.lab.client.Fault;
+import skycube.lab.client.Wait;
 
 /** A site or a hub of a running cluster, as something to which faults are done. */
 public final class Member implements Fault.Victim {
@@ -39,6 +44,7 @@ public final class Member implements Fault.Victim {
             case FLOOD -> traffic.orElseThrow().begin(kind, amount);
             case KILL -> strike(kind).kill();
             case PAUSE -> strike(kind).pause();
+            case HOLD -> changeLease("PUT");
         }
     }
 
@@ -49,8 +55,23 @@ public final class Member implements Fault.Victim {
             case FLOOD -> traffic.orElseThrow().end(kind);
             case KILL -> requireNonNull(struck.remove(kind)).start();
             case PAUSE -> requireNonNull(struck.remove(kind)).resume();
+            case HOLD -> changeLease("DELETE");
         }
         inForce.remove(kind);
+    }
+
+    /** Tries the site's nodes in turn until one has done it. */
+    private void changeLease(String method) throws IOException, InterruptedException {
+        var nodes = new ArrayDeque<>(cluster.clients().ingestAt(name));
+        Wait.until(method + " of a lease at " + name, Duration.ofMinutes(2), () -> {
+            Api node = nodes.remove();
+            nodes.add(node);
+            String now = Long.toString(System.currentTimeMillis());
+            return node.send(node.request("/v1/leases/silent")
+                            .headers("Skycube-Sequence", now, "Skycube-Sent-Through", now)
+                            .method(method, BodyPublishers.noBody()))
+                    .isOk();
+        });
     }
 
     private NodeProcess strike(Fault.Kind kind) throws IOException, InterruptedException {

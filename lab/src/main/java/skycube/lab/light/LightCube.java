@@ -49,6 +49,7 @@ public final class LightCube implements Cube, Feed {
     private final NavigableMap<Long, Double> floodFromSecond = new ConcurrentSkipListMap<>(Map.of(0L, 0.0));
     private final Map<View, Kept> kept = new HashMap<>();
     private volatile Span traffic = new Span(0, 0);
+    private Span hold = new Span(0, 0);
     private long position;
     private boolean isCutting;
 
@@ -82,6 +83,11 @@ public final class LightCube implements Cube, Feed {
 
     public void floodFrom(long second, double share) {
         floodFromSecond.put(second, share);
+    }
+
+    /** It seals nothing in that time, and then all that is due. Call it before the first cut. */
+    public void holdSeal(Span during) {
+        hold = during;
     }
 
     /** What a span holds as of any position, to check an answer with. */
@@ -199,7 +205,8 @@ public final class LightCube implements Cube, Feed {
 
     @Override
     public long sealPosition(long millis) {
-        return (millis + LATENESS_MILLIS) / 1000;
+        long due = millis + LATENESS_MILLIS;
+        return (hold.contains(due - 1) ? hold.end() : due) / 1000;
     }
 
     @Override
@@ -259,7 +266,7 @@ public final class LightCube implements Cube, Feed {
     }
 
     long sealedBefore() {
-        return Span.sliceOf(1000 * position - LATENESS_MILLIS);
+        return Span.sliceOf((hold.contains(1000 * position) ? hold.start() : 1000 * position) - LATENESS_MILLIS);
     }
 
     private long currentPosition() {

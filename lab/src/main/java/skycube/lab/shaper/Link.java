@@ -79,7 +79,7 @@ public final class Link implements Fault.Victim, AutoCloseable {
             case SQUEEZE -> squeeze(amount);
             case CUT -> cut(true);
             case RESET -> reset();
-            case FLOOD, KILL, PAUSE -> {}
+            case FLOOD, KILL, PAUSE, HOLD -> {}
         }
     }
 
@@ -88,7 +88,7 @@ public final class Link implements Fault.Victim, AutoCloseable {
         switch (kind) {
             case SQUEEZE -> squeeze(1);
             case CUT -> cut(false);
-            case RESET, FLOOD, KILL, PAUSE -> {}
+            case RESET, FLOOD, KILL, PAUSE, HOLD -> {}
         }
     }
 

@@ -81,7 +81,7 @@ record Setup(
         return reels.get(layout.sites().indexOf(site) % reels.size());
     }
 
-    /** A cube of that site, floods included. All that it makes hold the same records. */
+    /** A cube of that site, floods and holds included. All that it makes hold the same records. */
     LightCube cube(Layout.Site site, Executor loader, LongSupplier clockMillis) {
         var cube = new LightCube(reel(site), site.place(), site.name(), loader, clockMillis);
         cube.play(traffic());
@@ -89,6 +89,9 @@ record Setup(
             if (fault.kind() == Fault.Kind.FLOOD && fault.hits(site.name(), false)) {
                 cube.floodFrom((START + fault.atMillis()) / 1_000, fault.amount());
                 cube.floodFrom((START + fault.atMillis() + fault.forMillis()) / 1_000, 0);
+            }
+            if (fault.kind() == Fault.Kind.HOLD && fault.hits(site.name(), false)) {
+                cube.holdSeal(new Span(START + fault.atMillis(), START + fault.atMillis() + fault.forMillis()));
             }
         }
         return cube;

@@ -11,7 +11,7 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.World;
 
-/** Does a setup's faults to a simulated world. Floods are the cubes' own business. */
+/** Does a setup's faults to a simulated world. Floods and holds are the cubes' own business. */
 final class Weather {
     private final World world;
     private final long usualRate;
@@ -86,7 +86,7 @@ final class Weather {
                 return () -> hubs.forEach(hub -> mend(name, hub));
             }
             case RESET -> world.network().reset(name);
-            case FLOOD, KILL, PAUSE -> {}
+            case FLOOD, KILL, PAUSE, HOLD -> {}
         }
         return () -> {};
     }
