@@ -1,8 +1,7 @@
 package skycube.app.site;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.util.List;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
@@ -62,12 +61,12 @@ final class Receipts {
     }
 
     /** Lists only as many bad lines as keep the whole reply under 4,096 bytes, and always the first. */
-    static Receipt shortened(Receipt receipt) {
+    static Receipt shortened(Receipt receipt) throws IOException {
         List<Rejection> all =
                 receipt.rejected().stream().map(Receipts::shortened).toList();
         int listed = 0;
         for (int bytes = 0; listed < all.size(); listed++) {
-            bytes += Json.MAPPER.valueToTree(all.get(listed)).toString().getBytes(UTF_8).length + 1;
+            bytes += Json.MAPPER.writeValueAsBytes(all.get(listed)).length + 1;
             if (bytes > MAX_SHORT_LIST_BYTES) {
                 break;
             }
