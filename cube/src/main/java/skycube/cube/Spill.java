@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,13 @@ public final class Spill {
 
     void collect() {
         collect.run();
+    }
+
+    /** Zeroed bytes for what could also be computed again. It is empty unless most of the room is left to the slabs. */
+    public Optional<MemorySegment> mapIfRoomy(long bytes) {
+        return 3 * (mappedBytes.get() + bytes) > capacityBytes()
+                ? Optional.empty()
+                : Optional.ofNullable(mapIfEasy(bytes));
     }
 
     /** As {@link #map}, but null if that would take a collection, or more mappings than the process can spare. */

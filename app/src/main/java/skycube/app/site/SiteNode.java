@@ -83,7 +83,7 @@ final class SiteNode {
         schema = node.topology().schema();
         var disk = new NodeDisk(node.data().path());
         Spill spill = SpillCollector.start(node.data().path(), disk::bytesForSpill);
-        cube = new SiteCube(cubeParts());
+        cube = new SiteCube(cubeParts(spill));
         cube.evaluateWith(new DuckDbScalars(new DuckDbPool(DuckDbPool.Limits.of(1))));
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());
@@ -174,7 +174,7 @@ final class SiteNode {
         return role;
     }
 
-    private SiteCube.Parts cubeParts() throws IOException {
+    private SiteCube.Parts cubeParts(Spill spill) throws IOException {
         return new SiteCube.Parts(
                 schema,
                 place(),
@@ -183,7 +183,7 @@ final class SiteNode {
                 new FolderPaneStore(folder("panes")),
                 Executors.newCachedThreadPool(
                         Thread.ofPlatform().name("cube-", 1).daemon().factory()),
-                CubeSettings.defaults(),
+                CubeSettings.defaults().withSpill(spill::mapIfRoomy),
                 Clock::elapsed);
     }
 

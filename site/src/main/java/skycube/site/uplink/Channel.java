@@ -156,7 +156,12 @@ final class Channel {
     }
 
     void poll(Windows.Room room, Consumer<Span> onGone, Now now) {
-        hasNewSeries |= windows.poll(room, onGone, now);
+        if (windows.poll(room, onGone, now)) {
+            hasNewSeries = true;
+            if (windows.hasPartialSeries()) {
+                cadence.hurry();
+            }
+        }
     }
 
     /** Whether a series has loaded and must be announced, before any other top-up. */
@@ -187,7 +192,7 @@ final class Channel {
         int maxCells = refreshPrice.cellsWithin(maxBytes);
         List<Block> blocks = handOutIncrements(maxCells, () -> timer.hasMergeTime(millisBefore));
         position = cut.position();
-        windows.follow(cut.sealedBefore());
+        windows.follow(cut.sealedBefore(), now);
         windows.seal(cut.sealedBefore());
         long bytes = report(blocks, List.of(), maxCells, timer::hasRoundTime, refreshPrice, draft, now);
         cadence.onWork(timer.frameMillis() - millisBefore);

@@ -13,10 +13,22 @@ final class FollowedSeries {
     /** Whether its first windows have loaded, so that reports speak for it. */
     boolean ready;
 
-    FollowedSeries(Series series) {
+    /** Whether it leaves out old open windows that are demanded, so that the present ones need not wait for those. */
+    final boolean isPartial;
+
+    FollowedSeries(Series series, boolean isPartial) {
+        this.isPartial = isPartial;
         this.demanded = series;
         this.series = series;
         this.open = series;
+    }
+
+    /** Whether it has all the windows of the other, and earlier ones. */
+    boolean extendsBack(FollowedSeries other) {
+        Series later = other.series;
+        return series.slide() == later.slide()
+                && series.first() < later.first()
+                && series.has(later.window(later.first()));
     }
 
     void skipThrough(Span window) {

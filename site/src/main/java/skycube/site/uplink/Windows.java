@@ -45,6 +45,12 @@ final class Windows {
     private static final int PAST_LOADS_AT_ONCE = 3;
     private static final long LONGEST_LEAP_MILLIS = 600_000;
 
+    /** A window that ended less than this ago may have batches that no hub has heard of. */
+    private static final long PRESENT_MILLIS = 15_000;
+
+    /** A change of leader holds the seal for less than this, together with the above. */
+    private static final long LONG_HOLD_MILLIS = 45_000;
+
     /** Each new try at an open window whose files are at another node makes all open windows start over. */
     private static final long PENDING_RETRY_MILLIS = 30_000;
 
@@ -115,33 +121,80 @@ final class Windows {
         }
     }
 
-    /** What is left of each demand that still has a window which is not sealed. */
-    private List<Series> unsealed(long sealedBefore) {
+    /** The demands that still have a window which is not sealed. */
+    private List<Demand> unsealed(long sealedBefore) {
         return demanded.stream()
-                .flatMap(demand -> Stream.of(demand.windows().endingAfter(sealedBefore))
-                        .filter(rest -> rest.first() < demand.until()))
+                .filter(demand -> demand.windows().endingAfter(sealedBefore).first() < demand.until())
                 .toList();
     }
 
     /** Of each demand, the first window that is not sealed. */
     Stream<Span> firstUnsealed(long sealedBefore) {
-        return unsealed(sealedBefore).stream().map(rest -> rest.window(rest.first()));
+        return unsealed(sealedBefore).stream()
+                .map(demand -> demand.windows().endingAfter(sealedBefore))
+                .map(rest -> rest.window(rest.first()));
     }
 
     /** Whether some demand is not followed yet. */
     boolean lacksSeries(long sealedBefore) {
-        return unsealed(sealedBefore).stream().anyMatch(this::isNew);
+        return unsealed(sealedBefore).stream()
+                .anyMatch(demand -> isNew(demand.windows().endingAfter(sealedBefore)));
     }
 
     /** Starts to follow what is demanded. All increments up to the cube's latest cut must have been handed out. */
-    void follow(long sealedBefore) {
+    void follow(long sealedBefore, Now now) {
         dropUndemanded();
-        for (Series series : unsealed(sealedBefore)) {
-            if (isNew(series)) {
-                loadOpen(series, sealedBefore);
-                followed.add(new FollowedSeries(series));
+        if (!lacksSeries(sealedBefore) && followed.stream().noneMatch(one -> one.isPartial)) {
+            return;
+        }
+        long newestRecords = Arrays.stream(cube.openSlices()).max().orElse(sealedBefore);
+        long present = Math.min(now.wall(), newestRecords) - PRESENT_MILLIS;
+        boolean isHeld = present - sealedBefore > LONG_HOLD_MILLIS;
+        if (!isHeld) {
+            stopLoadingHeldWindows();
+        }
+        for (Demand demand : unsealed(sealedBefore)) {
+            Series series = demand.windows().endingAfter(sealedBefore);
+            Series part = isHeld ? nextPartOf(series, demand.until(), present) : series;
+            if (isNew(part)) {
+                loadOpen(part, sealedBefore);
+                followed.add(new FollowedSeries(part, !part.equals(series)));
             }
         }
+    }
+
+    /** Whether the present windows of a series are ready, so that its old ones can follow. */
+    boolean hasPartialSeries() {
+        return followed.stream().anyMatch(one -> one.isPartial && one.ready);
+    }
+
+    /**
+     * While the seal is held, a series has many open windows, and a report speaks for it only once all have loaded. So the
+     * present ones are followed first, and the whole series once those are ready.
+     */
+    private Series nextPartOf(Series series, long until, long present) {
+        Series recent = series.endingAfter(present);
+        boolean isRecentReady = followed.stream().anyMatch(one -> one.ready && hasSameRhythm(series, one.series));
+        return isRecentReady || recent.first() > present || recent.first() >= until ? series : recent;
+    }
+
+    private void dropSupersededParts() {
+        List<FollowedSeries> ready = followed.stream().filter(one -> one.ready).toList();
+        followed.removeIf(part -> part.isPartial && ready.stream().anyMatch(other -> other.extendsBack(part)));
+    }
+
+    /** Once the hold has ended, the old windows load far sooner from their panes. The hubs ask for them. */
+    private void stopLoadingHeldWindows() {
+        List<FollowedSeries> late = followed.stream()
+                .filter(one ->
+                        !one.ready && followed.stream().anyMatch(part -> part.isPartial && one.extendsBack(part)))
+                .toList();
+        followed.removeAll(late);
+        List.copyOf(outboxes.values()).stream()
+                .filter(outbox -> late.stream().anyMatch(one -> one.series.has(outbox.window())))
+                .filter(outbox ->
+                        !isFollowed(outbox.window()) && (!outbox.isSealed() || loads.containsKey(outbox.window())))
+                .forEach(this::forget);
     }
 
     /** All load at once, so each that overlaps gets a share of the room. It is doubled, since the newer ones are smaller. */
@@ -169,13 +222,22 @@ final class Windows {
                 .forEach(this::forget);
     }
 
-    /** After a stop of days, following would make an outbox for every window in between. The hubs ask for a few at a time. */
+    /**
+     * After a stop of days, following would make an outbox for every window in between. The hubs ask for a few at a time.
+     * After a hold the windows have their outboxes already, and to drop those would send all their totals again.
+     */
     void unfollowIfSealHasLeapt(long sealedBefore) {
-        if (followed.stream()
-                .anyMatch(
-                        one -> sealedBefore - one.open.window(one.open.first()).end() > LONGEST_LEAP_MILLIS)) {
+        if (followed.stream().anyMatch(one -> lacksManyOutboxes(one.open, sealedBefore))) {
             unfollow();
         }
+    }
+
+    private boolean lacksManyOutboxes(Series series, long sealedBefore) {
+        return series.begunBy(sealedBefore - series.length())
+                .filter(window -> !outboxes.containsKey(window))
+                .skip(1 + LONGEST_LEAP_MILLIS / series.slide())
+                .findAny()
+                .isPresent();
     }
 
     /** The outboxes of the open windows that slide, less those that would be there if they did not. */
@@ -363,6 +425,9 @@ final class Windows {
                 one.ready = true;
                 becameReady = true;
             }
+        }
+        if (becameReady) {
+            dropSupersededParts();
         }
         return becameReady;
     }

@@ -21,6 +21,7 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
     private final ViewPanes panes;
     private final long heldBytes;
     private final TaskLane catchUps;
+    private final TaskLane olderCatchUps;
     private final TaskLane writes;
     private final Consumer<Snapshot> rollUp;
     private final List<Consumer<Snapshot>> upkeep;
@@ -38,6 +39,7 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
         // Coding between events keeps tallies from piling up faster than they shrink.
         inbox = new Inbox(parts.executor(), parts.settings().queueBytes(), parts.elapsedMillis(), this::codeLayers);
         catchUps = new TaskLane(parts.executor(), parts.settings().threads());
+        olderCatchUps = new TaskLane(parts.executor(), parts.settings().threads());
         writes = new TaskLane(parts.executor(), parts.settings().threads());
         rollUp = parts.settings().rollsUp()
                 ? latestOnly(parts.executor(), keeper::tend).andThen(latestOnly(parts.executor(), retainer::tend))
@@ -69,8 +71,9 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
     }
 
     @Override
-    public void catchUp(long slice, long position, List<LiveFeed> feeds, Consumer<Optional<List<Layer>>> done) {
-        catchUps.execute(() -> {
+    public void catchUp(
+            long slice, long position, List<LiveFeed> feeds, boolean isUrgent, Consumer<Optional<List<Layer>>> done) {
+        (isUrgent ? catchUps : olderCatchUps).execute(() -> {
             var layers = new ArrayList<Layer>();
             try {
                 scanner.tallies(

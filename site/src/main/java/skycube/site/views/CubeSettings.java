@@ -1,5 +1,8 @@
 package skycube.site.views;
 
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import skycube.cube.aggregate.Aggregator;
 
 /**
@@ -8,20 +11,27 @@ import skycube.cube.aggregate.Aggregator;
  * @param memoryBytes about how much heap it may hold, apart from the totals that it hands out
  * @param threads how many loads, or scans of the records, run side by side
  * @param rollsUp whether it keeps the long-term roll-up. Only measurements do without.
+ * @param spill gives so many bytes off the heap, if there is room, for the totals of slices that stay open for long
  */
-public record CubeSettings(long memoryBytes, int threads, boolean rollsUp) {
-    /** A quarter of the heap, and up to four threads. */
+public record CubeSettings(
+        long memoryBytes, int threads, boolean rollsUp, LongFunction<Optional<MemorySegment>> spill) {
+    /** A quarter of the heap, up to four threads, and no spill. */
     public static CubeSettings defaults() {
         Runtime runtime = Runtime.getRuntime();
-        return new CubeSettings(runtime.maxMemory() / 4, Math.min(4, runtime.availableProcessors()), true);
+        return new CubeSettings(
+                runtime.maxMemory() / 4, Math.min(4, runtime.availableProcessors()), true, _ -> Optional.empty());
     }
 
     public CubeSettings withoutRollUp() {
-        return new CubeSettings(memoryBytes, threads, false);
+        return new CubeSettings(memoryBytes, threads, false, spill);
     }
 
     public CubeSettings withLimits(long memoryBytes, int threads) {
-        return new CubeSettings(memoryBytes, threads, rollsUp);
+        return new CubeSettings(memoryBytes, threads, rollsUp, spill);
+    }
+
+    public CubeSettings withSpill(LongFunction<Optional<MemorySegment>> room) {
+        return new CubeSettings(memoryBytes, threads, rollsUp, room);
     }
 
     /** For batches that wait their turn. Beyond it, the log's thread has to help. */
@@ -44,7 +54,7 @@ public record CubeSettings(long memoryBytes, int threads, boolean rollsUp) {
         return memoryBytes / 2;
     }
 
-    /** For the coded totals of open slices. Beyond it, the latest slices are left to be computed again. */
+    /** For the coded totals of open slices. Beyond it they spill, or else are left to be computed again. */
     long heldBytes() {
         return memoryBytes / 4;
     }

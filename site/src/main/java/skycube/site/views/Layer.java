@@ -1,6 +1,7 @@
 package skycube.site.views;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +11,17 @@ import skycube.cube.aggregate.SliceTally;
 
 /**
  * The totals of some of one slice's records, for some feeds. It is made from tallies at no cost, and codes them when
- * first asked, which shrinks them several times. Safe for any thread.
+ * first asked, which shrinks them several times. Once coded, they can move off the heap. Safe for any thread.
  */
 final class Layer {
     private static final long CHUNK_OVERHEAD_BYTES = 96;
 
+    private static final long SPILLED_BYTES = 300;
+
     private final Long2ObjectOpenHashMap<Chunk> chunks = new Long2ObjectOpenHashMap<>();
     private final List<LiveFeed> feeds;
     private @Nullable Tallies tallies;
+    private volatile @Nullable SpilledChunks spilled;
     private volatile long codedBytes;
 
     /** @param feeds in the order of the tallies */
@@ -26,14 +30,30 @@ final class Layer {
         this.tallies = tallies;
     }
 
-    /** Zero until it is coded. */
+    /** What it takes of the heap once it is coded, and zero until then. */
     long codedBytes() {
         return codedBytes;
     }
 
     synchronized Optional<Chunk> chunk(LiveFeed feed) {
         code();
-        return Optional.ofNullable(chunks.get(feed.serial()));
+        return spilled instanceof SpilledChunks moved
+                ? moved.find(feed.serial())
+                : Optional.ofNullable(chunks.get(feed.serial()));
+    }
+
+    boolean canSpill() {
+        return spilled == null && codedBytes > SPILLED_BYTES;
+    }
+
+    /** Moves the chunks to the start of that room, which has at least its {@link #codedBytes}. Returns the rest of the room. */
+    synchronized MemorySegment spillInto(MemorySegment room) {
+        long size = SpilledChunks.bytesOf(chunks);
+        spilled = SpilledChunks.write(chunks, room.asSlice(0, size));
+        chunks.clear();
+        chunks.trim();
+        codedBytes = SPILLED_BYTES;
+        return room.asSlice(size);
     }
 
     synchronized void code() {

@@ -1,9 +1,13 @@
 package skycube.site.views;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -29,8 +33,17 @@ final class LiveTotals {
     interface Helpers {
         void code(Layer layer);
 
-        /** Totals a slice's records through a position. It reports no layers at all if it could not. */
-        void catchUp(long slice, long position, List<LiveFeed> feeds, Consumer<Optional<List<Layer>>> done);
+        /**
+         * Totals a slice's records through a position. It reports no layers at all if it could not.
+         *
+         * @param isUrgent whether it must not wait behind those that are not
+         */
+        void catchUp(
+                long slice,
+                long position,
+                List<LiveFeed> feeds,
+                boolean isUrgent,
+                Consumer<Optional<List<Layer>>> done);
 
         void writePane(long slice, Snapshot snapshot, Runnable done);
 
@@ -61,6 +74,7 @@ final class LiveTotals {
     private long position;
     private long sealedBefore;
     private long handedOverBefore;
+    private long presentMillis;
 
     /** @param from where the log stands, and which of its open slices hold records */
     LiveTotals(Snapshot from, CubeSettings settings, Helpers helpers, Increments increments, LongSupplier serials) {
@@ -91,6 +105,7 @@ final class LiveTotals {
 
     void add(Booked batch) {
         position = batch.position();
+        presentMillis = batch.batch().size() > 0 ? batch.batch().times()[0] : presentMillis;
         aggregator.add(batch, Aggregator.ALL_TIME);
         if (isResting) {
             considerResting();
@@ -127,7 +142,7 @@ final class LiveTotals {
     }
 
     long memoryBytes() {
-        return aggregator.memoryBytes() + heldBytes();
+        return aggregator.memoryBytes() + HeldSliceBudget.heapBytes(slices);
     }
 
     /** Without a drain, it is complete for sealed slices only. */
@@ -164,30 +179,30 @@ final class LiveTotals {
         return held.isWhole();
     }
 
-    private long heldBytes() {
-        return slices.values().stream().mapToLong(HeldSlice::codedBytes).sum();
-    }
-
-    /** The latest go first: they would be held longest. */
     private void giveUpExcess() {
-        long excess = heldBytes() - settings.heldBytes();
-        for (var slice : slices.descendingMap().entrySet()) {
-            if (excess <= 0) {
-                return;
-            }
-            excess -= slice.setValue(HeldSlice.GIVEN_UP).codedBytes();
-        }
+        HeldSliceBudget.enforce(slices, presentMillis, settings);
     }
 
-    /** Sealed slices wait for a running catch-up, so that their panes have the new views too. */
     private void advance() {
         if (slicesCatchingUp > 0 || isAbandoned) {
             return;
         }
-        List<Long> sealed =
-                List.copyOf(slices.subMap(handedOverBefore, sealedBefore).keySet());
-        handedOverBefore = sealedBefore;
-        for (long slice : sealed) {
+        handOverSealed();
+        if (isWantedChanged || isResting != mayRest) {
+            isWantedChanged = false;
+            isResting = mayRest;
+            changeFeeds(isResting ? List.of() : wanted);
+        }
+    }
+
+    /** Sealed slices wait for their catch-ups, so that their panes have the new views too. */
+    private void handOverSealed() {
+        for (long slice :
+                List.copyOf(slices.subMap(handedOverBefore, sealedBefore).keySet())) {
+            if (!requireNonNull(slices.get(slice)).catchUps().isEmpty()) {
+                handedOverBefore = slice;
+                return;
+            }
             if (isResting) {
                 slices.remove(slice);
                 helpers.copyPane(slice);
@@ -195,11 +210,7 @@ final class LiveTotals {
                 helpers.writePane(slice, snapshot(), () -> onWritten(slice));
             }
         }
-        if (isWantedChanged || isResting != mayRest) {
-            isWantedChanged = false;
-            isResting = mayRest;
-            changeFeeds(isResting ? List.of() : wanted);
-        }
+        handedOverBefore = sealedBefore;
     }
 
     private void changeFeeds(List<BoundView> views) {
@@ -215,25 +226,59 @@ final class LiveTotals {
         Predicate<LiveFeed> isOld = feed -> ready.containsKey(feed.view().id());
         List<LiveFeed> fresh = feeds.stream().filter(isOld.negate()).toList();
         ready = byView(feeds.stream().filter(isOld));
-        slices.tailMap(sealedBefore).forEach((slice, held) -> {
-            if (held.isWhole() && !fresh.isEmpty()) {
-                slicesCatchingUp++;
-                helpers.catchUp(slice, position, fresh, layers -> onCaughtUp(slice, layers));
-            }
-        });
+        if (!fresh.isEmpty()) {
+            catchUp(fresh);
+        }
         if (slicesCatchingUp == 0) {
             ready = byView(feeds.stream());
         }
     }
 
+    /** The feeds are ready once the newest slices are scanned. A load that needs an older one waits for that. */
+    private void catchUp(List<LiveFeed> fresh) {
+        List<Long> open = slices.tailMap(sealedBefore).entrySet().stream()
+                .filter(slice -> slice.getValue().isWhole())
+                .map(Map.Entry::getKey)
+                .toList();
+        int older = Math.max(0, open.size() - Snapshot.PRESENT_SLICES);
+        for (long slice : open.subList(older, open.size())) {
+            slicesCatchingUp++;
+            helpers.catchUp(slice, position, fresh, true, layers -> onCaughtUp(slice, layers));
+        }
+        Set<Long> serials = fresh.stream().map(LiveFeed::serial).collect(Collectors.toUnmodifiableSet());
+        for (long slice : open.subList(0, older).reversed()) {
+            var catchUp = new HeldSlice.CatchUp(serials, new CompletableFuture<>());
+            slices.computeIfPresent(slice, (_, held) -> held.awaiting(catchUp));
+            helpers.catchUp(slice, position, fresh, false, layers -> onOlderCaughtUp(slice, catchUp, layers));
+        }
+    }
+
     private void onCaughtUp(long slice, Optional<List<Layer>> layers) {
-        layers.ifPresentOrElse(
-                all -> all.forEach(layer -> hold(slice, layer)), () -> slices.put(slice, HeldSlice.GIVEN_UP));
-        giveUpExcess();
+        holdOrGiveUp(slice, layers);
         if (--slicesCatchingUp == 0) {
             ready = byView(feeds.stream());
             advance();
         }
+    }
+
+    /** A slice that was given up meanwhile may have been sealed and written since, and must not come back. */
+    private void onOlderCaughtUp(long slice, HeldSlice.CatchUp catchUp, Optional<List<Layer>> layers) {
+        if (isWhole(slice)) {
+            slices.computeIfPresent(slice, (_, held) -> held.without(catchUp));
+            holdOrGiveUp(slice, layers);
+        }
+        catchUp.layers().complete(layers.filter(_ -> isWhole(slice)));
+        advance();
+    }
+
+    private boolean isWhole(long slice) {
+        return slices.getOrDefault(slice, HeldSlice.GIVEN_UP).isWhole();
+    }
+
+    private void holdOrGiveUp(long slice, Optional<List<Layer>> layers) {
+        layers.ifPresentOrElse(
+                all -> all.forEach(layer -> hold(slice, layer)), () -> slices.put(slice, HeldSlice.GIVEN_UP));
+        giveUpExcess();
     }
 
     private void onWritten(long slice) {

@@ -26,6 +26,9 @@ final class Loads {
     private final ViewPanes panes;
     private final int threads;
     private final Lanes open;
+    /** For open windows whose old slices must be scanned for each view, which may take longer than the hold lasts. */
+    private final Lanes givenUp;
+
     private final Lanes sealed;
     private final Lanes splits;
     /** A search for log lines may read hours of records, so searches get one thread in all, and leave no panes. */
@@ -36,6 +39,7 @@ final class Loads {
         this.panes = panes;
         this.threads = threads;
         open = new Lanes(new TaskLane(executor, threads), new TaskLane(executor, threads));
+        givenUp = new Lanes(new TaskLane(executor, 1), open.repairs);
         sealed = new Lanes(new TaskLane(executor, threads), new TaskLane(executor, threads));
         splits = new Lanes(new TaskLane(executor, threads), sealed.repairs);
         listings = new TaskLane(executor, 1);
@@ -49,11 +53,7 @@ final class Loads {
         } else if (view.view().listsRecords()) {
             step(listings, result, () -> result.complete(reader.totals(ask, overflow)));
         } else {
-            start(
-                    ask,
-                    span.end() > snapshot.sealedBefore() ? open : sealed,
-                    result,
-                    () -> reader.totals(ask, overflow));
+            start(ask, lanesFor(span, snapshot), result, () -> reader.totals(ask, overflow));
         }
         return result;
     }
@@ -85,7 +85,19 @@ final class Loads {
         });
     }
 
+    private Lanes lanesFor(Span span, Snapshot snapshot) {
+        if (span.end() <= snapshot.sealedBefore()) {
+            return sealed;
+        }
+        return snapshot.hasGivenUpOldSlice(span) ? givenUp : open;
+    }
+
     private <T> void start(Reader.Ask ask, Lanes lanes, CompletableFuture<T> result, Supplier<T> read) {
+        // One scan for all views is under way. Another for each view that asks would take hundreds of times as long.
+        var _ = ask.snapshot().caughtUp(ask.view(), ask.span()).thenRun(() -> repairAndRead(ask, lanes, result, read));
+    }
+
+    private <T> void repairAndRead(Reader.Ask ask, Lanes lanes, CompletableFuture<T> result, Supplier<T> read) {
         step(lanes.reads, result, () -> {
             List<Long> gaps = reader.sealedGaps(ask);
             if (gaps.isEmpty()) {

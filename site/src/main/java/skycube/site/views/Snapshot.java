@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Chunk;
 import skycube.site.Records;
@@ -19,6 +21,9 @@ import skycube.site.Records;
  * @param slices every open slice that holds records, and the sealed ones whose panes are not written yet
  */
 record Snapshot(long position, long sealedBefore, Map<Long, LiveFeed> feeds, NavigableMap<Long, HeldSlice> slices) {
+    /** More slices than this are open only while the seal is held, or if records lie far ahead. */
+    static final int PRESENT_SLICES = 12;
+
     static final Snapshot NOTHING = new Snapshot(0, 0, Map.of(), new TreeMap<>());
 
     /** The same position, holding on to no totals. Whatever is read through it is still right, if slower. */
@@ -32,9 +37,24 @@ record Snapshot(long position, long sealedBefore, Map<Long, LiveFeed> feeds, Nav
     Optional<Supplier<List<Chunk>>> held(BoundView view, long slice) {
         LiveFeed feed = feeds.get(view.id());
         HeldSlice held = slices.get(slice);
-        return feed != null && feed.from() <= slice && held != null && held.isWhole()
-                ? Optional.of(() -> held.chunks(feed))
-                : Optional.empty();
+        return feed != null && feed.from() <= slice && held != null ? held.chunks(feed) : Optional.empty();
+    }
+
+    /** Completes once no scan is still to bring that view's totals for a slice of the span. */
+    CompletableFuture<Void> caughtUp(BoundView view, Span span) {
+        return CompletableFuture.allOf(Stream.ofNullable(feeds.get(view.id()))
+                .flatMap(feed -> slices.subMap(span.start(), span.end()).values().stream()
+                        .flatMap(held -> held.catchUpOf(feed).stream()))
+                .map(HeldSlice.CatchUp::layers)
+                .toArray(CompletableFuture[]::new));
+    }
+
+    /** Whether the span has a slice that was given up, and that is open only because the seal is held. */
+    boolean hasGivenUpOldSlice(Span span) {
+        return slices.tailMap(sealedBefore, true).descendingMap().entrySet().stream()
+                .skip(PRESENT_SLICES)
+                .anyMatch(slice ->
+                        span.contains(slice.getKey()) && !slice.getValue().isWhole());
     }
 
     /** The starts of the slices in the span that hold records, ascending. */

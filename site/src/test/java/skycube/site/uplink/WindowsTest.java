@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
@@ -50,7 +51,7 @@ class WindowsTest {
         windows.demand(List.of(demand(minutes), demand(hours)));
         var gone = new ArrayList<Span>();
 
-        windows.follow(SEALED);
+        windows.follow(SEALED, new Now(0, SEALED));
         runTasks();
         windows.poll(Windows.Room.FOR_ANY, gone::add, new Now(0, 0));
 
@@ -69,13 +70,13 @@ class WindowsTest {
         });
         var windows = new Windows(cubeWith(new Horizon(START, KEPT_FROM, 0, 0, 0, START, 0)), VIEW, Schema.CDN);
         windows.demand(List.of(demand(hours)));
-        windows.follow(SEALED);
+        windows.follow(SEALED, new Now(0, SEALED));
         runTasks();
         windows.poll(Windows.Room.FOR_ANY, _ -> fail("the other node may have its totals"), new Now(0, 0));
         assertThat(windows.containing(SEALED)).isEmpty();
 
         windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(MINUTE, 0));
-        windows.follow(SEALED);
+        windows.follow(SEALED, new Now(0, SEALED));
 
         assertThat(windows.containing(SEALED)).map(Outbox::window).containsExactly(hours.window(START));
     }
@@ -85,15 +86,15 @@ class WindowsTest {
         var sliding = new Series(2 * MINUTE, MINUTE, SEALED);
         var windows = new Windows(cubeWithExpiredRecords(), VIEW, Schema.CDN);
         windows.demand(List.of(new Demand(1, VIEW, sliding, SEALED + MINUTE, 5_000, true, 0, true)));
-        windows.follow(SEALED);
+        windows.follow(SEALED, new Now(0, SEALED));
         windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(0, 0));
 
         records.seal(2, SEALED + 2 * MINUTE, new Horizon(START, KEPT_FROM, 0, 0, 0));
-        windows.follow(SEALED + 2 * MINUTE);
+        windows.follow(SEALED + 2 * MINUTE, new Now(0, SEALED + 2 * MINUTE));
         windows.seal(SEALED + 2 * MINUTE);
         assertThat(windows.readySeries()).containsExactly(sliding);
 
-        windows.follow(SEALED + 2 * MINUTE);
+        windows.follow(SEALED + 2 * MINUTE, new Now(0, SEALED + 2 * MINUTE));
         windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(0, 0));
         assertThat(windows.readySeries()).isEmpty();
         assertThat(windows.lacksSeries(SEALED + 2 * MINUTE)).isFalse();
@@ -132,7 +133,7 @@ class WindowsTest {
         windows.demand(List.of(demand(sliding)));
         windows.limitLoads(true, 1 << 20);
 
-        windows.follow(SEALED);
+        windows.follow(SEALED, new Now(0, SEALED));
         runTasks();
         windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(0, 0));
 
@@ -145,6 +146,69 @@ class WindowsTest {
         assertThat(bounds.caps()[0])
                 .as("the count of the path that every slice has")
                 .isGreaterThanOrEqualTo(12);
+    }
+
+    @Test
+    void duringAHoldANewChainReportsThePresentWindowBeforeItLoadsTheOldOnes() {
+        var minutes = new Series(MINUTE, MINUTE, SEALED);
+        var now = new Now(0, SEALED + 15 * MINUTE - 10_000);
+        Windows windows = heldFor(15, minutes);
+
+        followAndLoad(windows, now);
+        assertThat(windows.readySeries()).containsExactly(minutes.startingFrom(SEALED + 14 * MINUTE));
+        assertThat(windows.all()).hasSize(1);
+
+        followAndLoad(windows, now);
+        assertThat(windows.readySeries()).containsExactly(minutes);
+        assertThat(windows.all()).hasSize(15);
+    }
+
+    @Test
+    void theEndOfAHoldKeepsItsWindowsButALeapOverEmptyTimeIsLeftToTheHubs() {
+        var minutes = new Series(MINUTE, MINUTE, SEALED);
+        Windows windows = heldFor(15, minutes);
+        followAndLoad(windows, new Now(0, SEALED));
+
+        windows.unfollowIfSealHasLeapt(SEALED + 15 * MINUTE);
+        assertThat(windows.all()).hasSize(15);
+
+        windows.unfollowIfSealHasLeapt(SEALED + 27 * MINUTE);
+        assertThat(windows.readySeries()).isEmpty();
+    }
+
+    @Test
+    void oldWindowsThatAreStillLoadingWhenTheHoldEndsAreLeftToTheHubs() {
+        var minutes = new Series(MINUTE, MINUTE, SEALED);
+        var now = new Now(0, SEALED + 15 * MINUTE - 10_000);
+        Windows windows = heldFor(15, minutes);
+        followAndLoad(windows, now);
+        windows.follow(SEALED, now);
+        assertThat(windows.isLoading()).isTrue();
+
+        windows.follow(SEALED + 14 * MINUTE, now);
+
+        assertThat(windows.isLoading()).isFalse();
+        assertThat(windows.all()).map(Outbox::window).containsExactly(minutes.window(SEALED + 14 * MINUTE));
+    }
+
+    /** A view whose cube has records in each of so many open minutes. */
+    private Windows heldFor(int minutes, Series series) {
+        for (int minute = 0; minute < minutes; minute++) {
+            records.add(new Booked(1, SEALED, floodAt(SEALED + minute * MINUTE + 45_000)));
+        }
+        SiteCube cube = cubeWithExpiredRecords();
+        cube.keep(Set.of(VIEW));
+        runTasks();
+        cube.cut();
+        var windows = new Windows(cube, VIEW, Schema.CDN);
+        windows.demand(List.of(demand(series)));
+        return windows;
+    }
+
+    private void followAndLoad(Windows windows, Now now) {
+        windows.follow(SEALED, now);
+        runTasks();
+        windows.poll(Windows.Room.FOR_ANY, _ -> {}, now);
     }
 
     private static Batch floodAt(long time) {
