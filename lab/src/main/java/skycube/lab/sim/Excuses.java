@@ -3,6 +3,7 @@ package skycube.lab.sim;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import skycube.cube.Span;
 import skycube.lab.sim.world.Timeline;
 
 /**
@@ -15,7 +16,8 @@ final class Excuses {
 
     private final Timeline timeline;
     private final List<Fault> faults;
-    private final long healedAt;
+    private final List<Span> holds = new ArrayList<>();
+    private long healedAt;
 
     Excuses(Timeline timeline, List<Fault> drawn) {
         this.timeline = timeline;
@@ -25,6 +27,12 @@ final class Excuses {
 
     void add(Fault fault) {
         faults.add(fault);
+    }
+
+    /** A producer with a lease is down in that time. That excuses late finals, but no stale or missing site. */
+    void addHold(long from, long to) {
+        holds.add(new Span(from, to));
+        healedAt = Math.max(healedAt, to);
     }
 
     /** An operator does now what that fault would do. The result must be run when that is over. */
@@ -55,7 +63,8 @@ final class Excuses {
     }
 
     boolean isCalm(long from, long to) {
-        return during(from, to).findAny().isEmpty();
+        return during(from, to).findAny().isEmpty()
+                && holds.stream().noneMatch(hold -> hold.start() <= to && from - GRACE_MILLIS <= hold.end());
     }
 
     /** Whether every link had room. A flood's backlog takes it up for a while after. */

@@ -133,7 +133,7 @@ final class Producer {
                 receipt.late() == 0 || isBehindNewLog, "%s gave %s", place.site(), receipt);
     }
 
-    private static Batch batch(List<Hit> hits) {
+    static Batch batch(List<Hit> hits) {
         var builder = new BatchBuilder(Schema.CDN);
         hits.forEach(hit -> builder.add(hit.time(), hit.domain(), hit.path(), hit.status(), 0, hit.latency()));
         Batch batch = builder.build();

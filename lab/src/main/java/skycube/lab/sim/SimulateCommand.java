@@ -48,6 +48,12 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
             description = "Draws other scenarios, with a wrong certificate or with all sites emptied under old hubs.")
     private boolean slips;
 
+    // Finds bugs in leases and in long holds of the seal. It is off so that recorded seeds keep their runs. Turn it on
+    // after a
+    // change to sealing, the cube or the uplink. See journal/silent-producer-moves-totals.md.
+    @Option(names = "--leases", description = "Adds to each site a producer with a lease, which is down for a while.")
+    private boolean leases;
+
     // Shows what led to a failure. It is off because the output is long. Turn it on for a seed that failed. Its cost
     // was not measured. See journal/simulator.md.
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
@@ -69,8 +75,8 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         if (!range.matches()) {
             throw new Failure("--seeds takes a number, or two such as 1..1000");
         }
-        if (operators && slips) {
-            throw new Failure("give --operators or --slips, but not both");
+        if (operators ? slips || leases : slips && leases) {
+            throw new Failure("give at most one of --operators, --slips and --leases");
         }
         long first = Long.parseLong(range.group(1));
         long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
@@ -99,7 +105,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     }
 
     private int runFor(int count) throws IOException {
-        if (count < 360 || operators || slips || trace) {
+        if (count < 360 || operators || slips || leases || trace) {
             throw new Failure("--days takes 360 or more, since retention must turn over first, and no other option");
         }
         System.setProperty("org.slf4j.simpleLogger.log.skycube", "error");
@@ -119,8 +125,10 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         if (trace) {
             System.out.println(scenario);
         }
-        Outcome outcome =
-                trace ? Simulation.run(scenario, Seams.UNTOUCHED, SimulateCommand::print) : Simulation.run(scenario);
+        Simulation.Audience audience = trace ? SimulateCommand::print : (_, _, _) -> {};
+        Outcome outcome = leases
+                ? Simulation.runWithLeases(scenario, Seams.UNTOUCHED, audience)
+                : Simulation.run(scenario, Seams.UNTOUCHED, audience);
         if (trace && outcome.violation().isEmpty()) {
             outcome.diary().forEach(System.out::println);
         }

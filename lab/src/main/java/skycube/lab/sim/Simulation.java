@@ -45,6 +45,7 @@ public final class Simulation {
     private final List<Producer> producers = new ArrayList<>();
     private final List<History> histories = new ArrayList<>();
     private final List<Operator> operators;
+    private Optional<LeasedProducers> leases = Optional.empty();
     private long answers;
     private long degradedAnswers;
     private long lastOwedAt;
@@ -76,6 +77,13 @@ public final class Simulation {
 
     public static Outcome run(Scenario scenario, Seams seams, Audience audience) {
         return run(new Simulation(scenario, seams, audience));
+    }
+
+    /** As {@link #run}, and each site also has a producer with a lease that is down for a while. No operator may change the fleet. */
+    public static Outcome runWithLeases(Scenario scenario, Seams seams, Audience audience) {
+        var simulation = new Simulation(scenario, seams, audience);
+        simulation.leases = Optional.of(new LeasedProducers(simulation, scenario));
+        return run(simulation);
     }
 
     /** @param client is given the simulation before it runs, to schedule requests of its own */
@@ -155,6 +163,7 @@ public final class Simulation {
 
     void onChecked(String query, Answer answer) {
         long now = world.timeline().now();
+        leases.ifPresent(producers -> producers.check(answer));
         answers++;
         degradedAnswers += answer.exact() ? 0 : 1;
         if (answer.window().end() <= excuses.healedAt() && !answer.isFinal()) {

@@ -6,6 +6,10 @@ public enum Promise {
     RECORDS_COUNT_ONCE,
     /** 2: failures of nodes make no record of a named, orderly producer late. */
     PUNCTUAL_RECORDS_ARE_NOT_LATE,
+    /** 2: a site seals nothing beyond a lease until its wait has run out, and then does. A final that lacks records for that is marked. */
+    LEASES_HOLD_FINALS,
+    /** 2: open answers show a silent producer, and all answers that are complete for a window give it the same mark. */
+    SILENCE_IS_SHOWN,
     /** 3: an acknowledged query is known at both hubs in the end, and a deleted one at neither. */
     QUERIES_ARE_KEPT,
     /** 3: while links have room, a plain listing is exact in open windows too. */

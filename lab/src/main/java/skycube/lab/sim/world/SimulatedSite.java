@@ -7,12 +7,14 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
+import skycube.site.LeaseRequest;
 import skycube.site.Retention;
 import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.FleetNews;
 import skycube.site.log.state.Holdings;
+import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.RollUpQuorum;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteSettings;
@@ -45,6 +47,7 @@ public final class SimulatedSite {
     private boolean expires;
     private SimulatedLog log = new SimulatedLog();
     private long electionAt;
+    private long notedAt;
 
     SimulatedSite(World world, Layout.Site layout, Layout file, long memoryBytes) {
         this.world = world;
@@ -96,12 +99,31 @@ public final class SimulatedSite {
 
     /** Empty if the site cannot save just now. */
     public Optional<SiteLog.Receipt> save(SiteLog.@Nullable Sender sender, Batch batch) {
+        return save(new SiteLog.Submission(sender, batch, List.of(), 0));
+    }
+
+    /** Returns whether the site has taken the request. */
+    public boolean changeLease(LeaseRequest request) {
+        return leader().isPresent()
+                && commit(new Command.ChangeLease(request)).orElseThrow() instanceof SiteLog.LeaseReceipt;
+    }
+
+    public void setProducerWait(long millis) {
+        commit(new Command.Configure(log.state().settings().withProducerWait(millis)));
+    }
+
+    /** Empty if the site cannot save just now. */
+    public Optional<SiteLog.Receipt> save(SiteLog.Submission submission) {
         if (reign == null || leader().isEmpty()) {
             return Optional.empty();
         }
-        var outcome = commit(new Command.Save(new SiteLog.Submission(sender, batch, List.of(), 0), new byte[0]));
-        if (sender != null) {
-            reign.policy().onBatch(sender.producer(), batch, reign.leader().siteTime());
+        var outcome = commit(new Command.Save(submission, new byte[0]));
+        if (submission.sender() instanceof SiteLog.Sender sender && submission.renewal() == null) {
+            reign.policy()
+                    .onBatch(
+                            sender.producer(),
+                            submission.batch(),
+                            reign.leader().siteTime());
         }
         return outcome.filter(SiteLog.Receipt.class::isInstance).map(SiteLog.Receipt.class::cast);
     }
@@ -160,7 +182,12 @@ public final class SimulatedSite {
         SimulatedNode leader = reign.leader();
         inTouch.stream().filter(node -> node != leader).forEach(node -> leader.readClock(nodes.indexOf(node), node));
         long before = reign.policy().poll(log.state().sealedBefore(), inTouch.size() - 1, leader.siteTime());
-        if (before > log.state().sealedBefore()) {
+        LeaseSummary leases = log.state().leaseSummary();
+        if (leases.needsNote(world.timeline().now() - notedAt)) {
+            notedAt = world.timeline().now();
+            commit(new Command.NoteServing(leader.siteTime().wall()));
+        }
+        if (Math.min(before, leases.sealLimit()) > log.state().sealedBefore()) {
             long neededFrom = expires ? Math.min(leader.neededFrom(), before) : 0;
             var held =
                     new Holdings(heldBy(inTouch, SiteCube::rolledUpBefore), heldBy(inTouch, SiteCube::retainedBefore));
