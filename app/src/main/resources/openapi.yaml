@@ -294,6 +294,26 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Answer"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts:
+    get:
+      tags: [hub]
+      summary: List the alerts, the firing ones first
+      parameters:
+        - {name: name, in: query, description: Only those with this alertname., schema: {type: string}}
+        - {name: limit, in: query, description: The most alerts to list. The counts are of all., schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: As this hub has decided them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [alerts, rules, more]
+                properties:
+                  alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
+                  rules: {type: array, items: {$ref: "#/components/schemas/AlertCounts"}, description: The rules that have any alert.}
+                  more: {type: integer, description: "True rows that have no alert because of their rule's cap."}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
       tags: [hub]
@@ -360,6 +380,7 @@ components:
               refresh: {$ref: "#/components/schemas/Duration", default: 5s}
               live: {enum: [exact, bounded], default: exact}
               since: {type: integer}
+              alert: {$ref: "#/components/schemas/AlertRule"}
 
   responses:
     Problem:
@@ -437,6 +458,7 @@ components:
         refresh: {$ref: "#/components/schemas/Duration"}
         live: {enum: [exact, bounded]}
         from: {type: integer, description: The start of the first window that is answered.}
+        alert: {$ref: "#/components/schemas/AlertRule"}
         owner: {type: string}
         created_at: {type: integer}
         view: {type: string}
@@ -444,6 +466,30 @@ components:
         bytes_per_minute: {type: object, additionalProperties: {type: integer}, description: What the view costs; by site.}
         state: {type: string, description: "`running`, or `suspended: ` and the reason."}
         lacking_windows: {type: array, items: {type: integer}, description: The starts of the first 100 windows that it lacks while suspended.}
+    Texts: {type: object, additionalProperties: {type: string}}
+    AlertRule:
+      type: object
+      description: Makes each row of the query's answers an alert.
+      properties:
+        for: {$ref: "#/components/schemas/Duration", default: 0s}
+        labels: {$ref: "#/components/schemas/Texts"}
+    Alert:
+      type: object
+      required: [labels, state, annotations, since]
+      properties:
+        labels: {$ref: "#/components/schemas/Texts"}
+        state: {enum: [firing, pending, undecided]}
+        annotations: {$ref: "#/components/schemas/Texts", description: "The row's other values."}
+        since: {type: integer}
+    AlertCounts:
+      type: object
+      required: [firing, pending, undecided, more]
+      properties:
+        name: {type: string, description: "The rule's, unless the counts are of all rules."}
+        firing: {type: integer}
+        pending: {type: integer}
+        undecided: {type: integer}
+        more: {type: integer}
     Bounds:
       type: object
       description: By column, the least and the most that the truth can be. Null is no limit.
@@ -498,6 +544,16 @@ components:
         peer_reachable: {type: boolean}
         queries: {type: integer}
         views: {type: integer}
+        alerts: {$ref: "#/components/schemas/AlertCounts"}
+        alertmanagers:
+          type: array
+          items:
+            type: object
+            required: [url, failure, backlog]
+            properties:
+              url: {type: string}
+              failure: {type: [string, "null"], description: What went wrong with the latest request to it.}
+              backlog: {type: integer, description: Alerts that it has yet to be told of.}
         table: {type: string}
         columns: {$ref: "#/components/schemas/Names"}
         sites: {type: array, items: {$ref: "#/components/schemas/SiteStatus"}}

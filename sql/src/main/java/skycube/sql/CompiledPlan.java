@@ -95,6 +95,11 @@ record CompiledPlan(
     }
 
     @Override
+    public boolean hasUpperLimit() {
+        return UpperLimits.areIn(this);
+    }
+
+    @Override
     public boolean hasOrderBy() {
         return !orderBy.isEmpty();
     }

@@ -115,6 +115,9 @@ public interface Plan {
 
     boolean hasOrderBy();
 
+    /** Whether a row can be there only for want of records, as under {@code HAVING count(*) < 100}. */
+    boolean hasUpperLimit();
+
     /** The names of a row's values, in the order of SELECT. */
     List<String> outputs();
 

@@ -5,10 +5,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** Rows in their order, a page at a time. Immutable, and safe for any thread. */
 public interface Rows {
     int PORTION_BYTES = 512 << 10;
+
+    int PORTION_ROWS = 2_048;
 
     int count();
 
@@ -46,6 +49,18 @@ public interface Rows {
                 return portion.next();
             }
         };
+    }
+
+    /** Visits every row, a portion at a time. Rows that are still unsorted stay so. */
+    default void forEachInAnyOrder(Consumer<Row> visitor) {
+        Listing unsorted = listing().orElse(null);
+        for (int next = 0; next < count(); ) {
+            List<Row> portion = unsorted == null
+                    ? portion(next, PORTION_ROWS)
+                    : unsorted.page(next, unsorted.portionSize(next, PORTION_ROWS));
+            portion.forEach(visitor);
+            next += portion.size();
+        }
     }
 
     /** What the rows are made from, which costs nothing to hand out. Empty if they are not made from memory. */

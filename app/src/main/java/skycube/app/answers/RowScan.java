@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import skycube.sql.Listing;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 
@@ -15,8 +14,6 @@ import skycube.sql.Rows;
  * the selection's order, as many as are wanted and as fit into the memory that it is given.
  */
 final class RowScan {
-    private static final int ROWS_AT_ONCE = 2_048;
-
     /** @param place where the pass met it */
     record Entry(Row row, int place) {}
 
@@ -32,6 +29,7 @@ final class RowScan {
     record Run(List<Row> rows, long bytes, Bookmark next, int matches) {}
 
     private final Comparator<Entry> order;
+    private final Predicate<Row> filter;
     private final Bookmark from;
     private final int wanted;
     private final long maxBytes;
@@ -41,9 +39,12 @@ final class RowScan {
 
     private int copiesToSkip;
     private long bytes;
+    private int seen;
+    private int matches;
 
-    private RowScan(Comparator<Entry> order, Bookmark from, int wanted, long maxBytes) {
+    private RowScan(Comparator<Entry> order, Predicate<Row> filter, Bookmark from, int wanted, long maxBytes) {
         this.order = order;
+        this.filter = filter;
         this.from = from;
         this.wanted = wanted;
         this.maxBytes = maxBytes;
@@ -56,23 +57,23 @@ final class RowScan {
                 ? Comparator.comparing(
                         Entry::row, new RowOrder(columns.indexOf(selection.sort()), selection.descending()))
                 : Comparator.comparingInt(Entry::place);
-        // Rows that are about to be sorted anew need not first be put into the query's order.
-        Listing unsorted = selection.isSorted() ? source.listing().orElse(null) : null;
-        var scan = new RowScan(order, from, wanted, maxBytes);
-        Predicate<Row> filter = selection.filter();
-        int matches = 0;
-        for (int place = 0; place < source.count(); ) {
-            for (Row row : unsorted == null
-                    ? source.portion(place, ROWS_AT_ONCE)
-                    : unsorted.page(place, unsorted.portionSize(place, ROWS_AT_ONCE))) {
-                if (filter.test(row)) {
-                    scan.offer(new Entry(row, place));
-                    matches++;
-                }
-                place++;
+        var scan = new RowScan(order, selection.filter(), from, wanted, maxBytes);
+        if (selection.isSorted()) {
+            source.forEachInAnyOrder(scan::see);
+        } else {
+            while (scan.seen < source.count()) {
+                source.portion(scan.seen, Rows.PORTION_ROWS).forEach(scan::see);
             }
         }
-        return scan.finish(matches);
+        return scan.finish();
+    }
+
+    private void see(Row row) {
+        if (filter.test(row)) {
+            offer(new Entry(row, seen));
+            matches++;
+        }
+        seen++;
     }
 
     private void offer(Entry entry) {
@@ -92,7 +93,7 @@ final class RowScan {
         return side < 0 || (side == 0 && copiesToSkip-- > 0);
     }
 
-    private Run finish(int matches) {
+    private Run finish() {
         var entries = new ArrayList<>(lastOnTop);
         entries.sort(order);
         return new Run(entries.stream().map(Entry::row).toList(), bytes, bookmarkAfter(entries), matches);

@@ -66,7 +66,8 @@ public final class QueryCommand implements Subcommand {
     void add(
             @Parameters(paramLabel = "NAME") String name,
             @Parameters(paramLabel = "SQL") String sql,
-            @Mixin Timing timing) {
+            @Mixin Timing timing,
+            @Mixin AlertOptions alert) {
         ObjectNode definition = Json.object()
                 .put("sql", sql)
                 .put("window", timing.window)
@@ -74,6 +75,7 @@ public final class QueryCommand implements Subcommand {
                 .put("refresh", timing.refresh)
                 .put("live", timing.bounded ? "bounded" : "exact")
                 .put("since", timing.since);
+        alert.addTo(definition);
         var reply = SqlErrors.pointingInto(sql, () -> cluster.hubs().send("PUT", Client.queryPath(name), definition));
         terminal.print(
                 reply.json(),
@@ -189,7 +191,7 @@ public final class QueryCommand implements Subcommand {
 
     @Command(
             description =
-                    "Add the queries of a folder, each in a file NAME.yaml with sql, window, slide, refresh and live.")
+                    "Add the queries of a folder, each in a file NAME.yaml with sql, window, slide, refresh, live and alert.")
     int apply(
             @Parameters(paramLabel = "FOLDER") Path folder,
             // Lets an edited file take effect. It is off because the old query's answers are lost. Turn it on once
@@ -215,6 +217,9 @@ public final class QueryCommand implements Subcommand {
                         .map(key -> "%-8s %s\n"
                                 .formatted(key, Terminal.safe(query.get(key).asText())))
                         .collect(Collectors.joining())
+                + (query.has("alert")
+                        ? "alert    " + Terminal.safe(query.get("alert").toString()) + "\n"
+                        : "")
                 + "from     %s\ncost     %s a minute\n\n".formatted(Terminal.time(query.get("from")), cost(query))
                 + query.get("sql").asText().lines().map(Terminal::safe).collect(Collectors.joining("\n"));
     }

@@ -169,6 +169,9 @@ record QueryFolder(Client hubs, Terminal terminal) {
         Setting document = YamlFile.read(file);
         JsonNode definition = document.value();
         String sql = document.get("sql").text();
+        // To the API a null means no rule, which is not what somebody who wrote the key has in mind.
+        document.get("alert")
+                .require(!definition.path("alert").isNull(), "is empty; write {} for a rule without settings");
         SqlErrors.pointingInto(
                 sql, () -> hubs.send("POST", "/v1/explain", definition).json());
         return definition;

@@ -28,7 +28,9 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() {
         JsonNode status = cluster.hubs().get("/v1/status");
-        terminal.print(status, _ -> text(status) + MissingSites.describe(status, cluster.siteNodes()));
+        terminal.print(
+                status,
+                _ -> text(status) + AlertsCommand.notes(status) + MissingSites.describe(status, cluster.siteNodes()));
         boolean whole = !status.hasNonNull("waiting_for")
                 && (!status.hasNonNull("peer") || status.get("peer_reachable").asBoolean())
                 && status.get("sites")

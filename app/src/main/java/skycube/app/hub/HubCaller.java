@@ -53,6 +53,12 @@ record HubCaller(LinkLoop loop, Hub hub, DiskReserve reserve) implements HubAcce
         hub.healthWaitsFor().ifPresent(HubCaller::refuseWhileCatchingUp);
     }
 
+    /** It is 503 while the hub is catching up. This does not wait for the loop. */
+    void requireServing() {
+        requireRunning();
+        hub.waitingFor().ifPresent(HubCaller::refuseWhileCatchingUp);
+    }
+
     private <T> T awaitOnce(long expectedMillis, Call<CompletableFuture<T>> question) {
         requireRunning();
         return join(

@@ -15,6 +15,8 @@ import skycube.app.Failure;
 import skycube.app.Halt;
 import skycube.app.Node;
 import skycube.app.SpillCollector;
+import skycube.app.alerts.AlertService;
+import skycube.app.alerts.HubFeed;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpServer;
 import skycube.app.link.LinkListener;
@@ -49,15 +51,17 @@ record HubProcess(HttpServer http) {
         SpillCollector.start(node.data().path(), reserve::spareBytes);
         Hub hub = recover(node, loop, reserve);
         applyOptions.accept(hub);
+        var alerts = new AlertService(node, new HubFeed(hub, node.topology().schema()), hub.store());
         warmUp.await();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));
         loop.start(hub);
+        alerts.start(loop);
         var pages = AnswerPages.start(
                 node.topology().schema(),
                 Runtime.getRuntime().maxMemory() / 4,
                 node.data().path().resolve("cursors"));
-        var http = node.serve(HubRoutes.of(node, new HubCaller(loop, hub, reserve), pages));
+        var http = node.serve(HubRoutes.of(node, new HubCaller(loop, hub, reserve), pages, alerts.reports()));
         LOG.info(
                 "Hub {} takes links on {} and serves {}",
                 node.name(),

@@ -3,6 +3,7 @@ package skycube.app.hub;
 import static skycube.app.http.Routes.Access.OPERATOR;
 
 import skycube.app.Node;
+import skycube.app.alerts.AlertReports;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.PageRequest;
 import skycube.app.http.Routes;
@@ -11,13 +12,13 @@ import skycube.app.http.Routes;
 final class HubRoutes {
     private HubRoutes() {}
 
-    static Routes of(Node node, HubCaller hubCaller, AnswerPages pages) {
+    static Routes of(Node node, HubCaller hubCaller, AnswerPages pages, AlertReports alerts) {
         var sql = HubSql.of(node.topology().schema(), hubCaller);
         var queries = new QueryHandlers(hubCaller, node.topology().schema());
         var answers = new AnswerHandlers(hubCaller, node.topology().schema(), sql, pages);
         var postgres = PostgresPort.open(node, sql);
         var monitor = HubMonitor.start(hubCaller);
-        var sites = new SiteHandlers(hubCaller, monitor, node);
+        var sites = new SiteHandlers(hubCaller, monitor, node, alerts);
         var routes = new Routes();
         Console.addTo(routes);
 
@@ -29,6 +30,7 @@ final class HubRoutes {
                     hubCaller.loop().report(metrics);
                     answers.report(metrics);
                     postgres.ifPresent(port -> port.report(metrics));
+                    alerts.report(metrics);
                     HubMetrics.report(hubCaller, monitor, metrics);
                 })
                 .add("GET", "/v1/queries", OPERATOR, queries::list)
@@ -50,6 +52,16 @@ final class HubRoutes {
                         PageRequest.parametersAnd("id", "from", "after"))
                 .add("GET", "/v1/queries/{name}/metrics", OPERATOR, answers::metrics, "id", "limit", "window")
                 .add("POST", "/v1/sql", OPERATOR, answers::lookBack, PageRequest.parametersAnd("cursor"))
+                .add(
+                        "GET",
+                        "/v1/alerts",
+                        OPERATOR,
+                        call -> {
+                            hubCaller.requireServing();
+                            alerts.list(call);
+                        },
+                        "limit",
+                        "name")
                 .add("GET", "/v1/status", OPERATOR, sites::status)
                 .add("POST", "/v1/sites/{site}/write-off", OPERATOR, sites::writeOff)
                 .add("POST", "/v1/sites/{site}/accept-loss", OPERATOR, sites::acceptLoss);

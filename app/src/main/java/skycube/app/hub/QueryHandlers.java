@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import skycube.app.alerts.AlertRuleJson;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
@@ -33,7 +34,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
                     + " this request was a repeat, there is nothing left to do. To delete the query that has the name now,"
                     + " take its id from GET /v1/queries/%1$s, and send DELETE /v1/queries/%1$s?id=ID";
 
-    private static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since"};
+    private static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since", "alert"};
     static final String UNCONFIRMED =
             "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
     private static final String MAY_BE_DELETED =
@@ -44,7 +45,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
         Setting body = call.json(KEYS);
         QueryRequest request =
                 Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
-        Plan.compileStanding(schema, request.sql()); // so that bad text costs the loop nothing
+        compile(request); // so that bad text costs the loop nothing
         switch (hubCaller.<Registration>await((hub, now) -> hub.register(request, now))) {
             case Registration.Registered(StandingQuery query, boolean isNew) ->
                 call.reply(isNew ? 201 : 200, json(query));
@@ -105,7 +106,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
     void explain(Call call) throws IOException {
         Setting body = call.json(KEYS);
         QueryRequest request = Problem.ifInvalid(() -> request("", body, call.bearer()));
-        Plan plan = Plan.compileStanding(schema, request.sql());
+        Plan plan = compile(request);
         call.reply(200, hubCaller.<JsonNode>ask((hub, _) -> {
             Explanation explanation = hub.explain(request);
             Long cost = explanation.sharedWith().stream()
@@ -160,7 +161,21 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
         var since = body.get("since").as(text -> OptionalLong.of(Times.instant(text)), OptionalLong.empty());
         body.get("since").require(since.orElse(0) >= 0, "must not be before 1970");
         return new QueryRequest(
-                name, body.get("sql").text(), window, slide, refresh, live.equals("bounded"), since, owner);
+                name,
+                body.get("sql").text(),
+                window,
+                slide,
+                refresh,
+                live.equals("bounded"),
+                since,
+                owner,
+                AlertRuleJson.read(body.get("alert")));
+    }
+
+    private Plan compile(QueryRequest request) {
+        Plan plan = Plan.compileStanding(schema, request.sql());
+        request.alert().ifPresent(rule -> AlertRuleJson.requireFits(rule, request.name(), plan));
+        return plan;
     }
 
     private static boolean isSlices(long millis) {
@@ -175,7 +190,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
 
     private static ObjectNode json(StandingQuery query) {
         Definition definition = query.definition();
-        return Json.object()
+        ObjectNode reply = Json.object()
                 .put("name", query.name())
                 .put("id", definition.idText())
                 .put("sql", definition.sql())
@@ -197,5 +212,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
                 .putPOJO(
                         "lacking_windows",
                         query.suspension().map(Suspension::lackingWindows).orElse(List.of()));
+        definition.alert().ifPresent(rule -> reply.set("alert", AlertRuleJson.write(rule)));
+        return reply;
     }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
 import skycube.app.Main;
 import skycube.app.Node;
+import skycube.app.alerts.AlertReports;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
@@ -24,7 +25,7 @@ import skycube.hub.model.SiteStatus;
 import skycube.wire.FleetSite;
 
 /** What the hub knows of the sites, and what an operator can do about a site that has lost data. */
-record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node) {
+record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertReports alerts) {
     void status(Call call) throws IOException {
         HubStatus status = monitor.status();
         Schema schema = node.topology().schema();
@@ -44,6 +45,7 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node) {
                 .put("views", status.views())
                 .put("table", schema.table())
                 .putPOJO("columns", schema.columns().stream().map(Column::name).toList());
+        alerts.addTo(reply);
         reply.putArray("sites").addAll(status.sites().stream().map(this::json).toList());
         call.reply(200, reply);
     }

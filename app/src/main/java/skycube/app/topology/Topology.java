@@ -21,7 +21,8 @@ public record Topology(
         RollUpMarks rollUpMarks,
         Retention retention,
         List<Hub> hubs,
-        List<Site> sites) {
+        List<Site> sites,
+        List<AlertmanagerUrl> alertmanagers) {
     /** @param via by hub, the address that stands in for its {@code link} */
     /** @param postgres where it serves PostgreSQL's protocol, if it does */
     public record Hub(String name, Address http, Address link, Optional<Address> postgres, Map<String, Address> via) {}

@@ -22,7 +22,7 @@ final class TopologyReader {
     private final Map<Object, String> firstUses = new HashMap<>();
 
     TopologyReader(Setting root) {
-        this.root = root.allowing("secrets", "https", "schema", "retention", "hubs", "sites");
+        this.root = root.allowing("secrets", "https", "schema", "retention", "hubs", "sites", "alertmanagers");
         this.hubNames = root.get("hubs").items().stream()
                 .map(hub -> hub.get("name").name())
                 .toList();
@@ -39,7 +39,10 @@ final class TopologyReader {
                 SchemaReader.rollUpMarks(root.get("schema")),
                 retention(root.get("retention").allowing("records", "minutes", "hours", "finals")),
                 root.get("hubs").items().stream().map(this::hub).toList(),
-                root.get("sites").items().stream().map(this::site).toList());
+                root.get("sites").items().stream().map(this::site).toList(),
+                root.get("alertmanagers").items().stream()
+                        .map(this::alertmanager)
+                        .toList());
     }
 
     private static Topology.Retention retention(Setting retention) {
@@ -59,6 +62,12 @@ final class TopologyReader {
         long millis = setting.as(Times::duration);
         setting.require(millis > 0, "must be longer than nothing");
         return millis;
+    }
+
+    private AlertmanagerUrl alertmanager(Setting setting) {
+        AlertmanagerUrl url = setting.as(AlertmanagerUrl::parse);
+        unused(setting, url.base(), "");
+        return url;
     }
 
     private Topology.Hub hub(Setting hub) {

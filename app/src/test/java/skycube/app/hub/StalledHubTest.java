@@ -11,6 +11,9 @@ import skycube.app.Clock;
 import skycube.app.Node;
 import skycube.app.SmallCluster;
 import skycube.app.Web;
+import skycube.app.alerts.AlertReports;
+import skycube.app.alerts.AlertService;
+import skycube.app.alerts.HubFeed;
 import skycube.app.answers.AnswerPages;
 import skycube.app.link.LinkLoop;
 import skycube.cube.Now;
@@ -28,7 +31,8 @@ class StalledHubTest {
         try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
             var lastRan = new Now(Clock.elapsed() - 6_000, Clock.now().wall() - 6_000);
             var hub = new Hub(HubProcess.parts(node, loop, store), lastRan);
-            try (var _ = node.serve(HubRoutes.of(node, new HubCaller(loop, hub, reserve), pages))) {
+            try (var _ =
+                    node.serve(HubRoutes.of(node, new HubCaller(loop, hub, reserve), pages, alertsOf(node, hub)))) {
                 Web web = Web.of(cluster, "east");
 
                 for (String path : new String[] {"/health", "/v1/status", "/v1/queries/q/windows/0"}) {
@@ -56,7 +60,8 @@ class StalledHubTest {
         try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
             var hub = new Hub(HubProcess.parts(node, loop, store), Clock.now());
             loop.start(hub);
-            try (var _ = node.serve(HubRoutes.of(node, new HubCaller(loop, hub, reserve), pages))) {
+            try (var _ =
+                    node.serve(HubRoutes.of(node, new HubCaller(loop, hub, reserve), pages, alertsOf(node, hub)))) {
                 Web web = Web.of(cluster, "east");
                 web.get("/v1/status");
                 // This turn never ends, and the hub does not come to count as stalled.
@@ -85,5 +90,9 @@ class StalledHubTest {
             return new CompletableFuture<>().join();
         });
         stopped.join();
+    }
+
+    private static AlertReports alertsOf(Node node, Hub hub) {
+        return new AlertService(node, new HubFeed(hub, node.topology().schema()), hub.store()).reports();
     }
 }

@@ -155,7 +155,8 @@ class LinkSecurityTest {
                 real.rollUpMarks(),
                 real.retention(),
                 List.of(westAtEast),
-                real.sites());
+                real.sites(),
+                List.of());
 
         try (var site = new Peer(new Node(misled, node.identity(), node.credentials(), node.data(), null))) {
             Connection dialed = site.dial("west", new byte[1]);

@@ -32,6 +32,10 @@ public enum StoreTable {
     FINALS_RECOVERY('R'),
     FORGOTTEN_FINALS('G'),
 
+    // Alerts.
+    ALERT_RULES('y'),
+    ALERT_PAGES('Y'),
+
     // What the hub has heard of the sites and of the other hub.
     CLUSTER_TIME('C'),
     LAST_HEARD('H'),

@@ -125,6 +125,7 @@ abstract class OpenApiChecks {
         expect(404, "hub", "GET /v1/queries/{name}/windows/{start}", Stage.QUERY + " " + (settled + 1), null);
         expect(404, "hub", "GET /v1/queries/{name}/windows/{start}", Stage.QUERY + " 999999999990000", null);
         expect(200, "hub", "GET /v1/status", "", null);
+        expect(200, "hub", "GET /v1/alerts?limit=1", "", null);
         expect(200, "hub", "POST /v1/sites/{site}/accept-loss", "s0", null);
         expect(404, "hub", "POST /v1/sites/{site}/write-off", "nowhere", "{\"from\": 0}");
         expect(400, "hub", "POST /v1/sites/{site}/write-off", "s0", "{\"from\": 1799161934}");

@@ -1,0 +1,77 @@
+package skycube.app.alerts;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import skycube.app.http.Json;
+import skycube.app.http.Problem;
+import skycube.app.topology.Setting;
+import skycube.app.topology.Times;
+import skycube.hub.alerts.Labels;
+import skycube.hub.alerts.SiteAlerts;
+import skycube.sql.Plan;
+import skycube.wire.AlertRule;
+
+/** The member {@code alert} of a query's definition. */
+public final class AlertRuleJson {
+    private static final long MAX_FOR_MILLIS = 30 * 86_400_000L;
+    private static final int MAX_NAME_LENGTH = 128;
+
+    private AlertRuleJson() {}
+
+    /** @throws IllegalArgumentException with the key that is wrong */
+    public static Optional<AlertRule> read(Setting alert) {
+        if (!alert.isPresent()) {
+            return Optional.empty();
+        }
+        long forMillis = alert.allowing("for", "labels").get("for").as(Times::duration, 0L);
+        alert.get("for").require(forMillis <= MAX_FOR_MILLIS, "must be 30d at most");
+        Setting given = alert.get("labels");
+        given.require(!given.isPresent() || given.value().isObject(), "expected keys and values");
+        given.require(given.value().size() <= AlertRule.MAX_LABELS, "may be " + AlertRule.MAX_LABELS + " at most");
+        var labels = new TreeMap<String, String>();
+        given.value().fieldNames().forEachRemaining(name -> labels.put(name, valueOf(name, given.get(name))));
+        return Optional.of(new AlertRule(forMillis, labels));
+    }
+
+    public static ObjectNode write(AlertRule rule) {
+        return Json.object()
+                .put("for", rule.forMillis() == 0 ? "0s" : Times.durationText(rule.forMillis()))
+                .putPOJO("labels", rule.labels());
+    }
+
+    /** @throws Problem unless each row of that query would be an alert with labels of its own */
+    public static void requireFits(AlertRule rule, String name, Plan plan) {
+        if (SiteAlerts.isName(name)) {
+            throw new Problem(400, name + " is one of the hub's own alerts; give the rule another name");
+        }
+        List<String> groupColumns = plan.keyOutputs();
+        if (groupColumns.size() < plan.groupBy().size()) {
+            throw new Problem(
+                    400,
+                    "alert: SELECT every column of GROUP BY, since those are the labels that tell its alerts apart");
+        }
+        Labels.clash(rule.labels().keySet(), groupColumns).ifPresent(label -> {
+            throw new Problem(
+                    400,
+                    "alert: its alerts would have the label " + label
+                            + " twice. They get alertname and each group column by themselves, so rename the label, or the column with AS");
+        });
+    }
+
+    private static String valueOf(String name, Setting label) {
+        label.require(
+                Labels.isName(name) && !name.startsWith("__") && name.length() <= MAX_NAME_LENGTH,
+                "Alertmanager takes a label's name only if it has letters, digits and '_', and begins with no digit and no '__'. It may have "
+                        + MAX_NAME_LENGTH + " characters");
+        String value = label.text();
+        label.require(
+                !value.isEmpty() && value.length() <= Labels.MAX_VALUE_LENGTH,
+                "expected 1 to " + Labels.MAX_VALUE_LENGTH + " characters");
+        label.require(
+                value.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE),
+                "is not valid Unicode");
+        return value;
+    }
+}

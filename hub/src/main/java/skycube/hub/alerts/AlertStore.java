@@ -1,0 +1,98 @@
+package skycube.hub.alerts;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
+import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
+
+/**
+ * What lets a hub that restarts go on holding its alerts, and end their pages. It is never synced: what a power cut takes is raised
+ * again by the answers, or ended by the other hub. Safe for any thread.
+ *
+ * <pre>
+ * key    {@link StoreTable#ALERT_RULES} or {@link StoreTable#ALERT_PAGES}; the owner, as text
+ * value  the version, {@value #VERSION}; the {@link RuleState}, or each {@link Page}
+ * </pre>
+ */
+record AlertStore(Store store) {
+    private static final int VERSION = 1;
+    private static final Logger LOG = LoggerFactory.getLogger(AlertStore.class);
+
+    Optional<RuleState> loadRule(String owner, Rule rule) {
+        return Optional.ofNullable(store.get(key(StoreTable.ALERT_RULES, owner)))
+                .flatMap(value -> decode(owner, value, in -> RuleState.read(rule, in)));
+    }
+
+    void saveRule(String owner, byte[] state) {
+        store.write(List.of(change(StoreTable.ALERT_RULES, owner, state)));
+    }
+
+    void deleteRule(String owner) {
+        saveRule(owner, new byte[0]);
+    }
+
+    List<String> ownersOfRules() {
+        var owners = new ArrayList<String>();
+        store.scan(StoreTable.ALERT_RULES.prefix(), (key, _) -> owners.add(ownerIn(key)));
+        return owners;
+    }
+
+    void loadPages(BiConsumer<String, ByteReader> reader) {
+        store.scan(
+                StoreTable.ALERT_PAGES.prefix(),
+                (key, value) -> decode(ownerIn(key), value, in -> {
+                    reader.accept(ownerIn(key), in);
+                    return in;
+                }));
+    }
+
+    void savePages(Map<String, byte[]> byOwner) {
+        store.write(byOwner.entrySet().stream()
+                .map(pages -> change(StoreTable.ALERT_PAGES, pages.getKey(), pages.getValue()))
+                .toList());
+    }
+
+    /** All of it can be done without, so an entry that cannot be read does not stop the hub. */
+    private static <T> Optional<T> decode(String owner, byte[] value, Function<ByteReader, T> reader) {
+        try {
+            var in = new ByteReader(value);
+            if (in.varint() != VERSION) {
+                throw new CorruptException("it is of another version");
+            }
+            return Optional.of(reader.apply(in));
+        } catch (CorruptException e) {
+            LOG.warn("The stored alerts of {} are lost: {}", owner, e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private static Store.Change change(StoreTable table, String owner, byte[] body) {
+        return body.length == 0
+                ? new Store.Delete(key(table, owner))
+                : new Store.Put(
+                        key(table, owner),
+                        new ByteWriter()
+                                .varint(VERSION)
+                                .raw(body, 0, body.length)
+                                .toArray());
+    }
+
+    private static byte[] key(StoreTable table, String owner) {
+        return table.key().text(owner).toArray();
+    }
+
+    private static String ownerIn(byte[] key) {
+        var in = new ByteReader(key);
+        in.oneByte();
+        return in.text();
+    }
+}

@@ -1,0 +1,218 @@
+package skycube.hub.alerts;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
+import skycube.hub.model.HubStatus;
+import skycube.hub.model.Store;
+import skycube.wire.AlertRule;
+import skycube.wire.Definition;
+
+/**
+ * A hub's alerts. It keeps a {@link RuleRunner} for each query that has a rule, and raises the {@link SiteAlerts}. The hub's thread
+ * calls {@link #poll} a few times a second; any thread may read.
+ */
+public final class Alerting {
+    private static final long STATUS_MILLIS = 1_000;
+
+    /** To begin following a query reads the disk, so thousands of rules are begun over several turns. */
+    private static final int FOLLOWS_AT_ONCE = 200;
+
+    /**
+     * Neither may run a task in place.
+     *
+     * @param large for answers of very many rows, which must not keep the others waiting
+     */
+    public record Workers(Executor small, Executor large) {}
+
+    private final AnswerFeed feed;
+    private final RuleRunner.Parts parts;
+    private final Presence presence = new Presence();
+    private final Map<String, RuleRunner> runners = new TreeMap<>();
+    private final Queue<RuleRunner> toFollow = new ArrayDeque<>();
+    private final AtomicBoolean isSaving = new AtomicBoolean();
+    /** Owners that the store names, until the catalog has said which of them are left. */
+    private final List<String> restoredOwners = new ArrayList<>();
+
+    private @Nullable SortedMap<String, Definition> queries;
+    private volatile boolean isLoaded;
+    private long statusReadAt = Now.LONG_AGO;
+    /** Its time is the cluster's less the elapsed time. */
+    private volatile HubView view = new HubView(0, Long.MIN_VALUE, Map.of());
+
+    /**
+     * Recovers from the store.
+     *
+     * @param receivers how many Alertmanagers there are
+     * @param memoryBytes about what all alerts may take of the heap
+     * @param clock any thread may ask it
+     */
+    public Alerting(
+            AnswerFeed feed, Store store, Workers workers, int receivers, long memoryBytes, Supplier<Now> clock) {
+        this.feed = feed;
+        parts = new RuleRunner.Parts(
+                workers,
+                new AlertStore(store),
+                new Outbox(receivers, clock.get()),
+                new AlertIndex(memoryBytes),
+                () -> view.later(clock.get().elapsed()),
+                clock);
+        parts.store().loadPages(parts.outbox()::restore);
+        restoredOwners.addAll(parts.outbox().owners());
+        restoredOwners.addAll(parts.store().ownersOfRules());
+        restoredOwners.removeIf(SiteAlerts::isName);
+    }
+
+    public Outbox outbox() {
+        return parts.outbox();
+    }
+
+    /** False from a start until {@link #current} has the alerts that the store held. */
+    public boolean isLoaded() {
+        return isLoaded;
+    }
+
+    /** The rules that have any alert, by name. */
+    public List<RuleAlerts> current() {
+        return parts.index().all().stream()
+                .sorted(Comparator.comparing(RuleAlerts::name))
+                .toList();
+    }
+
+    /** A hub that does not serve decides nothing, and its pages stay as they are. */
+    public void poll(Now now) {
+        if (!feed.isServing(now)) {
+            return;
+        }
+        if (now.since(statusReadAt) >= STATUS_MILLIS) {
+            statusReadAt = now.elapsed();
+            readStatus(feed.status(now), feed.time(now), now);
+            savePages();
+        }
+        readQueries(feed.queries());
+        followSome(now);
+        isLoaded = isLoaded || runners.values().stream().allMatch(RuleRunner::hasRun);
+        for (String owner : parts.index().takeDue(view.later(now.elapsed()).time())) {
+            if (runners.get(owner) instanceof RuleRunner runner) {
+                runner.wake();
+            }
+        }
+    }
+
+    private void readStatus(HubStatus status, long time, Now now) {
+        parts.outbox().onServing(time, presence.onStatus(status, time, now), now);
+        var heardAt = new HashMap<String, Long>();
+        status.sites().stream()
+                .filter(site -> site.silentMillis() >= 0)
+                .forEach(site -> heardAt.put(site.site(), time - site.silentMillis()));
+        view = new HubView(time - now.elapsed(), presence.twinCoveredUntil(status), heardAt);
+        for (SiteAlerts kind : SiteAlerts.values()) {
+            String name = kind.alertName();
+            List<Alert> firing =
+                    kind.firing(parts.outbox().firingOf(name), status.sites(), presence.hasJustReturned(now), time);
+            parts.outbox().setFiring(name, firing, now);
+            parts.index().put(name, new RuleAlerts(name, firing, 0), 0, Long.MAX_VALUE);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Comparing the entries would be a sweep in every turn.
+    private void readQueries(SortedMap<String, Definition> newest) {
+        if (newest == queries) {
+            return;
+        }
+        queries = newest;
+        var owners = new HashSet<String>();
+        newest.forEach(
+                (name, query) -> query.alert().ifPresent(settings -> owners.add(keepRunner(name, query, settings))));
+        runners.entrySet().stream()
+                .filter(known -> !owners.contains(known.getKey()))
+                .forEach(gone -> gone.getValue().close());
+        runners.keySet().retainAll(owners);
+        restoredOwners.stream()
+                .filter(owner -> !owners.contains(owner))
+                .forEach(gone -> RuleRunner.forget(gone, parts));
+        restoredOwners.clear();
+    }
+
+    /** Returns the rule's owner. That has the name in it, since a query's name can change, and its alerts' labels with it. */
+    private String keepRunner(String name, Definition query, AlertRule settings) {
+        String owner = query.idText() + " " + name;
+        if (!runners.containsKey(owner)) {
+            Supplier<Rule> rule = () -> new Rule(
+                    name, settings, feed.shapeOf(query), query.windows().slide(), query.createdAt());
+            var runner = new RuleRunner(owner, name, rule, parts);
+            runners.put(owner, runner);
+            toFollow.add(runner);
+            runner.wake();
+        }
+        return owner;
+    }
+
+    private void followSome(Now now) {
+        for (int left = Math.min(FOLLOWS_AT_ONCE, toFollow.size()); left > 0; left--) {
+            RuleRunner runner = toFollow.remove();
+            if (!runner.isClosed() && !feed.follow(runner.name(), new Subscription(runner), now)) {
+                toFollow.add(runner);
+            }
+        }
+    }
+
+    private void savePages() {
+        if (isSaving.compareAndSet(false, true)) {
+            parts.workers().small().execute(() -> {
+                try {
+                    parts.store().savePages(parts.outbox().takeUnsaved());
+                } finally {
+                    isSaving.set(false);
+                }
+            });
+        }
+    }
+
+    /** Whatever ends it, the rule is followed again unless it has been deleted by then. */
+    private final class Subscription implements Follower {
+        private final RuleRunner runner;
+        private boolean hasEnded;
+
+        Subscription(RuleRunner runner) {
+            this.runner = runner;
+        }
+
+        @Override
+        public void onAnswer(Answer answer) {
+            runner.offer(answer);
+        }
+
+        @Override
+        public void onEnd() {
+            if (!hasEnded) {
+                hasEnded = true;
+                toFollow.add(runner);
+            }
+        }
+
+        @Override
+        public void onDisconnect() {
+            onEnd();
+        }
+
+        @Override
+        public boolean isOpen() {
+            return !hasEnded && !runner.isClosed();
+        }
+    }
+}

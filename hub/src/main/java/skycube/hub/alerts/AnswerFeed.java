@@ -1,0 +1,36 @@
+package skycube.hub.alerts;
+
+import java.util.List;
+import java.util.SortedMap;
+import skycube.cube.Now;
+import skycube.hub.model.Follower;
+import skycube.hub.model.HubStatus;
+import skycube.wire.Definition;
+
+/** All that alerts need of a hub. Only the hub's thread calls it. */
+public interface AnswerFeed {
+    /**
+     * What a query's SQL says about its alerts.
+     *
+     * @param groupColumns those of the answer's columns that say which group a row is
+     * @param hasUpperLimit whether more records can make a row vanish, by raising a count or a sum over a limit
+     */
+    record Shape(List<String> groupColumns, boolean hasUpperLimit) {}
+
+    /** While it is false, nothing else may be asked. */
+    boolean isServing(Now now);
+
+    HubStatus status(Now now);
+
+    /** The time that the cluster agrees on. */
+    long time(Now now);
+
+    /** The standing queries by name. It is the same object until one of them changes. */
+    SortedMap<String, Definition> queries();
+
+    /** Any thread may call it. */
+    Shape shapeOf(Definition query);
+
+    /** Gives the follower the newest final answer, those that are not final, and every later revision. False if it cannot yet. */
+    boolean follow(String name, Follower follower, Now now);
+}

@@ -1,0 +1,38 @@
+package skycube.hub.alerts;
+
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+
+/** An alert that has fired, until every Alertmanager has been told of its end. The {@link Outbox}'s lock guards it. */
+final class Page {
+    /** What raised it: a query's id and name, or the name of one of the hub's own alerts. */
+    String owner;
+
+    Alert alert;
+    /** Whether the Alertmanagers are to be told that it has ended, and when that was decided. */
+    boolean isEnded;
+
+    long endedAt;
+
+    Page(String owner, Alert alert) {
+        this.owner = owner;
+        this.alert = alert;
+    }
+
+    Notice notice(long time) {
+        // Alertmanager refuses an end that is not after the start, and a hub's time can be corrected backwards.
+        long endsAt = isEnded ? Math.min(endedAt, time) : time + Outbox.LEASE_MILLIS;
+        return new Notice(
+                alert.labels(), alert.annotations(), Math.min(alert.since(), Math.min(time, endsAt - 1)), endsAt);
+    }
+
+    void write(ByteWriter out) {
+        Alert.writeTexts(alert.labels(), out);
+        Alert.writeTexts(alert.annotations(), out);
+        out.signed(alert.since());
+    }
+
+    static Page read(String owner, ByteReader in) {
+        return new Page(owner, new Alert(Alert.readTexts(in), Alert.State.FIRING, Alert.readTexts(in), in.signed()));
+    }
+}

@@ -1,0 +1,41 @@
+package skycube.hub.alerts;
+
+import skycube.cube.Now;
+import skycube.hub.model.HubStatus;
+import skycube.hub.model.SiteStatus;
+
+/** Notices when this hub comes back from an absence: a start, a long pause, or a time in which it heard nobody. */
+final class Presence {
+    /** The other nodes take a hub for gone after this long. */
+    private static final long ABSENCE_MILLIS = 15_000;
+
+    /** A site that is well reconnects within this time of a hub's return. */
+    private static final long RECONNECT_MILLIS = 15_000;
+
+    private long presentAt = Now.LONG_AGO;
+    private long returnedAt = Now.LONG_AGO;
+    private long awayUntil = Long.MIN_VALUE;
+    private boolean hasServed;
+
+    /** Takes the status of a hub that serves. Returns whether it has just come back. */
+    boolean onStatus(HubStatus status, long time, Now now) {
+        boolean hearsAnybody = status.peerReachable() || status.sites().stream().anyMatch(SiteStatus::reachable);
+        boolean isBack = !hasServed || (hearsAnybody && now.since(presentAt) > ABSENCE_MILLIS);
+        hasServed = true;
+        presentAt = hearsAnybody ? now.elapsed() : Now.LONG_AGO;
+        if (isBack) {
+            returnedAt = now.elapsed();
+            awayUntil = time;
+        }
+        return isBack;
+    }
+
+    boolean hasJustReturned(Now now) {
+        return now.since(returnedAt) < RECONNECT_MILLIS;
+    }
+
+    /** See {@link HubView#twinCoveredUntil}. */
+    long twinCoveredUntil(HubStatus status) {
+        return status.peerReachable() ? awayUntil : Long.MIN_VALUE;
+    }
+}

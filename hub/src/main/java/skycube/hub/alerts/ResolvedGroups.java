@@ -1,0 +1,67 @@
+package skycube.hub.alerts;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Digest;
+
+/**
+ * Which window resolved each of a rule's recent alerts, so that no window up to that one brings it back. Beyond its room it
+ * forgets the oldest, and from then on lets no window that old raise any alert. Windows are known by their ends.
+ */
+final class ResolvedGroups {
+    /** By the digest of the group, oldest first. */
+    private final LinkedHashMap<Long, Long> resolvedBy = new LinkedHashMap<>();
+
+    private long floor;
+    private long newest;
+
+    /** @param floor windows that end by then raise nothing */
+    ResolvedGroups(long floor) {
+        this.floor = floor;
+        newest = floor;
+    }
+
+    int size() {
+        return resolvedBy.size();
+    }
+
+    boolean mayRaise(List<String> group, long windowEnd) {
+        return windowEnd > newest || (windowEnd > floor && windowEnd > resolvedBy.getOrDefault(digest(group), floor));
+    }
+
+    void add(List<String> group, long windowEnd) {
+        resolvedBy.putLast(digest(group), windowEnd);
+        newest = Math.max(newest, windowEnd);
+    }
+
+    void trimTo(int room) {
+        while (resolvedBy.size() > room) {
+            Map.Entry<Long, Long> oldest = resolvedBy.pollFirstEntry();
+            floor = Math.max(floor, oldest.getValue());
+        }
+    }
+
+    void write(ByteWriter out) {
+        out.signed(floor).varint(resolvedBy.size());
+        resolvedBy.forEach((group, windowEnd) -> out.fixed(group).signed(windowEnd));
+    }
+
+    static ResolvedGroups read(ByteReader in) {
+        var groups = new ResolvedGroups(in.signed());
+        for (int left = in.count(); left > 0; left--) {
+            long group = in.fixed();
+            long windowEnd = in.signed();
+            groups.resolvedBy.put(group, windowEnd);
+            groups.newest = Math.max(groups.newest, windowEnd);
+        }
+        return groups;
+    }
+
+    private static long digest(List<String> group) {
+        var out = new ByteWriter();
+        return Digest.of(out.list(group, out::text).toArray());
+    }
+}

@@ -1,0 +1,25 @@
+package skycube.hub.alerts;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import skycube.wire.AlertRule;
+
+/**
+ * What decides the alerts of one query.
+ *
+ * @param name the query's, which is the label {@code alertname}
+ * @param slideMillis how often a window begins
+ * @param createdAt windows that had ended by then raise no alert
+ */
+record Rule(String name, AlertRule settings, AnswerFeed.Shape shape, long slideMillis, long createdAt) {
+    /** @param group the texts of the group columns */
+    SortedMap<String, String> labelsOf(List<String> group) {
+        var labels = new TreeMap<>(settings.labels());
+        for (int column = 0; column < group.size(); column++) {
+            labels.put(Labels.nameOf(shape.groupColumns().get(column)), group.get(column));
+        }
+        labels.put(Labels.ALERT_NAME, name);
+        return labels;
+    }
+}

@@ -1,0 +1,160 @@
+package skycube.hub.alerts;
+
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Now;
+import skycube.hub.model.Answer;
+
+/**
+ * Has workers run one rule's {@link RuleState}, one task at a time, and passes on what it decides. The hub's thread only puts
+ * answers into the inbox, and a rule without news costs nothing. Safe for any thread.
+ */
+final class RuleRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(RuleRunner.class);
+
+    /** What all rules share. */
+    record Parts(
+            Alerting.Workers workers,
+            AlertStore store,
+            Outbox outbox,
+            AlertIndex index,
+            Supplier<HubView> hub,
+            Supplier<Now> clock) {}
+
+    private final String owner;
+    private final String name;
+    private final Supplier<Rule> rule;
+    private final Parts parts;
+    private final AnswerInbox inbox = new AnswerInbox();
+    private boolean isScheduled;
+    private boolean isWoken;
+    private boolean hasRun;
+    private volatile boolean isClosed;
+
+    /** Only the running task touches these two. The first task loads the state. */
+    private @Nullable RuleState state;
+
+    private long savedFingerprint;
+
+    /** @param rule a worker asks it once, since it compiles SQL */
+    RuleRunner(String owner, String name, Supplier<Rule> rule, Parts parts) {
+        this.owner = owner;
+        this.name = name;
+        this.rule = rule;
+        this.parts = parts;
+    }
+
+    String name() {
+        return name;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    synchronized boolean hasRun() {
+        return hasRun;
+    }
+
+    synchronized void offer(Answer answer) {
+        inbox.add(answer);
+        schedule();
+    }
+
+    /** Has it look at the time, although no answer has come. */
+    synchronized void wake() {
+        isWoken = true;
+        schedule();
+    }
+
+    /** The rule is deleted, which resolves its alerts. */
+    void close() {
+        isClosed = true;
+        wake();
+    }
+
+    private void schedule() {
+        Answer next = isClosed ? null : inbox.peek();
+        if (!isScheduled && (isWoken || next != null)) {
+            isScheduled = true;
+            boolean isLarge = next != null && AnswerInbox.isLarge(next);
+            (isLarge ? parts.workers().large() : parts.workers().small()).execute(() -> run(next));
+        }
+    }
+
+    private void run(@Nullable Answer peeked) {
+        try {
+            Answer answer = begin(peeked);
+            if (isClosed) {
+                forget(owner, parts);
+            } else {
+                step(answer);
+            }
+        } catch (RuntimeException failure) {
+            // The alerts stay as they were, and the next answer is judged as usual.
+            LOG.error("The rule {} failed to judge an answer", name, failure);
+        } finally {
+            end();
+        }
+    }
+
+    private synchronized @Nullable Answer begin(@Nullable Answer peeked) {
+        isWoken = false;
+        return peeked == null ? null : inbox.take(peeked);
+    }
+
+    private synchronized void end() {
+        isScheduled = false;
+        hasRun = true;
+        schedule();
+    }
+
+    private void step(@Nullable Answer answer) {
+        RuleState current = state != null ? state : load();
+        HubView hub = parts.hub().get();
+        if (answer != null) {
+            current.judge(answer, hub, parts.index().room());
+        } else {
+            current.fireDue(hub.time());
+        }
+        var alerts = new RuleAlerts(name, current.alerts(), current.more());
+        parts.index().put(owner, alerts, current.size(), current.nextFiring());
+        parts.outbox().setFiring(owner, pagesOf(alerts), parts.clock().get());
+        if (current.fingerprint() != savedFingerprint) {
+            savedFingerprint = current.fingerprint();
+            parts.store().saveRule(owner, current.toBytes());
+        }
+    }
+
+    private RuleState load() {
+        Rule compiled = rule.get();
+        state = parts.store().loadRule(owner, compiled).orElseGet(() -> new RuleState(compiled));
+        savedFingerprint = state.fingerprint();
+        return state;
+    }
+
+    /** Resolves the alerts of a rule that is deleted, and drops all that is kept of it. */
+    static void forget(String owner, Parts parts) {
+        parts.index().remove(owner);
+        parts.outbox().setFiring(owner, List.of(), parts.clock().get());
+        parts.store().deleteRule(owner);
+    }
+
+    /** Whoever is paged for a rule that has met its cap is told so. */
+    private static List<Alert> pagesOf(RuleAlerts rule) {
+        return rule.alerts().stream()
+                .filter(alert -> alert.state() == Alert.State.FIRING)
+                .map(alert -> rule.more() == 0 ? alert : withMore(alert, rule.more()))
+                .toList();
+    }
+
+    private static Alert withMore(Alert alert, int more) {
+        var annotations = new TreeMap<>(alert.annotations());
+        annotations.put("more_alerts", Integer.toString(more));
+        return new Alert(alert.labels(), alert.state(), annotations, alert.since());
+    }
+}
