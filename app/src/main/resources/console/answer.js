@@ -38,7 +38,8 @@ export function showLookBack(question, plan) {
 export function updateCost(query) {
   if (query.id === shownQuery()?.id) {
     show('answer-about', `${query.window} windows every ${query.slide} · ${query.owner} · ${bytes(costOf(query))} a minute on the links`,
-      query.shared_with > 0 && `, shared with ${counted(query.shared_with, 'other')}`);
+      query.shared_with > 0 && `, shared with ${counted(query.shared_with, 'other')}`,
+      query.alert && ` · each row is an alert${query.alert.for === '0s' ? '' : ` after ${query.alert.for}`}`);
   }
 }
 

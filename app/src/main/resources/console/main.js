@@ -1,5 +1,6 @@
 // Signs in, and keeps the hub's status and its list of queries up to date.
 
+import {showAlerts} from './alerts.js';
 import {call, pause} from './api.js';
 import {byId, html, show} from './dom.js';
 import {openEditor} from './editor.js';
@@ -54,7 +55,17 @@ async function refreshStatus() {
     document.querySelector('main').hidden = byId('sign-out').hidden = false;
     openEditor(status, {hubTime, onAdded, onLookBack});
   }
-  await showSites(status.sites);
+  await Promise.all([showSites(status.sites), showAlerts(status, openAlert)]);
+}
+
+/** Opens the rule's answer, narrowed to the rows that have the alert's most telling group value. */
+async function openAlert({alertname, ...labels}) {
+  if (!queries.some(query => query.name === alertname)) await refreshQueries();
+  const query = queries.find(known => known.name === alertname);
+  if (!query) return;
+  const group = Object.entries(labels).filter(([name]) => !Object.hasOwn(query.alert?.labels ?? {}, name));
+  // A long value was cut, and ends in a digest.
+  select(query, group.map(([, text]) => text.replace(/…[0-9a-f]{16}$/, '')).toSorted((a, b) => b.length - a.length)[0]);
 }
 
 function warn(text) {
@@ -76,9 +87,9 @@ function listQueries() {
     html('span', {}, query.name), html('span', {class: 'quiet'}, `${bytes(costOf(query))}/min`))));
 }
 
-function select(query) {
+function select(query, search) {
   history.replaceState(null, '', `#query=${encodeURIComponent(query.name)}`);
-  followQuery(query, hubTime());
+  followQuery(query, hubTime(), search);
   listQueries();
 }
 

@@ -2,9 +2,7 @@ package skycube.lab.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.http.HttpRequest;
 import org.junit.jupiter.api.Test;
-import skycube.lab.client.Api;
 
 /** An answer of several pages, in the console and on the command line. Its records would upset the checks before it. */
 abstract class LongAnswerChecks {
@@ -53,16 +51,9 @@ abstract class LongAnswerChecks {
                 .json();
         var lines = new StringBuilder();
         for (int domain = 0; domain < 2_500; domain++) {
-            String line =
-                    "{\"ts\":%d,\"domain\":\"d%04d.many\",\"path\":\"/\",\"status\":%d,\"bytes\":1,\"latency_us\":1}\n"
-                            .formatted(now, domain, domain == 1_700 ? 503 : 200);
+            String line = Stage.line(now, "d%04d.many".formatted(domain), "/", domain == 1_700 ? 503 : 200);
             lines.append(line.repeat(domain == 1_700 ? 7 : Math.max(1, (domain - 2_494) * 10)));
         }
-        Api site = stage.cluster.clients().ingestAt("s1").getFirst();
-        Api.Reply receipt = site.send(site.request("/v1/records")
-                .header("Content-Type", "application/x-ndjson")
-                .POST(HttpRequest.BodyPublishers.ofString(lines.toString())));
-        assertThat(receipt.status()).isEqualTo(200);
-        return Math.max(now, receipt.body().get("sealed_before").asLong()) / HOUR * HOUR;
+        return Math.max(now, stage.save(lines.toString()).get("sealed_before").asLong()) / HOUR * HOUR;
     }
 }

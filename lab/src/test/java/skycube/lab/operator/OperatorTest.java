@@ -60,6 +60,10 @@ class OperatorTest {
     class LongAnswers extends LongAnswerChecks {}
 
     @Nested
+    @Order(Order.DEFAULT + 1)
+    class Alerts extends AlertChecks {}
+
+    @Nested
     @Order(Order.DEFAULT + 2)
     class Trouble extends TroubleChecks {}
 }

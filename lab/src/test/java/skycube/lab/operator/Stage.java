@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,7 @@ import skycube.lab.client.Api;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Blueprint;
 import skycube.lab.cluster.Cluster;
+import skycube.lab.cluster.Ports;
 import skycube.lab.load.Load;
 
 /** A real cluster of two sites under a trickle of records whose text is hostile, with one standing query on it. */
@@ -43,6 +45,9 @@ final class Stage implements AutoCloseable {
         }
     }
 
+    /** The hubs deliver to it, but only the checks of alerts start an Alertmanager there. */
+    final String alertmanagerAddress = "127.0.0.1:" + Ports.take();
+
     final Path folder;
     final Cluster cluster;
     final Map<String, Load> loads = new TreeMap<>();
@@ -51,7 +56,9 @@ final class Stage implements AutoCloseable {
 
     Stage(Path folder) throws Exception {
         this.folder = folder;
-        cluster = Cluster.start(Blueprint.local(2), folder);
+        Blueprint blueprint = Blueprint.local(2);
+        blueprint.root().putArray("alertmanagers").add("http://" + alertmanagerAddress);
+        cluster = Cluster.start(blueprint, folder);
         run("query", "add", QUERY, SQL, "--window=5s", "--refresh=1s", "--json").json();
         settled = Wait.next(WINDOW_MILLIS);
         for (String site : cluster.clients().siteNames()) {
@@ -75,6 +82,28 @@ final class Stage implements AutoCloseable {
     /** The console of the hub east, signed in and showing that query. */
     Browser console(String query) throws IOException, InterruptedException {
         return Browser.open(hub("east").address() + "/#token=" + hub("east").token() + "&query=" + query);
+    }
+
+    /** Saves the lines at the site s1, whose records no check counts, and returns the receipt. */
+    JsonNode save(String lines) throws IOException, InterruptedException {
+        Api site = cluster.clients().ingestAt("s1").getFirst();
+        Api.Reply receipt = site.send(site.request("/v1/records")
+                .header("Content-Type", "application/x-ndjson")
+                .POST(HttpRequest.BodyPublishers.ofString(lines)));
+        assertThat(receipt.status()).isEqualTo(200);
+        return receipt.body();
+    }
+
+    static String line(long time, String domain, String path, int status) {
+        return Api.JSON
+                        .createObjectNode()
+                        .put("ts", time)
+                        .put("domain", domain)
+                        .put("path", path)
+                        .put("status", status)
+                        .put("bytes", 1_000)
+                        .put("latency_us", 40)
+                + "\n";
     }
 
     Secrets secrets() {
@@ -114,15 +143,7 @@ final class Stage implements AutoCloseable {
         var domains = List.copyOf(PATHS.keySet());
         return IntStream.range(0, count)
                 .mapToObj(line -> domains.get(line % domains.size()))
-                .map(domain -> Api.JSON
-                                .createObjectNode()
-                                .put("ts", fromMillis)
-                                .put("domain", domain)
-                                .put("path", PATHS.get(domain))
-                                .put("status", 200)
-                                .put("bytes", 1_000)
-                                .put("latency_us", 40)
-                        + "\n")
+                .map(domain -> line(fromMillis, domain, PATHS.get(domain), 200))
                 .collect(Collectors.joining())
                 .getBytes(UTF_8);
     }

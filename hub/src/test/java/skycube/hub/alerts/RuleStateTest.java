@@ -1,0 +1,248 @@
+package skycube.hub.alerts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.hub.alerts.MadeUpAnswer.row;
+import static skycube.hub.alerts.MadeUpAnswer.window;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import skycube.cube.ByteReader;
+import skycube.wire.AlertRule;
+
+/** Window number N runs from second 10 N. */
+class RuleStateTest {
+    private final Map<String, Long> heardAt = new HashMap<>();
+    private long twinCoveredUntil = Long.MIN_VALUE;
+    private Rule rule = rule(0, false);
+    private RuleState state = new RuleState(rule);
+
+    @Test
+    void aSureRowFiresAtOnceWithTheRulesLabelsAndItsOwn() {
+        judge(1, window(0).with("x").maybe("y"));
+
+        assertThat(alerts()).containsExactly("x FIRING", "y UNDECIDED");
+        assertThat(state.alerts().getFirst().labels())
+                .isEqualTo(Map.of("alertname", "errors", "severity", "page", "domain", "x"));
+        assertThat(state.alerts())
+                .extracting(alert -> alert.annotations().get("n"))
+                .containsExactly("7", "3..∞");
+    }
+
+    @Test
+    void onlyAnEndedWindowThatIsCompleteAndSurelyWithoutTheRowResolves() {
+        judge(1, window(0).with("x"));
+
+        judge(2, window(0));
+        judge(11, window(1));
+        judge(22, window(1).complete("a"));
+        judge(23, window(1).asFinal().maybe("x"));
+        judge(24, window(1).asFinal().withUnlistedRows());
+        judge(33, window(2).complete("a").silentProducerAt("b"));
+        judge(53, window(4).complete("a").missing("b"));
+        assertThat(alerts()).containsExactly("x FIRING");
+
+        judge(63, window(5).asFinal());
+        assertThat(alerts()).isEmpty();
+    }
+
+    @Test
+    void aSiteThatFallsSilentHoldsTheAlertEvenAfterOthersHaveKeptItTrue() {
+        judge(1, window(0).with("x"));
+        judge(31, window(3).with("x").missing("b"));
+        judge(53, window(4).complete("a").missing("b"));
+        assertThat(alerts()).containsExactly("x FIRING");
+
+        judge(63, window(5).complete("a").writtenOff("b"));
+        assertThat(alerts()).isEmpty();
+    }
+
+    @Test
+    void aSiteThatWasMissingAllAlongHoldsNothingUnlessItHasDeliveredForThatWindow() {
+        heardAt.put("b", 25_000L);
+        judge(29, window(2).with("late").missing("b"));
+        judge(51, window(5).with("x").missing("b"));
+
+        judge(73, window(6).complete("a").missing("b"));
+
+        assertThat(alerts()).containsExactly("late FIRING");
+    }
+
+    @Test
+    void anOlderWindowNeitherResolvesNorRevives() {
+        judge(11, window(1).with("x").missing("b"));
+        judge(13, window(0).asFinal());
+        assertThat(alerts()).containsExactly("x FIRING");
+
+        judge(33, window(2).complete("a").missing("b"));
+        judge(40, window(1).asFinal().with("x").with("news"));
+        assertThat(alerts()).containsExactly("news FIRING");
+
+        judge(41, window(4).with("x"));
+        assertThat(alerts()).contains("x FIRING");
+    }
+
+    @Test
+    void theWaitRunsOnAcrossWindowsAndThroughDoubt() {
+        use(rule(15, false));
+        judge(4, window(0).with("x"));
+        judge(11, window(1).maybe("x"));
+        assertThat(alerts()).containsExactly("x UNDECIDED");
+
+        judge(14, window(1).with("x"));
+        assertThat(state.nextFiring()).isEqualTo(19_000);
+        state.fireDue(18_999);
+        assertThat(alerts()).containsExactly("x PENDING");
+
+        state.fireDue(19_000);
+        judge(21, window(2).maybe("x"));
+        assertThat(alerts()).containsExactly("x FIRING");
+    }
+
+    @Test
+    void oneBurstDoesNotFireWhileTheWindowThatWillResolveItIsOpen() {
+        use(rule(15, false));
+        judge(1, window(0).with("x"));
+
+        judge(19, window(1));
+        assertThat(alerts()).containsExactly("x PENDING");
+
+        judge(23, window(1).asFinal());
+        judge(24, window(2).with("x"));
+        assertThat(state.alerts().getFirst().since()).isEqualTo(24_000);
+    }
+
+    @Test
+    void aRowThatMoreRecordsHaveTakenOutAgainDoesNotFire() {
+        use(rule(5, false));
+        judge(1, window(0).with("x"));
+
+        judge(7, window(0));
+
+        assertThat(alerts()).containsExactly("x PENDING");
+    }
+
+    @Test
+    void anUpperLimitIsJudgedOnlyOnWindowsThatAreCompleteEverywhere() {
+        use(rule(0, true));
+        judge(1, window(0).with("x"));
+        judge(13, window(0).complete("a").with("x"));
+        judge(30, window(0).complete("a").missing("b").with("x"));
+        assertThat(alerts()).isEmpty();
+
+        judge(31, window(0).asFinal().with("x"));
+        judge(32, window(1).complete("a").missing("b"));
+        assertThat(alerts()).containsExactly("x FIRING");
+
+        judge(33, window(1).asFinal());
+        assertThat(alerts()).isEmpty();
+    }
+
+    @Test
+    void windowsThatEndedBeforeTheRuleWasAddedRaiseNothing() {
+        use(new Rule("errors", rule.settings(), rule.shape(), 10_000, 25_000));
+
+        judge(26, window(1).asFinal().with("old"));
+        judge(26, window(2).with("x"));
+
+        assertThat(alerts()).containsExactly("x FIRING");
+    }
+
+    @Test
+    void aHubThatWasAwayPagesOnlyForWhatIsStillGoingOnOrStillHeld() {
+        twinCoveredUntil = 100_000;
+        judge(101, window(5).asFinal().with("over").with("ongoing"));
+        judge(101, window(3).asFinal().with("long over"));
+        assertThat(alerts()).containsExactly("over PENDING", "ongoing PENDING");
+
+        judge(102, window(10).with("ongoing").missing("b"));
+        assertThat(alerts()).containsExactly("over PENDING", "ongoing FIRING");
+
+        // Nothing has come from b since, so the other hub holds that page too.
+        judge(113, window(10).complete("a").missing("b").with("ongoing"));
+        assertThat(alerts()).containsExactly("over FIRING", "ongoing FIRING");
+    }
+
+    @Test
+    void aMillionGroupsGiveTheFirstThousandAlertsAndTheNumberOfTheRest() {
+        judge(1, window(0).maybe("doubt").with("d999999"));
+
+        judge(2, window(0).withMany(1_000_000, i -> row("d" + i, false)));
+
+        assertThat(alerts())
+                .hasSize(1_000)
+                .startsWith("d999999 FIRING", "d0 FIRING")
+                .endsWith("d998 FIRING");
+        assertThat(state.more()).isEqualTo(999_000);
+        judge(11, window(1));
+        assertThat(state.more()).isEqualTo(999_000);
+        judge(23, window(1).asFinal().with("next"));
+        assertThat(alerts()).containsExactly("next FIRING");
+        assertThat(state.more()).isZero();
+    }
+
+    @Test
+    void aFloodInEveryWindowKeepsTheMemoryBounded() {
+        for (int number = 0; number < 20; number++) {
+            String prefix = number + "-";
+            judge(10 * number + 13, window(number).asFinal().withMany(1_500, i -> row(prefix + i, false)));
+        }
+        assertThat(state.size()).isEqualTo(2_000);
+
+        judge(213, window(20).asFinal());
+        judge(214, window(3).asFinal().with("3-1"));
+        assertThat(alerts()).isEmpty();
+    }
+
+    @Test
+    void longValuesAreCutAndStayApart() {
+        judge(1, window(0).with("\ud83d\ude00".repeat(5_000) + "a").with("\ud83d\ude00".repeat(5_000) + "b"));
+
+        assertThat(state.alerts())
+                .extracting(alert -> alert.labels().get("domain"))
+                .doesNotHaveDuplicates()
+                .hasSize(2)
+                .allMatch(text ->
+                        text.length() <= Labels.MAX_VALUE_LENGTH && text.matches("(\ud83d\ude00)+…[0-9a-f]{16}"));
+    }
+
+    @Test
+    void afterARestartAlertsAreStillHeldAndResolvedOnesStayResolved() {
+        judge(1, window(0).with("gone").missing("b"));
+        judge(11, window(1).with("x"));
+        judge(23, window(1).complete("a").with("x"));
+
+        state = RuleState.read(rule, new ByteReader(state.toBytes()));
+
+        judge(40, window(0).complete("a").missing("b").with("gone"));
+        judge(43, window(3).complete("a").missing("b"));
+        assertThat(alerts()).containsExactly("x FIRING");
+    }
+
+    private void use(Rule other) {
+        rule = other;
+        state = new RuleState(other);
+    }
+
+    private void judge(int second, MadeUpAnswer answer) {
+        state.judge(answer.build(), new HubView(1_000L * second, twinCoveredUntil, heardAt), RuleState.MAX_ALERTS);
+    }
+
+    private List<String> alerts() {
+        return state.alerts().stream()
+                .map(alert -> alert.labels().get("domain") + " " + alert.state())
+                .toList();
+    }
+
+    private static Rule rule(int forSeconds, boolean hasUpperLimit) {
+        var settings = new AlertRule(1_000L * forSeconds, new TreeMap<>(Map.of("severity", "page")));
+        return new Rule(
+                "errors",
+                settings,
+                new AnswerFeed.Shape(List.of("domain"), hasUpperLimit),
+                MadeUpAnswer.WINDOW_MILLIS,
+                0);
+    }
+}

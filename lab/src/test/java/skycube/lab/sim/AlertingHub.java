@@ -1,0 +1,163 @@
+package skycube.lab.sim;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import skycube.app.alerts.HubFeed;
+import skycube.cube.Now;
+import skycube.cube.Schema;
+import skycube.hub.Hub;
+import skycube.hub.alerts.Alerting;
+import skycube.hub.alerts.AnswerFeed;
+import skycube.hub.alerts.Notice;
+import skycube.hub.alerts.RuleAlerts;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
+import skycube.hub.model.HubStatus;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.World;
+import skycube.wire.Definition;
+
+/** Runs the real {@link Alerting} beside a simulated hub, on its disk and its clock. It dies and pauses with the hub. */
+final class AlertingHub {
+    /** Is told all that goes into the alerts, and all that comes out. */
+    interface Witness {
+        void onStart();
+
+        void onAnswer(String rule, Answer answer);
+
+        /** Comes after each step of a rule. */
+        void onAlerts(List<RuleAlerts> rules);
+
+        void onDelivered(Notice notice);
+    }
+
+    private static final long TURN_MILLIS = 200;
+
+    private final SimulatedHub machine;
+    private final Timeline timeline;
+    private final SplittableRandom random;
+    private final Witness witness;
+    private final BooleanSupplier isAlertmanagerUp;
+    private Alerting alerting;
+    private int life = -1;
+
+    AlertingHub(World world, SimulatedHub machine, Witness witness, BooleanSupplier isAlertmanagerUp) {
+        this.machine = machine;
+        this.witness = witness;
+        this.isAlertmanagerUp = isAlertmanagerUp;
+        timeline = world.timeline();
+        random = world.random();
+        timeline.every(TURN_MILLIS, this::takeTurn);
+    }
+
+    List<RuleAlerts> alerts() {
+        return life == machine.machine().life() ? alerting.current() : List.of();
+    }
+
+    private void takeTurn() {
+        if (life != machine.machine().life()) {
+            machine.serving().ifPresent(this::start);
+        }
+        if (life == machine.machine().life() && machine.machine().isRunning()) {
+            alerting.poll(machine.machine().now());
+            List<Notice> batch = alerting.outbox().next(0, machine.machine().now());
+            if (isAlertmanagerUp.getAsBoolean()) {
+                batch.forEach(witness::onDelivered);
+                alerting.outbox().onDelivered(0);
+            } else {
+                alerting.outbox().onFailed(0);
+            }
+        }
+    }
+
+    private void start(Hub hub) {
+        life = machine.machine().life();
+        witness.onStart();
+        var workers = new Alerting.Workers(this::runSoon, this::runSoon);
+        alerting = new Alerting(
+                new WitnessedFeed(new HubFeed(hub, Schema.CDN)),
+                machine.disk(),
+                workers,
+                1,
+                64 << 20,
+                machine.machine()::now);
+    }
+
+    private void runSoon(Runnable task) {
+        int postedIn = life;
+        timeline.after(1 + random.nextInt(50), () -> {
+            if (postedIn == machine.machine().life() && !machine.machine().isRunning()) {
+                runSoon(task);
+            } else if (postedIn == machine.machine().life()) {
+                task.run();
+                witness.onAlerts(alerting.current());
+            }
+        });
+    }
+
+    private final class WitnessedFeed implements AnswerFeed {
+        private final AnswerFeed real;
+
+        WitnessedFeed(AnswerFeed real) {
+            this.real = real;
+        }
+
+        @Override
+        public boolean isServing(Now now) {
+            return real.isServing(now);
+        }
+
+        @Override
+        public HubStatus status(Now now) {
+            return real.status(now);
+        }
+
+        @Override
+        public long time(Now now) {
+            return real.time(now);
+        }
+
+        @Override
+        public SortedMap<String, Definition> queries() {
+            return real.queries();
+        }
+
+        @Override
+        public Shape shapeOf(Definition query) {
+            return real.shapeOf(query);
+        }
+
+        @Override
+        public boolean follow(String name, Follower follower, Now now) {
+            return real.follow(
+                    name,
+                    new Follower() {
+                        @Override
+                        public void onAnswer(Answer answer) {
+                            // The witness throws, which it must not do inside the hub.
+                            timeline.after(0, () -> witness.onAnswer(name, answer));
+                            follower.onAnswer(answer);
+                        }
+
+                        @Override
+                        public void onEnd() {
+                            follower.onEnd();
+                        }
+
+                        @Override
+                        public void onDisconnect() {
+                            follower.onDisconnect();
+                        }
+
+                        @Override
+                        public boolean isOpen() {
+                            return follower.isOpen();
+                        }
+                    },
+                    now);
+        }
+    }
+}

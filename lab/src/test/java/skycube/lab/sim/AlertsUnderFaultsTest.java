@@ -1,0 +1,160 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import skycube.hub.model.QueryRequest;
+import skycube.lab.sim.judge.FleetJudge;
+import skycube.lab.sim.judge.History;
+import skycube.lab.sim.judge.Oracle;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.judge.Where;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.World;
+import skycube.wire.AlertRule;
+
+/** Each seed has the faults of that {@link Scenario}, an outage of the Alertmanager, and groups that hover at the thresholds. */
+class AlertsUnderFaultsTest {
+    private static final int DOMAINS = 12;
+    private static final int RECORDS_PER_SECOND = 6;
+    private static final long WINDOW_MILLIS = 10_000;
+
+    @Test
+    void alertsAreTrueNoneIsAbsentSilenceResolvesNoneAndAllEnd() {
+        long seeds = Long.getLong("alerts.seeds", 40);
+        List<Run> runs =
+                LongStream.rangeClosed(1, seeds).parallel().mapToObj(Run::new).toList();
+
+        assertThat(runs.stream().flatMap(run -> run.failure.stream())).isEmpty();
+        assertThat(runs.stream().mapToInt(run -> run.resolutions).sum()).isGreaterThan(50 * runs.size());
+    }
+
+    private static final class Run {
+        Optional<String> failure = Optional.empty();
+        int resolutions;
+
+        private final Scenario scenario;
+        private final World world;
+        private final Map<String, Question> rules = new TreeMap<>();
+        private final Map<Map<String, String>, Long> alertmanager = new HashMap<>();
+        private final List<AlertJudge> judges = new ArrayList<>();
+        private final List<AlertingHub> hubs = new ArrayList<>();
+        /** The traffic ends a little after the last fault, so that every alert must end too. */
+        private final long idleFrom;
+
+        Run(long seed) {
+            scenario = Scenario.of(seed);
+            idleFrom =
+                    30_000 + scenario.faults().stream().mapToLong(Fault::to).reduce(Timeline.EPOCH + 90_000, Math::max);
+            world = new World(scenario.layout(), scenario.memoryBytes(), new SplittableRandom(seed), new Seams() {
+                @Override
+                public boolean isIdle(String site, long time) {
+                    return time >= idleFrom;
+                }
+            });
+            double mean = RECORDS_PER_SECOND * scenario.sites() * WINDOW_MILLIS / 1e3 / DOMAINS;
+            rules.put("hits", Question.by("domain", Value.HITS).havingAtLeast(Math.ceil(mean)));
+            rules.put("bytes", Question.by("domain", Value.TOTAL_BYTES).havingAtLeast(Math.ceil(13_000 * mean)));
+            rules.put(
+                    "rate",
+                    Question.by("domain", Value.ERROR_RATE)
+                            .where(Where.records(
+                                    "domain LIKE 'd%.c%.example'",
+                                    hit -> hit.parent().startsWith("c")))
+                            .havingAtLeast(0.25));
+            try {
+                setUp();
+                runAndCheck();
+            } catch (RuntimeException | AssertionError broken) {
+                failure = Optional.of(broken + "\n  " + scenario.faults() + " in seed " + seed);
+            }
+        }
+
+        private void setUp() {
+            var load = new Load(RECORDS_PER_SECOND, DOMAINS, 0, false, 45);
+            List<Producer> producers = world.sites().stream()
+                    .map(site -> new Producer(world, site, load))
+                    .toList();
+            List<History> histories = producers.stream().map(Producer::history).toList();
+            var fleet = new FleetJudge(world, histories);
+            var oracles = new HashMap<String, Oracle>();
+            rules.forEach((name, question) -> oracles.put(name, new Oracle(question, histories, fleet)));
+            long downFrom = world.random().nextLong(Timeline.EPOCH, idleFrom);
+            for (SimulatedHub hub : world.hubs()) {
+                var judge = new AlertJudge(world.timeline(), oracles, alertmanager);
+                judges.add(judge);
+                hubs.add(new AlertingHub(world, hub, judge, () -> now() < downFrom || now() > downFrom + 40_000));
+            }
+            scenario.faults().forEach(new Saboteur(world, producers, () -> {}, _ -> false)::schedule);
+            world.timeline().every(1_000, this::putRules);
+        }
+
+        /** An operator repeats this, so the rules also outlive the loss of both disks. */
+        private void putRules() {
+            SimulatedHub hub = world.hubs().getFirst();
+            hub.serving()
+                    .ifPresent(serving -> rules.forEach((name, question) -> {
+                        if (serving.query(name).isEmpty()) {
+                            long slide = name.equals("bytes") ? 5_000 : WINDOW_MILLIS;
+                            var rule = Optional.of(new AlertRule(0, new TreeMap<>()));
+                            var _ = serving.register(
+                                    new QueryRequest(
+                                            name,
+                                            question.sql(),
+                                            WINDOW_MILLIS,
+                                            slide,
+                                            2_000,
+                                            false,
+                                            OptionalLong.empty(),
+                                            "test",
+                                            rule),
+                                    hub.machine().now());
+                        }
+                    }));
+        }
+
+        private void runAndCheck() {
+            world.timeline().runFor(idleFrom + 30_000 - now());
+            for (int left = 1_200;
+                    left > 0 && hubs.stream().anyMatch(hub -> !hub.alerts().isEmpty());
+                    left--) {
+                world.timeline().runFor(1_000);
+            }
+            world.timeline().runFor(30_000);
+
+            assertThat(hubs)
+                    .flatMap(AlertingHub::alerts)
+                    .as("the alerts that are left")
+                    .isEmpty();
+            var absent = new HashSet<AlertJudge.Incident>();
+            judges.forEach(judge -> absent.addAll(judge.inFinals));
+            judges.forEach(judge -> absent.removeAll(judge.alerted));
+            assertThat(absent)
+                    .as("rows of final answers for which neither hub fired")
+                    .isEmpty();
+            if (world.hubs().stream().allMatch(hub -> hub.disksLost() == 0)) {
+                assertThat(alertmanager)
+                        .as("the pages")
+                        .allSatisfy((_, endsAt) -> assertThat(endsAt).isLessThan(now()));
+            }
+            resolutions = judges.stream().mapToInt(judge -> judge.resolutions).sum();
+        }
+
+        private long now() {
+            return world.timeline().now();
+        }
+    }
+}
