@@ -32,7 +32,7 @@ public final class AlertService {
         alerting = new Alerting(
                 feed,
                 store,
-                new Alerting.Workers(threads("alerts-", 2), threads("large-alerts-", 1)),
+                new Alerting.Workers(threads("alerts-", 2), threads("large-alerts-", 1), threads("alert-store-", 1)),
                 urls.size(),
                 Runtime.getRuntime().maxMemory() / HEAP_DIVISOR,
                 Clock::now);

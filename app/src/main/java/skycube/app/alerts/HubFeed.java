@@ -14,6 +14,16 @@ import skycube.wire.Definition;
 /** Gives alerts the same answers that a stream gets. */
 public record HubFeed(Hub hub, Schema schema) implements AnswerFeed {
     @Override
+    public void setPresentSince(long time) {
+        hub.peerPresence().setOwn(time);
+    }
+
+    @Override
+    public long twinPresentSince() {
+        return hub.peerPresence().peers();
+    }
+
+    @Override
     public boolean isServing(Now now) {
         hub.noticePause(now);
         return hub.waitingFor().isEmpty();

@@ -15,15 +15,14 @@ import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 
 /**
- * What lets a hub that restarts go on holding its alerts, and end their pages. It is never synced: what a power cut takes is raised
- * again by the answers, or ended by the other hub. Safe for any thread.
+ * What lets a hub that restarts go on holding its alerts, and end their pages. Safe for any thread, and no write waits for the disk.
  *
  * <pre>
  * key    {@link StoreTable#ALERT_RULES} or {@link StoreTable#ALERT_PAGES}; the owner, as text
  * value  the version, {@value #VERSION}; the {@link RuleState}, or each {@link Page}
  * </pre>
  */
-record AlertStore(Store store) {
+record AlertStore(Store store, GroupCommit commits) {
     private static final int VERSION = 1;
     private static final Logger LOG = LoggerFactory.getLogger(AlertStore.class);
 
@@ -32,12 +31,12 @@ record AlertStore(Store store) {
                 .flatMap(value -> decode(owner, value, in -> RuleState.read(rule, in)));
     }
 
-    void saveRule(String owner, byte[] state) {
-        store.write(List.of(change(StoreTable.ALERT_RULES, owner, state)));
+    void saveRule(String owner, byte[] state, Runnable whenSaved) {
+        commits.submit(List.of(change(StoreTable.ALERT_RULES, owner, state)), whenSaved);
     }
 
     void deleteRule(String owner) {
-        saveRule(owner, new byte[0]);
+        saveRule(owner, new byte[0], () -> {});
     }
 
     List<String> ownersOfRules() {
@@ -55,10 +54,12 @@ record AlertStore(Store store) {
                 }));
     }
 
-    void savePages(Map<String, byte[]> byOwner) {
-        store.write(byOwner.entrySet().stream()
-                .map(pages -> change(StoreTable.ALERT_PAGES, pages.getKey(), pages.getValue()))
-                .toList());
+    void savePages(Map<String, byte[]> byOwner, Runnable whenSaved) {
+        commits.submit(
+                byOwner.entrySet().stream()
+                        .map(pages -> change(StoreTable.ALERT_PAGES, pages.getKey(), pages.getValue()))
+                        .toList(),
+                whenSaved);
     }
 
     /** All of it can be done without, so an entry that cannot be read does not stop the hub. */

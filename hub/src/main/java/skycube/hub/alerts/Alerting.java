@@ -33,11 +33,12 @@ public final class Alerting {
     private static final int FOLLOWS_AT_ONCE = 200;
 
     /**
-     * Neither may run a task in place.
+     * None may run a task in place.
      *
      * @param large for answers of very many rows, which must not keep the others waiting
+     * @param disk waits for the store
      */
-    public record Workers(Executor small, Executor large) {}
+    public record Workers(Executor small, Executor large, Executor disk) {}
 
     private final AnswerFeed feed;
     private final RuleRunner.Parts parts;
@@ -52,7 +53,7 @@ public final class Alerting {
     private volatile boolean isLoaded;
     private long statusReadAt = Now.LONG_AGO;
     /** Its time is the cluster's less the elapsed time. */
-    private volatile HubView view = new HubView(0, Long.MIN_VALUE, Map.of());
+    private volatile HubView view = new HubView(0, Long.MIN_VALUE, Long.MAX_VALUE, Map.of());
 
     /**
      * Recovers from the store.
@@ -66,7 +67,7 @@ public final class Alerting {
         this.feed = feed;
         parts = new RuleRunner.Parts(
                 workers,
-                new AlertStore(store),
+                new AlertStore(store, new GroupCommit(store, workers.disk())),
                 new Outbox(receivers, clock.get()),
                 new AlertIndex(memoryBytes),
                 () -> view.later(clock.get().elapsed()),
@@ -96,6 +97,7 @@ public final class Alerting {
     /** A hub that does not serve decides nothing, and its pages stay as they are. */
     public void poll(Now now) {
         if (!feed.isServing(now)) {
+            feed.setPresentSince(Long.MAX_VALUE);
             return;
         }
         if (now.since(statusReadAt) >= STATUS_MILLIS) {
@@ -119,7 +121,8 @@ public final class Alerting {
         status.sites().stream()
                 .filter(site -> site.silentMillis() >= 0)
                 .forEach(site -> heardAt.put(site.site(), time - site.silentMillis()));
-        view = new HubView(time - now.elapsed(), presence.twinCoveredUntil(status), heardAt);
+        view = new HubView(time - now.elapsed(), presence.returnedAt(), feed.twinPresentSince(), heardAt);
+        feed.setPresentSince(presence.presentSince());
         for (SiteAlerts kind : SiteAlerts.values()) {
             String name = kind.alertName();
             List<Alert> firing =
@@ -172,14 +175,10 @@ public final class Alerting {
     }
 
     private void savePages() {
-        if (isSaving.compareAndSet(false, true)) {
-            parts.workers().small().execute(() -> {
-                try {
-                    parts.store().savePages(parts.outbox().takeUnsaved());
-                } finally {
-                    isSaving.set(false);
-                }
-            });
+        if (parts.outbox().hasUnsaved() && isSaving.compareAndSet(false, true)) {
+            parts.workers()
+                    .disk()
+                    .execute(() -> parts.store().savePages(parts.outbox().takeUnsaved(), () -> isSaving.set(false)));
         }
     }
 

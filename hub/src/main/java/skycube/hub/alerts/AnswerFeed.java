@@ -17,7 +17,13 @@ public interface AnswerFeed {
      */
     record Shape(List<String> groupColumns, boolean hasUpperLimit) {}
 
-    /** While it is false, nothing else may be asked. */
+    /** Tells the other hub since when this one has judged its rules without a break; the greatest long if it does not now. */
+    void setPresentSince(long time);
+
+    /** What the other hub has told this one so, or the greatest long while it is out of reach. */
+    long twinPresentSince();
+
+    /** While it is false, none of the following may be asked. */
     boolean isServing(Now now);
 
     HubStatus status(Now now);

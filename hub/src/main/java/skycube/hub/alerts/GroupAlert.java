@@ -15,7 +15,7 @@ import skycube.hub.alerts.Sightings.Sighting;
  * (none), undecided  to pending  by a row that is surely true
  * pending    to undecided  while the newest row is in doubt; its wait runs on
  * pending    to firing     once a window that has the row reaches the end of the wait
- * any        to (none)     see {@link #isOverIn}
+ * any        to (none)     see {@link #endsWithout}
  * </pre>
  */
 final class GroupAlert {
@@ -37,6 +37,9 @@ final class GroupAlert {
     /** It comes from a window that this hub has missed, and may be long over. It fires only once a new window bears it out. */
     private boolean awaitsNewWindow;
 
+    /** The newest window, none older than the last true one, that has proved the row absent. */
+    private long clearedIn = NONE;
+
     private boolean hasFired;
 
     GroupAlert(SortedMap<String, String> labels, long time) {
@@ -52,15 +55,14 @@ final class GroupAlert {
         return sites;
     }
 
-    /** @param isMissed whether the window was over before the hub came back from an absence */
-    void onListed(Sighting row, WindowEvidence window, boolean isMissed, long time) {
+    void onListed(Sighting row, WindowEvidence window, long time) {
         if (window.end() >= listedIn) {
             listedIn = window.end();
             isInDoubt = !row.isSure();
             values = row.values();
         }
         if (!row.isSure()) {
-            onNotSure(window, isMissed);
+            onNotSure(window);
             return;
         }
         if (!wasEverTrue()) {
@@ -70,25 +72,36 @@ final class GroupAlert {
         if (window.end() >= lastTrueIn) {
             lastTrueIn = window.end();
             sites = window.sitesAfter(sites);
-            awaitsNewWindow = isMissed;
+            clearedIn = window.end() >= clearedIn ? NONE : clearedIn;
+            awaitsNewWindow = window.isMissed();
         }
     }
 
     /** The answer lists the row with a doubt, or not at all. */
-    void onNotSure(WindowEvidence window, boolean isMissed) {
+    private void onNotSure(WindowEvidence window) {
         if (window.end() == stillTrueIn) {
             stillTrueIn = NONE;
         }
-        if (awaitsNewWindow && !isMissed && window.isSettled()) {
+        if (awaitsNewWindow && !window.isMissed() && window.isSettled()) {
             awaitsNewWindow = false;
         }
     }
 
-    /** Whether an answer that does not list the row ends the alert. One that was never true needs no proof. */
-    boolean isOverIn(WindowEvidence window) {
-        return wasEverTrue()
-                ? window.end() >= lastTrueIn && window.provesAbsenceAt(sites)
-                : window.end() == listedIn || (window.end() > listedIn && window.isSettled());
+    /** Takes an answer that does not list the row, and returns whether that ends the alert. One that was never true needs no proof. */
+    boolean endsWithout(WindowEvidence window) {
+        onNotSure(window);
+        if (!wasEverTrue()) {
+            return window.end() == listedIn || (window.end() > listedIn && window.isSettled());
+        }
+        boolean isProof = window.end() >= lastTrueIn && window.provesAbsenceAt(sites);
+        clearedIn = isProof ? Math.max(clearedIn, window.end()) : clearedIn;
+        // Missed windows come in any order. If a later one has the row, the other hub still holds the page, and this
+        // one must not end it.
+        return !(hasFired && window.isMissed()) && (isProof || (clearedIn != NONE && window.isSettled()));
+    }
+
+    long clearedIn() {
+        return clearedIn;
     }
 
     /** When it fires unless an answer comes first; the greatest long if it takes an answer. */

@@ -1,16 +1,25 @@
 package skycube.hub.alerts;
 
 import java.util.Map;
+import skycube.cube.Span;
 
 /**
  * What the hub knows beside an answer, at the moment at which a rule judges it. All times are the cluster's.
  *
- * @param twinCoveredUntil this hub was down or cut off until then, and leaves what was over by then to the other hub. It is
- *     the least long if there is no other hub in reach.
+ * @param returnedAt when this hub last came back from being down or cut off
+ * @param twinPresentSince since when the other hub has judged the rules; the greatest long if that is not known
  * @param heardAt by site, when it was last heard, if it has been
  */
-record HubView(long time, long twinCoveredUntil, Map<String, Long> heardAt) {
+record HubView(long time, long returnedAt, long twinPresentSince, Map<String, Long> heardAt) {
     HubView later(long millis) {
-        return new HubView(time + millis, twinCoveredUntil, heardAt);
+        return new HubView(time + millis, returnedAt, twinPresentSince, heardAt);
+    }
+
+    /**
+     * Whether the other hub was there for the window, and this one came back only after the next had ended. The other has then paged
+     * for its rows, and may have resolved those pages since.
+     */
+    boolean hasMissed(Span window, long slideMillis) {
+        return twinPresentSince < window.end() && window.end() + slideMillis <= returnedAt;
     }
 }

@@ -102,6 +102,10 @@ public final class Outbox {
         return receivers.get(receiver).backlog();
     }
 
+    synchronized boolean hasUnsaved() {
+        return !unsaved.isEmpty();
+    }
+
     /** By owner, the bytes of its pages if they have changed since the last call. They are empty if it has none. */
     synchronized SortedMap<String, byte[]> takeUnsaved() {
         var changed = new TreeMap<String, byte[]>();

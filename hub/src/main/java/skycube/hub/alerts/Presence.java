@@ -13,8 +13,8 @@ final class Presence {
     private static final long RECONNECT_MILLIS = 15_000;
 
     private long presentAt = Now.LONG_AGO;
-    private long returnedAt = Now.LONG_AGO;
-    private long awayUntil = Long.MIN_VALUE;
+    private long returnedAtElapsed = Now.LONG_AGO;
+    private long returnedAt = Long.MIN_VALUE;
     private boolean hasServed;
 
     /** Takes the status of a hub that serves. Returns whether it has just come back. */
@@ -24,18 +24,23 @@ final class Presence {
         hasServed = true;
         presentAt = hearsAnybody ? now.elapsed() : Now.LONG_AGO;
         if (isBack) {
-            returnedAt = now.elapsed();
-            awayUntil = time;
+            returnedAtElapsed = now.elapsed();
+            returnedAt = time;
         }
         return isBack;
     }
 
     boolean hasJustReturned(Now now) {
-        return now.since(returnedAt) < RECONNECT_MILLIS;
+        return now.since(returnedAtElapsed) < RECONNECT_MILLIS;
     }
 
-    /** See {@link HubView#twinCoveredUntil}. */
-    long twinCoveredUntil(HubStatus status) {
-        return status.peerReachable() ? awayUntil : Long.MIN_VALUE;
+    /** When it last came back, by the cluster's time. */
+    long returnedAt() {
+        return returnedAt;
+    }
+
+    /** See {@link AnswerFeed#setPresentSince}. */
+    long presentSince() {
+        return presentAt == Now.LONG_AGO ? Long.MAX_VALUE : returnedAt;
     }
 }

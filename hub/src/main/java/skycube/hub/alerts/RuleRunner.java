@@ -91,13 +91,13 @@ final class RuleRunner {
             Answer answer = begin(peeked);
             if (isClosed) {
                 forget(owner, parts);
+                end();
             } else {
                 step(answer);
             }
         } catch (RuntimeException failure) {
             // The alerts stay as they were, and the next answer is judged as usual.
             LOG.error("The rule {} failed to judge an answer", name, failure);
-        } finally {
             end();
         }
     }
@@ -121,13 +121,20 @@ final class RuleRunner {
         } else {
             current.fireDue(hub.time());
         }
+        if (current.fingerprint() == savedFingerprint) {
+            publish(current);
+        } else {
+            // What holds an alert is on disk before anybody hears of it, so no crash lets an older window resolve it.
+            savedFingerprint = current.fingerprint();
+            parts.store().saveRule(owner, current.toBytes(), () -> publish(current));
+        }
+    }
+
+    private void publish(RuleState current) {
         var alerts = new RuleAlerts(name, current.alerts(), current.more());
         parts.index().put(owner, alerts, current.size(), current.nextFiring());
         parts.outbox().setFiring(owner, pagesOf(alerts), parts.clock().get());
-        if (current.fingerprint() != savedFingerprint) {
-            savedFingerprint = current.fingerprint();
-            parts.store().saveRule(owner, current.toBytes());
-        }
+        end();
     }
 
     private RuleState load() {

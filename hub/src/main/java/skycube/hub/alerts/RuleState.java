@@ -44,23 +44,21 @@ final class RuleState {
 
     /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. It never loses one that was true for want of room. */
     void judge(Answer answer, HubView hub, int room) {
-        var window = new WindowEvidence(answer, hub);
+        var window = new WindowEvidence(answer, hub, rule.slideMillis());
         if (rule.shape().hasUpperLimit() && !window.isCompleteEverywhere()) {
             return;
         }
-        // The other hub has paged for such a window, and may have resolved the page since.
-        boolean isMissed = window.end() + rule.slideMillis() <= hub.twinCoveredUntil();
-        boolean mayRaise = !isMissed || window.end() >= newestFinal;
+        boolean mayRaise = !window.isMissed() || window.end() >= newestFinal;
         var rows = new Sightings(
                 answer,
                 rule.shape().groupColumns(),
                 alerts.keySet(),
                 group -> mayRaise && resolved.mayRaise(group, window.end()));
-        alerts.entrySet().removeIf(alert -> !update(alert.getKey(), alert.getValue(), rows, window, isMissed, hub));
+        alerts.entrySet().removeIf(alert -> !update(alert.getKey(), alert.getValue(), rows, window, hub));
         resolved.trimTo(room);
         makeRoom(rows.sureNewcomers().size(), room);
-        int refused = admit(rows.sureNewcomers(), window, isMissed, hub, room);
-        admit(rows.doubtfulNewcomers(), window, isMissed, hub, room);
+        int refused = admit(rows.sureNewcomers(), window, hub, room);
+        admit(rows.doubtfulNewcomers(), window, hub, room);
         noteLeftOut(window, refused + rows.furtherNewcomers());
         newestFinal = answer.isFinal() ? Math.max(newestFinal, window.end()) : newestFinal;
         fireDue(hub.time());
@@ -93,23 +91,16 @@ final class RuleState {
     }
 
     /** Returns whether the alert lives on. */
-    private boolean update(
-            List<String> group,
-            GroupAlert alert,
-            Sightings rows,
-            WindowEvidence window,
-            boolean isMissed,
-            HubView hub) {
+    private boolean update(List<String> group, GroupAlert alert, Sightings rows, WindowEvidence window, HubView hub) {
         if (rows.of(group) instanceof Sighting row) {
-            alert.onListed(row, window, isMissed, hub.time());
+            alert.onListed(row, window, hub.time());
             return true;
         }
-        if (!alert.isOverIn(window)) {
-            alert.onNotSure(window, isMissed);
+        if (!alert.endsWithout(window)) {
             return true;
         }
         if (alert.wasEverTrue()) {
-            resolved.add(group, window.end());
+            resolved.add(group, alert.clearedIn());
         }
         return false;
     }
@@ -125,13 +116,12 @@ final class RuleState {
     }
 
     /** Returns for how many there was no room. */
-    private int admit(
-            Map<List<String>, Sighting> newcomers, WindowEvidence window, boolean isMissed, HubView hub, int room) {
+    private int admit(Map<List<String>, Sighting> newcomers, WindowEvidence window, HubView hub, int room) {
         int refused = 0;
         for (Map.Entry<List<String>, Sighting> newcomer : newcomers.entrySet()) {
             if (alerts.size() < room) {
                 var alert = new GroupAlert(rule.labelsOf(newcomer.getKey()), hub.time());
-                alert.onListed(newcomer.getValue(), window, isMissed, hub.time());
+                alert.onListed(newcomer.getValue(), window, hub.time());
                 alerts.putIfAbsent(newcomer.getKey(), alert);
             } else {
                 refused++;

@@ -17,11 +17,14 @@ final class WindowEvidence {
     private final Set<String> contributors;
     private final Set<String> silent;
     private final boolean hasEnded;
+    private final boolean isSettled;
+    private final boolean isMissed;
     private final Map<Set<String>, Set<String>> widened = new IdentityHashMap<>();
     private final Map<Set<String>, Boolean> cleared = new IdentityHashMap<>();
 
-    WindowEvidence(Answer answer, HubView hub) {
+    WindowEvidence(Answer answer, HubView hub, long slideMillis) {
         this.answer = answer;
+        isMissed = hub.hasMissed(answer.window(), slideMillis);
         var missing = Set.copyOf(answer.missing());
         // A site that has long been missing stays in an answer's sites, although it has delivered nothing of the
         // window.
@@ -38,6 +41,8 @@ final class WindowEvidence {
         hasEnded = answer.isFinal()
                 || end() <= hub.time()
                 || answer.sites().stream().anyMatch(Answer.Coverage::complete);
+        isSettled =
+                hasEnded && answer.sites().stream().allMatch(site -> site.complete() || missing.contains(site.site()));
     }
 
     long end() {
@@ -50,8 +55,12 @@ final class WindowEvidence {
 
     /** Whether the window has ended, and waits for no site but the missing ones. */
     boolean isSettled() {
-        var missing = Set.copyOf(answer.missing());
-        return hasEnded && answer.sites().stream().allMatch(site -> site.complete() || missing.contains(site.site()));
+        return isSettled;
+    }
+
+    /** See {@link HubView#hasMissed}. */
+    boolean isMissed() {
+        return isMissed;
     }
 
     /**

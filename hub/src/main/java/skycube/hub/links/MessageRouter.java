@@ -157,6 +157,7 @@ final class MessageRouter {
 
     private void onPeerMessage(Message message, long arrivedAt, AnswerListener listener, Now now) {
         switch (message) {
+            case Message.PresentSince since -> peer.presence().onMessage(since);
             case Relayed(String site, Message.ToSite reply) -> connections.sendTo(site, new Relayed(site, reply), now);
             case Relayed(String site, EncodedFrame frame) -> {
                 peer.onBulk(frame.frame().length, arrivedAt);

@@ -43,6 +43,7 @@ public final class Peer {
     private final LinkBudget budget = new LinkBudget();
     private final List<Sent> inFlight = new ArrayList<>();
     private final DuplicateHubCheck duplicates = new DuplicateHubCheck();
+    private final PeerPresence presence = new PeerPresence();
     private Optional<String> name = Optional.empty();
     private @Nullable Dialing dialing;
     private long leastRoom = LEAST_ROOM_BYTES;
@@ -77,6 +78,10 @@ public final class Peer {
     /** Empty in a cluster with one hub. */
     public Optional<String> name() {
         return name;
+    }
+
+    public PeerPresence presence() {
+        return presence;
     }
 
     public boolean isUp() {
@@ -215,6 +220,7 @@ public final class Peer {
         } else if (session != null && session.silentMillis(now) > Dialing.HUB_SILENCE_MILLIS) {
             hangUp(now);
         }
+        presence.poll(session, now);
         if (!inFlight.isEmpty() && now.since(inFlight.getFirst().at) > OVERDUE_MILLIS) {
             overflowedAt = now.elapsed();
         }
@@ -239,6 +245,7 @@ public final class Peer {
     private void use(@Nullable Session next) {
         if (next != session) {
             session = next;
+            presence.onSessionChanged();
             inFlight.forEach(sent -> budget.onAbandoned(sent.flight));
             inFlight.clear();
             sentBytes = takenBytes = receivedBytes = confirmedBytes = 0;

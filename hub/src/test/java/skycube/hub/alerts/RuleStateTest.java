@@ -15,7 +15,8 @@ import skycube.wire.AlertRule;
 /** Window number N runs from second 10 N. */
 class RuleStateTest {
     private final Map<String, Long> heardAt = new HashMap<>();
-    private long twinCoveredUntil = Long.MIN_VALUE;
+    private long returnedAt;
+    private long twinPresentSince;
     private Rule rule = rule(0, false);
     private RuleState state = new RuleState(rule);
 
@@ -152,7 +153,7 @@ class RuleStateTest {
 
     @Test
     void aHubThatWasAwayPagesOnlyForWhatIsStillGoingOnOrStillHeld() {
-        twinCoveredUntil = 100_000;
+        returnedAt = 100_000;
         judge(101, window(5).asFinal().with("over").with("ongoing"));
         judge(101, window(3).asFinal().with("long over"));
         assertThat(alerts()).containsExactly("over PENDING", "ongoing PENDING");
@@ -163,6 +164,29 @@ class RuleStateTest {
         // Nothing has come from b since, so the other hub holds that page too.
         judge(113, window(10).complete("a").missing("b").with("ongoing"));
         assertThat(alerts()).containsExactly("over FIRING", "ongoing FIRING");
+    }
+
+    @Test
+    void whatHappenedWhileBothHubsWereAwayIsPagedForLate() {
+        returnedAt = 100_000;
+        twinPresentSince = 90_000;
+
+        judge(101, window(5).asFinal().with("x"));
+
+        assertThat(alerts()).containsExactly("x FIRING");
+    }
+
+    @Test
+    void aHubThatWasAwayEndsOnlyThePagesThatNoLaterWindowHasBroughtBack() {
+        judge(1, window(0).with("over").with("back"));
+        returnedAt = 100_000;
+
+        judge(101, window(5).asFinal());
+        judge(101, window(6).complete("a").missing("b").with("back"));
+        assertThat(alerts()).containsExactly("over FIRING", "back FIRING");
+
+        judge(102, window(9).complete("a").missing("b"));
+        assertThat(alerts()).containsExactly("back FIRING");
     }
 
     @Test
@@ -227,7 +251,10 @@ class RuleStateTest {
     }
 
     private void judge(int second, MadeUpAnswer answer) {
-        state.judge(answer.build(), new HubView(1_000L * second, twinCoveredUntil, heardAt), RuleState.MAX_ALERTS);
+        state.judge(
+                answer.build(),
+                new HubView(1_000L * second, returnedAt, twinPresentSince, heardAt),
+                RuleState.MAX_ALERTS);
     }
 
     private List<String> alerts() {

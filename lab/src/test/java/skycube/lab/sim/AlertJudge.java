@@ -12,23 +12,41 @@ import java.util.stream.Collectors;
 import skycube.cube.Span;
 import skycube.hub.alerts.Alert;
 import skycube.hub.alerts.Notice;
+import skycube.hub.alerts.Outbox;
 import skycube.hub.alerts.RuleAlerts;
 import skycube.hub.model.Answer;
 import skycube.lab.sim.judge.Oracle;
 import skycube.lab.sim.world.Timeline;
 import skycube.sql.Row;
 
-/** Holds one hub's alerts against the answers that it was shown, and those against the records. Rules group by domain. */
+/** Holds one hub's alerts against the answers that it was offered, and those against the records. Rules group by domain. */
 final class AlertJudge implements AlertingHub.Witness {
     record Group(String rule, String domain) {}
 
     record Incident(Group group, Span window) {}
 
-    private record Shown(String rule, Answer answer, Set<String> listed) {}
+    private record Read(String rule, Answer answer, Set<String> listed, long at) {
+        long end() {
+            return answer.window().end();
+        }
 
-    /** The rows of the final answers that this hub was shown. */
+        List<String> complete() {
+            return answer.sites().stream()
+                    .filter(Answer.Coverage::complete)
+                    .map(Answer.Coverage::site)
+                    .toList();
+        }
+
+        @Override
+        public String toString() {
+            return "\n    at %s, the window up to %s: complete for %s, missing %s, rows %s"
+                    .formatted(Timeline.format(at), Timeline.format(end()), complete(), answer.missing(), listed);
+        }
+    }
+
+    /** The rows of the final answers that this hub was offered. */
     final Set<Incident> inFinals = new HashSet<>();
-    /** The rows whose alert fired after they were shown, or had been resolved by that window or a later one. */
+    /** The rows whose alert fired once they were read, or had been resolved by that window or a later one. */
     final Set<Incident> alerted = new HashSet<>();
 
     int resolutions;
@@ -36,13 +54,17 @@ final class AlertJudge implements AlertingHub.Witness {
     private final Timeline timeline;
     private final Map<String, Oracle> oracles;
     private final Map<Map<String, String>, Long> alertmanager;
-    private final List<Shown> shown = new ArrayList<>();
-    private final Map<Group, List<Answer>> trueIn = new HashMap<>();
-    private final Set<Incident> unanswered = new HashSet<>();
+    private final List<Read> reads = new ArrayList<>();
+    private final Set<Group> everTrue = new HashSet<>();
     private final Set<Group> everFired = new HashSet<>();
+    private final Set<Incident> unanswered = new HashSet<>();
     private final Map<Group, Long> resolvedAt = new HashMap<>();
-    /** For each firing alert, an answer that had its row when it fired. */
-    private Map<Group, Answer> firing = new HashMap<>();
+    /** For each alert that has fired and not been resolved with proof, the answer of the newest window that had its row. */
+    private final Map<Group, Read> held = new HashMap<>();
+
+    private final Map<Group, Read> lastTrue = new HashMap<>();
+    private final Map<String, RuleAlerts> published = new HashMap<>();
+    private Set<Group> firing = Set.of();
 
     /** @param alertmanager by labels, when the page ends. Both hubs write it, and the last word counts. */
     AlertJudge(Timeline timeline, Map<String, Oracle> oracles, Map<Map<String, String>, Long> alertmanager) {
@@ -51,50 +73,68 @@ final class AlertJudge implements AlertingHub.Witness {
         this.alertmanager = alertmanager;
     }
 
-    /** The alerts of a process that has died were not resolved. */
     @Override
-    public void onStart() {
-        firing.clear();
+    public void onStart(boolean hasWholeDisk) {
+        firing = Set.of();
         unanswered.clear();
+        if (!hasWholeDisk) {
+            held.clear();
+        }
+        lastTrue.clear();
+        lastTrue.putAll(held);
     }
 
     @Override
-    public void onAnswer(String rule, Answer answer) {
+    public void onOffered(String rule, Answer answer) {
         oracles.get(rule).check(answer, false, timeline.now());
-        var listed = new HashSet<String>();
-        for (Row row : answer.rows().page(0, answer.rows().count())) {
-            var group = new Group(rule, (String) ((Row.Exact) row.values().getFirst()).value());
-            listed.add(group.domain());
-            if (!row.maybe()) {
-                onTrue(new Incident(group, answer.window()), answer);
-            }
+        if (answer.isFinal()) {
+            rowsOf(answer).forEach(row -> inFinals.add(new Incident(groupOf(rule, row), answer.window())));
         }
-        shown.add(new Shown(rule, answer, listed));
     }
 
-    private void onTrue(Incident incident, Answer answer) {
-        trueIn.computeIfAbsent(incident.group(), _ -> new ArrayList<>()).add(answer);
-        (resolvedAt.getOrDefault(incident.group(), 0L) >= answer.window().end() ? alerted : unanswered).add(incident);
-        if (answer.isFinal()) {
-            inFinals.add(incident);
-        }
+    @Override
+    public void onRead(String rule, Answer answer) {
+        Set<String> listed =
+                rowsOf(answer).stream().map(row -> groupOf(rule, row).domain()).collect(Collectors.toSet());
+        var read = new Read(rule, answer, listed, timeline.now());
+        reads.add(read);
+        rowsOf(answer).stream().filter(row -> !row.maybe()).forEach(row -> onTrue(groupOf(rule, row), read));
+    }
+
+    private void onTrue(Group group, Read read) {
+        everTrue.add(group);
+        lastTrue.merge(group, read, (before, _) -> before.end() > read.end() ? before : read);
+        (resolvedAt.getOrDefault(group, 0L) >= read.end() ? alerted : unanswered)
+                .add(new Incident(group, read.answer().window()));
     }
 
     @Override
     public void onAlerts(List<RuleAlerts> rules) {
-        var now = new HashMap<Group, Answer>();
+        var now = new HashSet<Group>();
         for (RuleAlerts rule : rules) {
-            rule.alerts().stream()
-                    .filter(alert -> oracles.containsKey(rule.name()) && alert.state() != Alert.State.UNDECIDED)
-                    .forEach(alert ->
-                            requireTrue(new Group(rule.name(), alert.labels().get("domain")), alert, now));
+            for (Alert alert : oracles.containsKey(rule.name()) ? rule.alerts() : List.<Alert>of()) {
+                var group = new Group(rule.name(), alert.labels().get("domain"));
+                assertThat(alert.state() == Alert.State.UNDECIDED || everTrue.contains(group))
+                        .as("that %s was true", group)
+                        .isTrue();
+                if (alert.state() == Alert.State.FIRING) {
+                    now.add(group);
+                }
+            }
         }
-        firing.keySet().stream().filter(group -> !now.containsKey(group)).forEach(this::requireProofOfEnd);
+        firing.stream().filter(group -> !now.contains(group)).forEach(this::onResolved);
         firing = now;
-        everFired.addAll(now.keySet());
-        unanswered.stream()
-                .filter(incident -> now.containsKey(incident.group()))
-                .forEach(alerted::add);
+        // A rule reads its next answer only after it has published, so what is newly published covers all that it has
+        // read.
+        List<String> renewed = rules.stream()
+                .filter(rule -> published.put(rule.name(), rule) != rule)
+                .map(RuleAlerts::name)
+                .toList();
+        now.stream()
+                .filter(group -> renewed.contains(group.rule()) && lastTrue.containsKey(group))
+                .forEach(group -> held.put(group, lastTrue.get(group)));
+        everFired.addAll(now);
+        unanswered.stream().filter(incident -> now.contains(incident.group())).forEach(alerted::add);
         unanswered.removeIf(alerted::contains);
     }
 
@@ -103,41 +143,46 @@ final class AlertJudge implements AlertingHub.Witness {
         var group = new Group(notice.labels().get("alertname"), notice.labels().get("domain"));
         if (oracles.containsKey(group.rule())) {
             assertThat(everFired).as("what has fired").contains(group);
+            if (notice.endsAt() < timeline.now() + Outbox.LEASE_MILLIS / 2) {
+                requireProofOfEnd(group);
+            }
         }
         assertThat(notice.startsAt()).isLessThan(notice.endsAt());
         alertmanager.put(notice.labels(), notice.endsAt());
     }
 
-    private void requireTrue(Group group, Alert alert, Map<Group, Answer> nowFiring) {
-        assertThat(trueIn)
-                .as("the groups that were ever true, at %s", Timeline.format(timeline.now()))
-                .containsKey(group);
-        if (alert.state() == Alert.State.FIRING) {
-            nowFiring.put(group, firing.getOrDefault(group, trueIn.get(group).getLast()));
+    private void onResolved(Group group) {
+        requireProofOfEnd(group);
+        lastTrue.remove(group);
+        resolvedAt.put(group, timeline.now());
+        resolutions++;
+    }
+
+    /** Some window since the last that had the row must be without it, and complete for all sites that reported then. */
+    private void requireProofOfEnd(Group group) {
+        if (held.remove(group) instanceof Read last) {
+            List<String> sites = last.answer().sites().stream()
+                    .map(Answer.Coverage::site)
+                    .filter(site -> !last.answer().missing().contains(site))
+                    .toList();
+            List<Read> since = reads.stream()
+                    .filter(read -> read.rule().equals(group.rule()) && read.end() >= last.end())
+                    .toList();
+            assertThat(since.stream()
+                            .anyMatch(read -> !read.listed().contains(group.domain())
+                                    && read.answer().unlisted() == null
+                                    && read.complete().containsAll(sites)))
+                    .as(() -> "that one of these proves the end of %s at %s: %s"
+                            .formatted(group, Timeline.format(timeline.now()), since))
+                    .isTrue();
         }
     }
 
-    /** Some window since one that had the row must be without it, and complete for all sites that reported then. */
-    private void requireProofOfEnd(Group group) {
-        Answer lastTrue = firing.get(group);
-        Set<String> sites = lastTrue.sites().stream()
-                .map(Answer.Coverage::site)
-                .filter(site -> !lastTrue.missing().contains(site))
-                .collect(Collectors.toSet());
-        assertThat(shown.stream()
-                        .anyMatch(later -> later.rule().equals(group.rule())
-                                && later.answer().window().end()
-                                        >= lastTrue.window().end()
-                                && !later.listed().contains(group.domain())
-                                && later.answer().unlisted() == null
-                                && later.answer().sites().stream()
-                                        .filter(Answer.Coverage::complete)
-                                        .map(Answer.Coverage::site)
-                                        .toList()
-                                        .containsAll(sites)))
-                .as("that a window proves the end of %s at %s", group, Timeline.format(timeline.now()))
-                .isTrue();
-        resolvedAt.put(group, timeline.now());
-        resolutions++;
+    private static List<Row> rowsOf(Answer answer) {
+        return answer.rows().page(0, answer.rows().count());
+    }
+
+    private static Group groupOf(String rule, Row row) {
+        return new Group(rule, (String) ((Row.Exact) row.values().getFirst()).value());
     }
 }

@@ -18,15 +18,20 @@ import skycube.hub.model.HubStatus;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
+import skycube.sql.Row;
+import skycube.sql.Rows;
 import skycube.wire.Definition;
 
 /** Runs the real {@link Alerting} beside a simulated hub, on its disk and its clock. It dies and pauses with the hub. */
 final class AlertingHub {
     /** Is told all that goes into the alerts, and all that comes out. */
     interface Witness {
-        void onStart();
+        void onStart(boolean hasWholeDisk);
 
-        void onAnswer(String rule, Answer answer);
+        void onOffered(String rule, Answer answer);
+
+        /** A rule reads the answer's rows. It skips revisions that later ones have overtaken. */
+        void onRead(String rule, Answer answer);
 
         /** Comes after each step of a rule. */
         void onAlerts(List<RuleAlerts> rules);
@@ -43,6 +48,7 @@ final class AlertingHub {
     private final BooleanSupplier isAlertmanagerUp;
     private Alerting alerting;
     private int life = -1;
+    private int disksLost;
 
     AlertingHub(World world, SimulatedHub machine, Witness witness, BooleanSupplier isAlertmanagerUp) {
         this.machine = machine;
@@ -75,8 +81,9 @@ final class AlertingHub {
 
     private void start(Hub hub) {
         life = machine.machine().life();
-        witness.onStart();
-        var workers = new Alerting.Workers(this::runSoon, this::runSoon);
+        witness.onStart(disksLost == machine.disksLost());
+        disksLost = machine.disksLost();
+        var workers = new Alerting.Workers(this::runSoon, this::runSoon, this::runSoon);
         alerting = new Alerting(
                 new WitnessedFeed(new HubFeed(hub, Schema.CDN)),
                 machine.disk(),
@@ -98,11 +105,57 @@ final class AlertingHub {
         });
     }
 
+    private static Answer withRows(Answer answer, Rows rows) {
+        return new Answer(
+                answer.window(),
+                answer.revision(),
+                answer.isFinal(),
+                answer.exact(),
+                answer.sites(),
+                answer.missing(),
+                answer.writtenOff(),
+                answer.columns(),
+                rows,
+                answer.unlisted(),
+                answer.rollupColumns(),
+                answer.rollups());
+    }
+
+    private record WitnessedRows(Rows real, Runnable onRead) implements Rows {
+        @Override
+        public int count() {
+            return real.count();
+        }
+
+        @Override
+        public long memoryBytes() {
+            return real.memoryBytes();
+        }
+
+        @Override
+        public List<Row> page(int offset, int limit) {
+            if (offset == 0) {
+                onRead.run();
+            }
+            return real.page(offset, limit);
+        }
+    }
+
     private final class WitnessedFeed implements AnswerFeed {
         private final AnswerFeed real;
 
         WitnessedFeed(AnswerFeed real) {
             this.real = real;
+        }
+
+        @Override
+        public void setPresentSince(long time) {
+            real.setPresentSince(time);
+        }
+
+        @Override
+        public long twinPresentSince() {
+            return real.twinPresentSince();
         }
 
         @Override
@@ -138,8 +191,9 @@ final class AlertingHub {
                         @Override
                         public void onAnswer(Answer answer) {
                             // The witness throws, which it must not do inside the hub.
-                            timeline.after(0, () -> witness.onAnswer(name, answer));
-                            follower.onAnswer(answer);
+                            timeline.after(0, () -> witness.onOffered(name, answer));
+                            follower.onAnswer(withRows(
+                                    answer, new WitnessedRows(answer.rows(), () -> witness.onRead(name, answer))));
                         }
 
                         @Override

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.judge.FleetJudge;
@@ -26,20 +27,27 @@ import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
 import skycube.wire.AlertRule;
 
-/** Each seed has the faults of that {@link Scenario}, an outage of the Alertmanager, and groups that hover at the thresholds. */
+/** Each seed has the faults of that {@link Scenario}, an outage of the Alertmanager, and groups that hover at the thresholds. {@code -Dalerts.seeds=7,8} runs others. */
 class AlertsUnderFaultsTest {
     private static final int DOMAINS = 12;
     private static final int RECORDS_PER_SECOND = 6;
     private static final long WINDOW_MILLIS = 10_000;
 
+    private record Result(Optional<String> failure, int resolutions) {}
+
     @Test
     void alertsAreTrueNoneIsAbsentSilenceResolvesNoneAndAllEnd() {
-        long seeds = Long.getLong("alerts.seeds", 40);
-        List<Run> runs =
-                LongStream.rangeClosed(1, seeds).parallel().mapToObj(Run::new).toList();
+        String chosen = System.getProperty("alerts.seeds", "");
+        LongStream seeds = chosen.isEmpty()
+                ? LongStream.rangeClosed(1, 40)
+                : Stream.of(chosen.split(",")).mapToLong(Long::parseLong);
+        List<Result> runs = seeds.parallel()
+                .mapToObj(Run::new)
+                .map(run -> new Result(run.failure, run.resolutions))
+                .toList();
 
-        assertThat(runs.stream().flatMap(run -> run.failure.stream())).isEmpty();
-        assertThat(runs.stream().mapToInt(run -> run.resolutions).sum()).isGreaterThan(50 * runs.size());
+        assertThat(runs.stream().flatMap(run -> run.failure().stream())).isEmpty();
+        assertThat(runs.stream().mapToInt(Result::resolutions).sum()).isGreaterThan(50 * runs.size());
     }
 
     private static final class Run {
@@ -79,7 +87,7 @@ class AlertsUnderFaultsTest {
                 setUp();
                 runAndCheck();
             } catch (RuntimeException | AssertionError broken) {
-                failure = Optional.of(broken + "\n  " + scenario.faults() + " in seed " + seed);
+                failure = Optional.of("seed " + seed + ": " + broken + "\n  " + scenario.faults());
             }
         }
 

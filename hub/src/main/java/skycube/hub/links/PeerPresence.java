@@ -1,0 +1,41 @@
+package skycube.hub.links;
+
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.wire.Message;
+import skycube.wire.Session;
+
+/**
+ * Lets the hubs tell each other since when they have judged their alert rules without a break, so that one which comes back knows
+ * what the other has paged for. It costs one message for each session and each change. The greatest long stands for "not now".
+ */
+public final class PeerPresence {
+    private long own = Long.MAX_VALUE;
+    private long told = Long.MAX_VALUE;
+    private long peers = Long.MAX_VALUE;
+
+    public void setOwn(long since) {
+        own = since;
+    }
+
+    /** What the other hub has said in the present session. */
+    public long peers() {
+        return peers;
+    }
+
+    void onMessage(Message.PresentSince message) {
+        peers = message.millis();
+    }
+
+    void onSessionChanged() {
+        told = Long.MAX_VALUE;
+        peers = Long.MAX_VALUE;
+    }
+
+    void poll(@Nullable Session session, Now now) {
+        if (session != null && told != own) {
+            told = own;
+            session.send(new Message.PresentSince(own), now);
+        }
+    }
+}
