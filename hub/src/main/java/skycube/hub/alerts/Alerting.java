@@ -1,6 +1,6 @@
 package skycube.hub.alerts;
 
-import java.util.ArrayDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,7 +44,7 @@ public final class Alerting {
     private final RuleRunner.Parts parts;
     private final Presence presence = new Presence();
     private final Map<String, RuleRunner> runners = new TreeMap<>();
-    private final Queue<RuleRunner> toFollow = new ArrayDeque<>();
+    private final Queue<RuleRunner> toFollow = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isSaving = new AtomicBoolean();
     /** Owners that the store names, until the catalog has said which of them are left. */
     private final List<String> restoredOwners = new ArrayList<>();
@@ -185,7 +185,7 @@ public final class Alerting {
     /** Whatever ends it, the rule is followed again unless it has been deleted by then. */
     private final class Subscription implements Follower {
         private final RuleRunner runner;
-        private boolean hasEnded;
+        private volatile boolean hasEnded;
 
         Subscription(RuleRunner runner) {
             this.runner = runner;
