@@ -28,6 +28,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Producers at {{ $labels.site }} have fallen silent, so answers lack their records", runbook: a-producer-is-silent}
+      - alert: SkycubeAlertsUndelivered
+        expr: skycube_alertmanager_failing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot deliver alerts to {{ $labels.alertmanager }}", runbook: alerts-are-not-delivered}
       - alert: SkycubeHubsApart
         expr: skycube_hub_peer_reachable == 0
         for: 2m

@@ -45,7 +45,7 @@ public final class Outbox {
     /** The cluster's time less the elapsed time. */
     private long timeOffset;
 
-    Outbox(int receiverCount, Now start) {
+    public Outbox(int receiverCount, Now start) {
         receivers = Stream.generate(ReceiverQueue::new).limit(receiverCount).toList();
         quiet = new QuietPeriod(start);
         timeOffset = start.wall() - start.elapsed();
@@ -59,7 +59,7 @@ public final class Outbox {
     }
 
     /** Those are all the owner's firing alerts now. Its others are resolved. */
-    synchronized void setFiring(String owner, List<Alert> firing, Now now) {
+    public synchronized void setFiring(String owner, List<Alert> firing, Now now) {
         var kept = new HashSet<Page>();
         firing.forEach(alert -> kept.add(fire(owner, alert)));
         for (Page page : byOwner.getOrDefault(owner, Set.of())) {

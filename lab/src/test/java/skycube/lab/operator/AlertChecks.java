@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +28,7 @@ abstract class AlertChecks {
     private static final String RULE =
             "\ufeffsql: " + SQL + "\r\nwindow: 5s\r\nrefresh: 1s\r\nalert:\r\n  labels: {severity: page}\r\n";
 
-    private static final int FAILING_WINDOWS = 4;
+    private static final long AHEAD_MILLIS = 10_000;
 
     private final Stage stage = OperatorTest.stage();
 
@@ -39,26 +41,32 @@ abstract class AlertChecks {
         assertThat(stage.run("query", "add", "failing", SQL, "--window=5s", "--refresh=1s", "--for=1m")
                         .exitCode())
                 .isEqualTo(Failure.REFUSED);
+        var isFailing = new AtomicBoolean(true);
+        var failures = new FutureTask<>(() -> failWhile(isFailing));
+        Thread.startVirtualThread(failures);
         try (Browser browser = stage.console(Stage.QUERY)) {
-            failFrom(Wait.next(Stage.WINDOW_MILLIS));
-            for (Api hub : stage.cluster.clients().hubs()) {
-                Wait.until(
-                        "a failed delivery",
-                        Stage.PATIENCE,
-                        () -> hub.read("/v1/status")
-                                .at("/alertmanagers/0/failure")
-                                .isTextual());
-            }
+            awaitAtBothHubs("a failed delivery", "skycube_alertmanager_failing\\S+ 1");
+            awaitAtBothHubs("the alert", "skycube_alerts.alert=.failing.,state=.firing.. 1");
             checkThatItShows(browser);
         }
 
         try (var alertmanager = new Alertmanager(folder, stage.alertmanagerAddress)) {
+            awaitAtBothHubs("a delivery", "skycube_alertmanager_sent_total\\S+ [1-9]\\d*");
+            Wait.until(
+                    "the page",
+                    Stage.PATIENCE,
+                    () -> !alertmanager.notifications("failing").isEmpty());
+            isFailing.set(false);
+            assertThat(failures.get()).isPositive();
             Wait.until(
                     "the end of the page",
                     Stage.PATIENCE,
                     () -> alertmanager.notifications("failing").size() > 1);
             for (Api hub : stage.cluster.clients().hubs()) {
-                Wait.until("both hubs to be done", Stage.PATIENCE, () -> isDone(hub));
+                Wait.until(
+                        "no alert",
+                        Stage.PATIENCE,
+                        () -> hub.read("/v1/alerts?name=failing").get("alerts").isEmpty());
             }
             List<JsonNode> notifications = alertmanager.notifications("failing");
             assertThat(notifications)
@@ -72,6 +80,8 @@ abstract class AlertChecks {
                             .at("/commonAnnotations/count___")
                             .asText())
                     .isEqualTo("50");
+        } finally {
+            isFailing.set(false);
         }
         assertThat(stage.run("query", "rm", "failing").exitCode()).isZero();
     }
@@ -91,14 +101,19 @@ abstract class AlertChecks {
         assertThat(stage.run("query", "add", "refused", sql, option).err()).contains(complaint);
     }
 
-    /** The records are dated ahead, so that a busy machine cannot leave a window without them. */
-    private void failFrom(long start) throws IOException, InterruptedException {
-        var lines = new StringBuilder();
-        for (int window = 0; window < FAILING_WINDOWS; window++) {
-            lines.append(Stage.line(start + window * Stage.WINDOW_MILLIS, Stage.MARKUP, "/", 599)
-                    .repeat(50));
+    /** The records are dated ahead, so that a busy machine leaves no window without them. Returns the number of windows. */
+    private int failWhile(AtomicBoolean isFailing) throws IOException, InterruptedException {
+        long first = Wait.next(Stage.WINDOW_MILLIS);
+        int windows = 0;
+        while (isFailing.get()) {
+            long start = first + windows * Stage.WINDOW_MILLIS;
+            if (start < System.currentTimeMillis() + AHEAD_MILLIS) {
+                stage.save(Stage.line(start, Stage.MARKUP, "/", 599).repeat(50));
+                windows++;
+            }
+            Thread.sleep(100);
         }
-        stage.save(lines.toString());
+        return windows;
     }
 
     private void checkThatItShows(Browser browser) throws IOException, InterruptedException {
@@ -116,10 +131,10 @@ abstract class AlertChecks {
         assertThat(browser.complaints()).isEmpty();
     }
 
-    /** Whether it has no alert left, and the Alertmanager has taken both the firing and the end. */
-    private static boolean isDone(Api hub) throws IOException, InterruptedException {
-        return hub.read("/v1/alerts?name=failing").get("alerts").isEmpty()
-                && metricsOf(hub).matches("(?s).*\nskycube_alertmanager_sent_total\\S+ ([2-9]|\\d\\d).*");
+    private void awaitAtBothHubs(String what, String metric) throws IOException, InterruptedException {
+        for (Api hub : stage.cluster.clients().hubs()) {
+            Wait.until(what, Stage.PATIENCE, () -> metricsOf(hub).lines().anyMatch(line -> line.matches(metric)));
+        }
     }
 
     private static String metricsOf(Api hub) throws IOException, InterruptedException {

@@ -99,6 +99,7 @@ abstract class TroubleChecks {
             browser.await("#state .missing", "s1");
             browser.await("#coverage", "1 of 2 sites (s0)");
             browser.await("#chart .window.missing", "s1");
+            browser.await("#alerts tr", "SkycubeSiteMissingsite=s1");
             browser.picture("missing");
         }
         String[] span = {"--from=" + start, "--to=" + (start + Stage.WINDOW_MILLIS)};

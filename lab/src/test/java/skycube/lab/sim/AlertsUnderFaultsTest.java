@@ -39,7 +39,7 @@ class AlertsUnderFaultsTest {
     void alertsAreTrueNoneIsAbsentSilenceResolvesNoneAndAllEnd() {
         String chosen = System.getProperty("alerts.seeds", "");
         LongStream seeds = chosen.isEmpty()
-                ? LongStream.rangeClosed(1, 40)
+                ? LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(52, 191))
                 : Stream.of(chosen.split(",")).mapToLong(Long::parseLong);
         List<Result> runs = seeds.parallel()
                 .mapToObj(Run::new)
