@@ -95,6 +95,11 @@ record CompiledPlan(
     }
 
     @Override
+    public boolean hasUpperLimit() {
+        return UpperLimits.areIn(this);
+    }
+
+    @Override
     public boolean hasOrderBy() {
         return !orderBy.isEmpty();
     }
@@ -107,6 +112,14 @@ record CompiledPlan(
     @Override
     public List<OutputType> outputTypes() {
         return select.stream().map(output -> output.value().type()).toList();
+    }
+
+    @Override
+    public boolean fitsLong(int output) {
+        Expression value = select.get(output).value();
+        return value.type() == OutputType.INTEGER
+                && !(value instanceof Quantity quantity
+                        && (quantity.term() instanceof Total.Sum || !(quantity.term() instanceof Total)));
     }
 
     @Override

@@ -115,10 +115,16 @@ public interface Plan {
 
     boolean hasOrderBy();
 
+    /** Whether a row can be there only for want of records, as under {@code HAVING count(*) < 100}. */
+    boolean hasUpperLimit();
+
     /** The names of a row's values, in the order of SELECT. */
     List<String> outputs();
 
     List<OutputType> outputTypes();
+
+    /** Whether that output is an integer which never leaves a long's range, as a sum may. */
+    boolean fitsLong(int output);
 
     /** Those of the {@link #outputs} that are group columns, and so say which group a row is. */
     List<String> keyOutputs();

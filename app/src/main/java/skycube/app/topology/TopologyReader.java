@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import skycube.cube.Place;
@@ -21,7 +22,7 @@ final class TopologyReader {
     private final Map<Object, String> firstUses = new HashMap<>();
 
     TopologyReader(Setting root) {
-        this.root = root.allowing("secrets", "https", "schema", "retention", "hubs", "sites");
+        this.root = root.allowing("secrets", "https", "schema", "retention", "hubs", "sites", "alertmanagers");
         this.hubNames = root.get("hubs").items().stream()
                 .map(hub -> hub.get("name").name())
                 .toList();
@@ -38,7 +39,10 @@ final class TopologyReader {
                 SchemaReader.rollUpMarks(root.get("schema")),
                 retention(root.get("retention").allowing("records", "minutes", "hours", "finals")),
                 root.get("hubs").items().stream().map(this::hub).toList(),
-                root.get("sites").items().stream().map(this::site).toList());
+                root.get("sites").items().stream().map(this::site).toList(),
+                root.get("alertmanagers").items().stream()
+                        .map(this::alertmanager)
+                        .toList());
     }
 
     private static Topology.Retention retention(Setting retention) {
@@ -60,10 +64,20 @@ final class TopologyReader {
         return millis;
     }
 
+    private AlertmanagerUrl alertmanager(Setting setting) {
+        AlertmanagerUrl url = setting.as(AlertmanagerUrl::parse);
+        unused(setting, url.base(), "");
+        return url;
+    }
+
     private Topology.Hub hub(Setting hub) {
-        hub.allowing("name", "http", "link", "via");
+        hub.allowing("name", "http", "link", "postgres", "via");
         return new Topology.Hub(
-                newName(hub), newAddress(hub.get("http")), newAddress(hub.get("link")), via(hub.get("via")));
+                newName(hub),
+                newAddress(hub.get("http")),
+                newAddress(hub.get("link")),
+                Optional.of(hub.get("postgres")).filter(Setting::isPresent).map(this::newAddress),
+                via(hub.get("via")));
     }
 
     private Topology.Site site(Setting site) {

@@ -33,6 +33,10 @@ public enum StoreTable {
     LOST_FINALS('g'),
     SENT_CLAIMS('K'),
 
+    // Alerts.
+    ALERT_RULES('y'),
+    ALERT_PAGES('Y'),
+
     // What the hub has heard of the sites and of the other hub.
     CLUSTER_TIME('C'),
     LAST_HEARD('H'),
