@@ -84,7 +84,11 @@ final class FinalPublisher {
 
     /** Takes a finished answer, in the form of {@link Finals#encode}. A later {@link #poll} shows it, or has it made again. */
     void offer(PendingAnswer pending, Evaluation.Roll roll, List<Store.Change> encoded, Now now) {
-        waiting.add(needOf(roll, pending), new Offer(pending, roll.fleetVersion(), encoded), now);
+        if (roll.fleetVersion() == fleet.version()) {
+            waiting.add(needOf(roll, pending), new Offer(pending, encoded), now);
+        } else {
+            pending.touch();
+        }
     }
 
     /**
@@ -92,7 +96,8 @@ final class FinalPublisher {
      * again when they may. The writer syncs the last part, and calls {@link #show}.
      */
     boolean mayStore(PendingAnswer pending, Evaluation.Roll roll, Now now) {
-        boolean mayStore = isCurrent(pending, roll.fleetVersion()) && isClaimed(needOf(roll, pending));
+        boolean mayStore =
+                roll.fleetVersion() == fleet.version() && !isBlocked(pending) && isClaimed(needOf(roll, pending));
         if (!mayStore) {
             offer(pending, roll, List.of(), now);
         }
@@ -103,7 +108,7 @@ final class FinalPublisher {
     void poll(Now now) {
         for (Offer offer : waiting.take(this::isClaimed)) {
             PendingAnswer pending = offer.pending();
-            if (pending.isOpen() && !offer.encoded().isEmpty() && isCurrent(pending, offer.fleetVersion())) {
+            if (pending.isOpen() && !offer.encoded().isEmpty() && !isBlocked(pending)) {
                 finals.put(pending.window(), offer.encoded());
                 stored.add(pending);
             } else {
@@ -136,10 +141,6 @@ final class FinalPublisher {
     /** Whether something other than its claim keeps the window from becoming final. That can begin at any time. */
     boolean isBlocked(PendingAnswer pending) {
         return fleet.isDraft() || !isSureOfFleet || !changed.isFree(pending) || isDisputed(pending);
-    }
-
-    private boolean isCurrent(PendingAnswer pending, long fleetVersion) {
-        return fleetVersion == fleet.version() && !isBlocked(pending);
     }
 
     /** The witnesses rule out a second history of a site's log. They are asked at the same time as the voters. */

@@ -22,7 +22,7 @@ final class WaitingFinals {
     record Need(List<String> sites, long windowEnd) {}
 
     /** @param encoded empty if the answer is not kept, and has to be made again */
-    record Offer(PendingAnswer pending, long fleetVersion, List<Store.Change> encoded) {}
+    record Offer(PendingAnswer pending, List<Store.Change> encoded) {}
 
     private record Arrival(PendingAnswer pending, Need need, long at) {}
 
@@ -53,9 +53,7 @@ final class WaitingFinals {
         while (!arrivals.isEmpty() && now.since(arrivals.element().at) >= OVERDUE_MILLIS) {
             Arrival late = arrivals.remove();
             if (byNeed.get(late.need) instanceof Map<PendingAnswer, Offer> offers
-                    && offers.computeIfPresent(
-                                    late.pending, (pending, offer) -> new Offer(pending, offer.fleetVersion, List.of()))
-                            != null) {
+                    && offers.computeIfPresent(late.pending, (pending, _) -> new Offer(pending, List.of())) != null) {
                 late.pending.setClaimOverdue(true);
                 late.pending.touch();
             }

@@ -12,6 +12,7 @@ import skycube.hub.claims.ClaimSender;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.Links;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
 import skycube.wire.SchemaFormat;
 import skycube.wire.TopologyRefusedException;
@@ -19,7 +20,7 @@ import skycube.wire.TopologyRefusedException;
 /** The version of the fleet that this hub goes by. It stores each new one, and brings the hub's parts in line with it. */
 public final class ActiveFleet {
     private static final Logger LOG = LoggerFactory.getLogger(ActiveFleet.class);
-    private static final byte[] KEY = {'F'};
+    private static final byte[] KEY = StoreTable.FLEET.prefix();
 
     private static final String NO_MEMBER =
             "a place in the fleet, which does not list this hub; if it is to serve, restart the fleet's hub with a topology that adds it";

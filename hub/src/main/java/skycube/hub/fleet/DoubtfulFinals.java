@@ -6,6 +6,7 @@ import java.util.Optional;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 
 /**
  * The windows of which a removed hub may have given other finals than the cluster has.
@@ -14,7 +15,7 @@ import skycube.hub.model.Store;
  * @param upTo when the hub learnt of its removal, and stopped answering
  */
 record DoubtfulFinals(long after, long upTo) {
-    private static final byte[] KEY = {'D'};
+    private static final byte[] KEY = StoreTable.DOUBTFUL_FINALS.prefix();
 
     static Optional<DoubtfulFinals> read(Store store) {
         return Optional.ofNullable(store.get(KEY))

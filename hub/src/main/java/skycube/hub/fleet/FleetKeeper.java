@@ -18,6 +18,7 @@ import skycube.hub.ledger.KnownLog;
 import skycube.hub.links.Links;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.TopologyRefusedException;
@@ -25,11 +26,11 @@ import skycube.wire.TopologyRefusedException;
 /** Founds a new cluster's fleet, and turns an edited topology file and an operator's commands into changes of it. */
 public final class FleetKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(FleetKeeper.class);
-    private static final byte[] LAST_FILE_KEY = {'T'};
+    private static final byte[] LAST_FILE_KEY = StoreTable.LAST_TOPOLOGY.prefix();
     private static final String HOW_TO_ASK =
             ". If you do want the file's values, restart this hub once with the fleet's, and then with the file's";
 
-    /** Each loss changes the fleet and rewrites all boards, so further ones wait, unless an operator accepts them at a hub. */
+    /** Each loss changes the fleet and rewrites the totals of all open windows, so further ones wait, unless an operator accepts them at a hub. */
     private static final int MAX_DECLARED_LOSSES_PER_HOUR = 6;
 
     private final String self;
