@@ -13,9 +13,6 @@ import skycube.wire.vote.Proto;
 
 /** The part of {@link ControlMessages} that is about {@link LogTrail}s. */
 final class TrailFormat {
-    /** In slices. The most steps of this size still add up to a time. */
-    private static final long LONGEST_STEP = 1L << 44;
-
     private TrailFormat() {}
 
     static List<Proto.SiteTrail> toProto(SortedMap<String, LogTrail> bySite) {
@@ -71,7 +68,7 @@ final class TrailFormat {
         var times = new ArrayList<Long>();
         long time = 0;
         for (long step : in.getStepsList()) {
-            if (step <= 0 || step > LONGEST_STEP) {
+            if (step <= 0 || step > LogMark.LAST_SLICE - time / Span.SLICE_MILLIS) {
                 throw new CorruptException("the marks of a trail are " + step + " slices apart");
             }
             time += step * Span.SLICE_MILLIS;

@@ -1,5 +1,7 @@
 package skycube.hub.claims;
 
+import static java.util.Comparator.comparing;
+import java.time.Duration;
 import static java.util.Comparator.comparingLong;
 
 import java.util.Collection;
@@ -15,6 +17,8 @@ final class WantedClaims {
     /** Any further sites that are behind are claimed as far as the others. */
     private static final int NAMED_SITES = 5;
 
+    private static final long RECENT_WRITE_OFF_MILLIS = Duration.ofDays(7).toMillis();
+
     private final Map<String, Long> bySite = new HashMap<>();
     private long end = Frontier.NEVER;
 
@@ -27,11 +31,17 @@ final class WantedClaims {
     Frontier frontierUnder(Fleet fleet) {
         var behind = new TreeMap<String, Long>();
         fleet.sites().stream()
-                .filter(site -> site.writeOff().isEmpty() && site.since() < end && endOf(site) < site.until())
-                .sorted(comparingLong(this::endOf))
+                .filter(site -> site.since() < end && endOf(site) < site.until())
+                .filter(site -> site.writeOff().map(off -> mayMoveEarlier(off, site)).orElse(true))
+                .sorted(comparing((FleetSite site) -> site.writeOff().isPresent()).thenComparingLong(this::endOf))
                 .limit(NAMED_SITES)
                 .forEach(site -> behind.put(site.name(), endOf(site)));
         return new Frontier(end, behind);
+    }
+
+    /** An operator moves a write-off earlier if windows before it still wait. Those must not count as claimed by then. */
+    private boolean mayMoveEarlier(FleetSite.WriteOff off, FleetSite site) {
+        return endOf(site) < off.from() && end - off.agreedBy() < RECENT_WRITE_OFF_MILLIS;
     }
 
     /** A site counts as claimed up to its {@code since}, because no earlier window has it. */

@@ -36,7 +36,7 @@ import skycube.wire.Messages;
 class DataLossTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
 
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
 
     @BeforeEach
     void putQuery() {
@@ -195,8 +195,11 @@ class DataLossTest {
         assertThat(status(WEST).finalsInDoubt()).isEmpty();
     }
 
+    /** Two sites are too few to witness each other's logs. */
     @Test
     void finalsThatDifferAfterASnapshotAreReportedByBothHubsAndEmptyingOneMakesThemEqual() {
+        hubs = new TwoHubs(Seams.UNTOUCHED, 2);
+        putQuery();
         Answer atEast = restoreWhileBothHubsAreDown(false);
         assertThat(answer(WEST, 30).isFinal()).isTrue();
         assertThat(answer(WEST, 30).sites()).isNotEqualTo(atEast.sites());

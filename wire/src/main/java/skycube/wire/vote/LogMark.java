@@ -6,6 +6,9 @@ package skycube.wire.vote;
  * restored snapshot, and not against a site that lies about its own log.
  */
 public record LogMark(long sealedBefore, int digest) {
+    /** No seal is later than this, in slices. */
+    public static final long LAST_SLICE = 1L << 44;
+
     /** That of a log before its first seal. */
     public static final LogMark NONE = new LogMark(0, 0);
 }

@@ -42,6 +42,9 @@ public final class FleetJudge {
     /** A hub reads the time from the sites' reports, and rounds it up to a seal. */
     private static final long CLOCK_SLACK_MILLIS = 5_000;
 
+    /** One that a claim counts, and five that it names as behind. */
+    private static final int MOST_SITES_IN_A_CLAIM = 6;
+
     private static final long PULSE_MILLIS = 4_500;
     private static final long LONG_ABSENCE_MILLIS = 10_000;
 
@@ -221,7 +224,7 @@ public final class FleetJudge {
         return doubts.mayLackFinals(hub, LONG_ABSENCE_MILLIS);
     }
 
-    /** Only an override gives up a window that the site had not even sealed. */
+    /** Only an override, or a claim that has no room to name the site, gives up a window that the site had not even sealed. */
     private boolean hasWithdrawnRecords(FleetSite site, Span window) {
         boolean wasSealed = histories.stream()
                 .filter(history -> history.name().equals(site.name()))
@@ -231,7 +234,7 @@ public final class FleetJudge {
                         .anyMatch(off -> off.site().equals(site.name())
                                 && window.end() > off.from()
                                 && window.end() <= off.agreedAt() + CLOCK_SLACK_MILLIS
-                                && (wasSealed || off.mayBeOverride()))
+                                && (wasSealed || off.mayBeOverride() || histories.size() > MOST_SITES_IN_A_CLAIM))
                 || site.losses().stream()
                         .anyMatch(loss -> window.end() > loss.from() && window.end() <= loss.agreedBy());
     }
