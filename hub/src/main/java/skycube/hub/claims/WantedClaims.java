@@ -1,9 +1,8 @@
 package skycube.hub.claims;
 
 import static java.util.Comparator.comparing;
-import java.time.Duration;
-import static java.util.Comparator.comparingLong;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,8 +31,10 @@ final class WantedClaims {
         var behind = new TreeMap<String, Long>();
         fleet.sites().stream()
                 .filter(site -> site.since() < end && endOf(site) < site.until())
-                .filter(site -> site.writeOff().map(off -> mayMoveEarlier(off, site)).orElse(true))
-                .sorted(comparing((FleetSite site) -> site.writeOff().isPresent()).thenComparingLong(this::endOf))
+                .filter(site ->
+                        site.writeOff().map(off -> mayMoveEarlier(off, site)).orElse(true))
+                .sorted(comparing((FleetSite site) -> site.writeOff().isPresent())
+                        .thenComparingLong(this::endOf))
                 .limit(NAMED_SITES)
                 .forEach(site -> behind.put(site.name(), endOf(site)));
         return new Frontier(end, behind);

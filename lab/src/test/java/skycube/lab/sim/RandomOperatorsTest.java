@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class RandomOperatorsTest {
     /** Later seeds that have caught a bug; journal/simulator.md says which. */
     private static final long[] PAST_FINDS = {
-        118, 145, 175, 232, 357, 528, 665, 892, 989, 2629, 6451, 7793, 20251, 30399, 100234
+        118, 145, 175, 232, 357, 528, 665, 892, 989, 2629, 6451, 7793, 20251, 30399, 100029, 100234, 200054, 200083,
+        200106, 200200
     };
 
     /** The same for {@code --slips}. */
@@ -24,6 +25,7 @@ class RandomOperatorsTest {
                         LongStream.rangeClosed(5_001, 5_040),
                         LongStream.rangeClosed(20_001, 20_020),
                         LongStream.rangeClosed(100_001, 100_015),
+                        LongStream.rangeClosed(200_001, 200_035),
                         LongStream.of(PAST_FINDS))
                 .flatMapToLong(seeds -> seeds)
                 .mapToObj(Scenario::operated);

@@ -27,7 +27,7 @@ import skycube.lab.sim.world.World;
  * Shows why finals wait after a power cut. West stops at 20 s and east at 45 s. In one past, s1 loses power at 22 s. In
  * the other, its disks are snapshotted at 22 s, it runs until 45 s, and the snapshots are put back. Then the sites and west
  * start, and east stays away. After the restore any final that west can make differs from east's, and it cannot
- * tell that from the power cut.
+ * tell that from the power cut. There are two sites, since with more east could make no final with s1 alone.
  */
 class SnapshotOrPowerCutTest {
     private static final long WINDOW = at(30);
@@ -109,7 +109,7 @@ class SnapshotOrPowerCutTest {
 
     private static World newWorld() {
         return new World(
-                Scenario.calm(new Load(0, 3, 0, false, 45)).layout(),
+                new Scenario(0, 2, new Load(0, 3, 0, false, 45), 64 << 20, List.of(), List.of(), List.of()).layout(),
                 64 << 20,
                 new SplittableRandom(1),
                 Seams.UNTOUCHED);
