@@ -22,6 +22,7 @@ import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.site.uplink.Uplink;
 import skycube.testing.KnownBug;
 import skycube.wire.Message;
 import skycube.wire.VoteReply;
@@ -87,7 +88,13 @@ class LogWitnessesTest {
     /** Machines that resume from their memory begin no new epoch, and two sites are too few for witnesses. */
     @Test
     void aHubNoticesAForkWithinOneEpochByItself() {
-        TwoHubs hubs = start(FleetBug.A_SITE_HIDES_ITS_NEW_EPOCHS, 2);
+        var inOneEpoch = new Seams() {
+            @Override
+            public Uplink.Parts uplink(Uplink.Parts parts) {
+                return FleetBug.inOneEpoch(parts);
+            }
+        };
+        TwoHubs hubs = start(inOneEpoch, 2);
         SimulatedLog copy = site(hubs).log().copy();
         hubs.runUntil(32);
         hubs.machine(WEST).kill();
