@@ -21,4 +21,7 @@ The state keeps the old nodes' addresses for that.
 **Run.** A log grew by 100 lines a second while its shipper was killed for 60 s, beside another producer. All 12 finals of 10 s were right at both hubs. Open answers showed the other
 producer within 1 s, and finals on the idle log came 3 s after their windows. That is one run, with the cluster on three cores.
 
+Under load, 16,000 lines a second went to a plain and a gzip log, which were rotated and compressed every 13 s. The site rejected one line in 25. The shipper was killed six times for up to 20 s, and the
+site's leader three times. Then the layout changed, and the format was mended 25 s later. All 20 finals equalled the 2,598,912 good lines by their own times, and each of the 108,288 bad ones was kept once.
+
 **Tests.** `LeaseTest`, `ManyLogsTest.theLeaseHoldsTheFinalsWhileTheSiteIsAskedAboutAllLogs`.

@@ -27,6 +27,7 @@ public final class DryRun {
     private long lines;
     private long records;
     private long misfits;
+    private String lastReason = "";
 
     public DryRun(LineFormat format, OutputStream out) {
         this.format = format;
@@ -47,7 +48,8 @@ public final class DryRun {
             var problems = new ArrayList<String>();
             file.damage().ifPresent(why -> problems.add(path + " is damaged, and was read up to this: " + why));
             if (misfits > 0 && misfits >= records) {
-                problems.add("%s: %d lines do not fit the format, and only %d do".formatted(path, misfits, records));
+                problems.add("%s: %d of %d lines do not fit the format: %s"
+                        .formatted(path, misfits, misfits + records, lastReason));
             }
             return problems;
         }
@@ -85,6 +87,7 @@ public final class DryRun {
     }
 
     private void report(Path path, String reason) {
+        lastReason = reason;
         if (++misfits <= MAX_REPORTED_LINES) {
             LOG.warn("{}, line {}: {}", path, lines, reason);
         }

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.follow.Reading;
+import skycube.shipper.refusal.Refusal;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
@@ -132,6 +133,10 @@ final class LeaseKeeper {
     private void note(Courier.Reply reply) {
         if (reply.mayPass()) {
             return;
+        }
+        if (reply.status()
+                == 401) { // An idle shipper would otherwise hold the finals with a token that has been replaced.
+            throw new Refusal(Refusal.By.SITE, "the site refused the lease with " + reply.detail());
         }
         toldMillis = sentThroughMillis;
         long lagMillis = reply.json().path("clock").asLong() - System.currentTimeMillis();

@@ -16,6 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.accounting.OldLines;
+import skycube.shipper.delivery.Batch;
+import skycube.shipper.delivery.Courier;
+import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.files.Compression;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.state.ShipperCheckpoint;
@@ -139,6 +142,23 @@ class LeaseTest extends TimedLogFixture {
         oldLines = OldLines.SEND;
         ship();
         assertEachSavedOnce();
+    }
+
+    @Test
+    void anIdleShipperExitsWhenItsTokenIsRefused() {
+        nodes = List.of(new Courier.Destination() {
+            @Override
+            public Courier.Reply post(Batch batch) {
+                return site.post(batch);
+            }
+
+            @Override
+            public Courier.Reply changeLease(LeaseChange change) {
+                return new Courier.Reply(401, "{}", 0);
+            }
+        });
+
+        assertThatThrownBy(this::ship).hasMessageContaining("refused the lease with 401");
     }
 
     private void spoolAll() throws Exception {

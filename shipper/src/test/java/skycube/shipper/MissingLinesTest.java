@@ -3,6 +3,7 @@ package skycube.shipper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,5 +44,15 @@ class MissingLinesTest extends TimedLogFixture {
         assertThat(logOf(this::ship).contains("have a gap from")).isEqualTo(isDeleted);
 
         assertThat(site.saved).hasSize(isDeleted ? 100 : 700);
+    }
+
+    @Test
+    void aLogThatWasEmptiedDuringAStopIsReportedThoughItHasNoNewLine() throws Exception {
+        serve(log, 0, 5);
+        ship();
+        Files.copy(log, rotated(1));
+        Files.write(log, new byte[0]);
+
+        assertThat(logOf(this::ship)).contains("copytruncate");
     }
 }

@@ -1,5 +1,6 @@
 package skycube.shipper.follow;
 
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.shipper.files.LogFile;
 import skycube.shipper.progress.FileProgress;
 import skycube.shipper.progress.ProgressTable;
 import skycube.shipper.progress.TimeSpan;
@@ -36,7 +38,7 @@ final class MissingLines {
         earlierLogs = known.stream().map(FileProgress::log).collect(Collectors.toSet());
     }
 
-    void afterLook(LogReader.Batch look) {
+    void afterLook(LogReader.Batch look) throws IOException {
         for (LinesRead.Part part : look.lines().parts()) {
             if (known.add(part.text())) {
                 onNewText(part.text());
@@ -46,20 +48,31 @@ final class MissingLines {
             hasCaughtUp = true;
             begunInStop.forEach(this::checkGapBefore);
             begunInStop.clear();
+            for (LogFile file : look.files()) {
+                if (file.isLive()
+                        && file.size() == 0
+                        && table.texts().stream().anyMatch(text -> text.wasWrittenIn(file))) {
+                    reportTruncation(file.listed().log().toString());
+                }
+            }
         }
     }
 
     private void onNewText(FileProgress text) {
         known.retainAll(new HashSet<>(table.texts()));
         if (table.texts().stream().anyMatch(other -> other != text && other.sharesFileWith(text))) {
-            LOG.warn(
-                    "{} was emptied in place, as by copytruncate. Any lines that were written between the copy and the truncation are in no file,"
-                            + " and are not saved. Rotate by renaming instead",
-                    text.log());
+            reportTruncation(text.log());
         }
         if (!hasCaughtUp && earlierLogs.contains(text.log())) {
             begunInStop.add(text);
         }
+    }
+
+    private static void reportTruncation(String log) {
+        LOG.warn(
+                "{} was emptied in place, as by copytruncate. Any lines that were written between the copy and the"
+                        + " truncation are in no file, and are not saved. Rotate by renaming instead",
+                log);
     }
 
     private void checkGapBefore(FileProgress text) {

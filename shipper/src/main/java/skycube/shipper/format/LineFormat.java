@@ -50,11 +50,16 @@ public interface LineFormat {
         if (Lines.isBlank(text)) {
             return new ParsedLine.NoRequest();
         }
-        ParsedLine parsed = parseText(text);
-        return parsed instanceof ParsedLine.Misfit && new String(text, ISO_8859_1).indexOf(0) >= 0
-                ? new ParsedLine.Misfit(
-                        "the line has zero bytes, as after a power cut or in UTF-16. Logs must be UTF-8")
-                : parsed;
+        for (byte each : text) {
+            if (each == 0) {
+                return new ParsedLine.Misfit(
+                        "the line has zero bytes, as after a power cut or in UTF-16. Logs must be UTF-8");
+            }
+            if (each == '\r') {
+                return new ParsedLine.Misfit("the line has a carriage return in it. Lines must end with LF or CRLF");
+            }
+        }
+        return parseText(text);
     }
 
     /** Whether a site might save the line. It saves none without a time, such as a header or a blank line. */

@@ -62,11 +62,14 @@ public final class Lines {
         return longer;
     }
 
-    /** The line without its end, LF or CRLF, and without the byte order mark that may begin a file. */
+    /** The line without its end, LF or CRLF, and without a byte order mark or the zeros of a power cut before it. */
     static byte[] textOf(byte[] line) {
         int mismatch = Arrays.mismatch(line, BYTE_ORDER_MARK);
         int from = mismatch < 0 || mismatch == BYTE_ORDER_MARK.length ? BYTE_ORDER_MARK.length : 0;
         int to = line.length;
+        while (from < to && line[from] == 0) {
+            from++;
+        }
         while (to > from && (line[to - 1] == '\n' || line[to - 1] == '\r')) {
             to--;
         }

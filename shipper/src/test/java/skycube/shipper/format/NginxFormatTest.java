@@ -124,6 +124,15 @@ class NginxFormatTest {
     }
 
     @Test
+    void otherLineEndsAndEncodingsAreNamedAndZerosBeforeALineAreNot() {
+        var endsInAnyText = new NginxFormat(NginxFormat.DEFAULT + " $http_via", Map.of());
+
+        assertThat(convert(endsInAnyText, LINE + " a\rb")).contains("carriage return");
+        assertThat(convert(standard, String.join("\0", LINE.split("")))).contains("UTF-16");
+        assertThat(convert(standard, "\0\0\0" + LINE)).isEqualTo(RECORD);
+    }
+
+    @Test
     void aFormatThatLacksAVariableIsRefusedByName() {
         assertThatThrownBy(() -> new NginxFormat(NginxFormat.DEFAULT.replace(" $request_time", ""), Map.of()))
                 .hasMessage("--log-format: latency_us needs $request_time");
