@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import skycube.postgres.protocol.ArrayParameters;
 import skycube.postgres.protocol.Field;
 import skycube.postgres.protocol.Parameters;
 import skycube.postgres.protocol.Request;
 import skycube.postgres.protocol.SqlState;
+import skycube.postgres.text.ParameterFiller;
 import skycube.postgres.text.Statement;
 
 /** A session's prepared statements, by name. They are kept as text, which takes far less than its tokens. */
@@ -42,15 +44,11 @@ final class PreparedStatements {
                         + " parameters, and was given " + bind.values().size());
             }
             bind.formats().requireFit(parameters);
-            return statement().withParameters((index, isCount) -> {
-                String constant = Parameters.constant(
-                        bind.values().get(index), type(index), bind.formats().isBinary(index));
-                return isCount ? constant.replaceFirst("^(?:CAST)?\\('(\\d+)'(?: AS \\w+)?\\)$", "$1") : constant;
-            });
+            return new ParameterFiller(new Given(bind, types())).apply(statement());
         }
 
         Statement withExamples() {
-            return statement().withParameters((index, isCount) -> isCount ? "1" : Parameters.example(type(index)));
+            return new ParameterFiller(new Examples(types())).apply(statement());
         }
 
         private int type(int index) {
@@ -69,6 +67,43 @@ final class PreparedStatements {
             return OVERHEAD_BYTES
                     + 2L * (parse.statement().length() + parse.sql().length())
                     + 8L * parse.types().size();
+        }
+    }
+
+    private record Given(Request.Bind bind, List<Integer> types) implements ParameterFiller.Constants {
+        @Override
+        public String value(int index) {
+            return Parameters.constant(
+                    bind.values().get(index), types.get(index), bind.formats().isBinary(index));
+        }
+
+        /** A whole number is written bare, as the sites' dialect has it. */
+        @Override
+        public String count(int index) {
+            return value(index).replaceFirst("^(?:CAST)?\\('(\\d+)'(?: AS \\w+)?\\)$", "$1");
+        }
+
+        @Override
+        public List<String> elements(int index) {
+            return ArrayParameters.constants(
+                    bind.values().get(index), bind.formats().isBinary(index));
+        }
+    }
+
+    private record Examples(List<Integer> types) implements ParameterFiller.Constants {
+        @Override
+        public String value(int index) {
+            return Parameters.example(types.get(index));
+        }
+
+        @Override
+        public String count(int index) {
+            return "1";
+        }
+
+        @Override
+        public List<String> elements(int index) {
+            return List.of();
         }
     }
 

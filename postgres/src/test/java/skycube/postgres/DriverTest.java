@@ -92,6 +92,25 @@ class DriverTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"binaryTransfer=false", BINARY})
+    void anArrayIsAListOfValues(String options) throws SQLException {
+        try (var connection = port.connect(options);
+                var statement = connection.prepareStatement(
+                        "SELECT bytes, ? = ANY(?) FROM requests WHERE bytes = ANY(?::bigint[]) AND domain <> ALL(?) AND NOT bytes = ANY(?)")) {
+            String odd = " {a,\\\"b'} ";
+            statement.setString(1, odd);
+            statement.setArray(2, connection.createArrayOf("text", new String[] {"NULL", odd}));
+            statement.setArray(3, connection.createArrayOf("int8", new Long[] {3L, 4L, null, 5L}));
+            statement.setArray(4, connection.createArrayOf("text", new String[] {"d1"}));
+            statement.setArray(5, connection.createArrayOf("int4", new Integer[0]));
+
+            assertThat(lines(statement.executeQuery()))
+                    .map(line -> line.substring(0, 3))
+                    .containsExactly("3|t", "5|t");
+        }
+    }
+
     @Test
     void aCursorGivesEachRowOnceAndALocalSettingEndsWithItsTransaction() throws SQLException {
         try (var connection = port.connect("");

@@ -92,7 +92,10 @@ class FuzzTest {
             case 2 -> message('P', name(), sql(), (short) 1, oid());
             case 3, 4 ->
                 RawClient.join(
-                        message('P', "", "SELECT $1", (short) 1, oid()), bind(""), message('E', "", 0), message('S'));
+                        message('P', "", pick(List.of("SELECT $1", "LIMIT $1", "1 = ANY($1)")), (short) 1, oid()),
+                        bind(""),
+                        message('E', "", 0),
+                        message('S'));
             case 5 -> bind(name());
             case 6 -> message(random.nextBoolean() ? 'D' : 'C', random.nextBoolean() ? 'S' : 'P', name());
             case 7 -> message('E', name(), random.nextInt(-1, 3));
@@ -104,6 +107,12 @@ class FuzzTest {
         byte[] value = new byte[pick(List.of(0, 1, 2, 4, 8, 8, 10, 12, 16))];
         for (int at = 0; at < value.length; at++) {
             value[at] = (byte) (int) pick(List.of(0, 0, 0, 1, 2, 0x7f, 0x80, 0xff, random.nextInt(256)));
+        }
+        if (random.nextInt(4) == 0) {
+            value = random.ints(random.nextInt(8), 0, 7)
+                    .mapToObj(at -> "{},\"\\a ".substring(at, at + 1))
+                    .collect(Collectors.joining("", "{", "}"))
+                    .getBytes(UTF_8);
         }
         return message(
                 'B',

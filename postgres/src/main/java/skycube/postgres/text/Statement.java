@@ -2,16 +2,12 @@ package skycube.postgres.text;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import skycube.postgres.protocol.SqlState;
 
 /** One statement, without its semicolon. */
 public record Statement(List<Token> tokens) {
     public static final Statement EMPTY = new Statement(List.of());
-
-    /** With its parameters filled in. One parameter can stand in many places, so the size of a message does not bound this. */
-    private static final int MAX_CHARACTERS = 1 << 20;
 
     private static final int MAX_PARAMETERS = 65_535;
     private static final Token NOTHING = new Token(Token.Kind.SYMBOL, "", "");
@@ -66,39 +62,13 @@ public record Statement(List<Token> tokens) {
                 .orElse(0);
     }
 
-    /** Whether that place is the count of a LIMIT or an OFFSET. */
-    public boolean isCountOfRows(int place) {
-        return at(place - 1).is("limit") || at(place - 1).is("offset");
-    }
-
-    /** @param constants gives the SQL for a parameter, by its index from 0 and whether it {@link #isCountOfRows} */
-    public Statement withParameters(BiFunction<Integer, Boolean, String> constants) {
-        var filled = new ArrayList<>(tokens);
-        long characters = 0;
-        for (int place = 0; place < tokens.size(); place++) {
-            if (at(place).kind() == Token.Kind.PARAMETER) {
-                filled.set(
-                        place,
-                        at(place)
-                                .replacedBy(
-                                        " " + constants.apply(numberOf(at(place)) - 1, isCountOfRows(place)) + " "));
-                characters += filled.get(place).text().length();
-            }
-            if (characters > MAX_CHARACTERS) {
-                throw SqlState.PROGRAM_LIMIT_EXCEEDED.error(
-                        "with its parameters, the statement has over " + MAX_CHARACTERS + " characters");
-            }
-        }
-        return new Statement(filled);
-    }
-
     public String text() {
         var text = new StringBuilder();
         tokens.forEach(token -> text.append(token.before()).append(token.text()));
         return text.toString();
     }
 
-    private static int numberOf(Token parameter) {
+    static int numberOf(Token parameter) {
         int number = parameter.text().length() > 6
                 ? 0
                 : Integer.parseInt(parameter.text().substring(1));
