@@ -1,5 +1,6 @@
 // The chosen query: follows its stream, keeps its latest windows, and draws them as a chart and a table.
 
+import {writeAddress} from './address.js';
 import {call, pause, queryPath, stream} from './api.js';
 import {drawChart} from './chart.js';
 import {byId, html, show} from './dom.js';
@@ -22,9 +23,10 @@ export const shownQuery = () => view?.query;
 
 export const costOf = query => Object.values(query.bytes_per_minute).reduce((sum, each) => sum + each, 0);
 
-export function followQuery(query, now, search = '') {
+/** @param chosen what the address or an alert has chosen of the selection */
+export function followQuery(query, now, chosen = {}) {
   const slide = millisOf(query.slide);
-  begin(query.name, query.sql, {query, search, earliest: Math.max(query.from, now - now % slide - (WINDOWS - 1) * slide),
+  begin(query.name, query.sql, {query, chosen, earliest: Math.max(query.from, now - now % slide - (WINDOWS - 1) * slide),
     waiting: query.from > now ? `Its first window begins at ${moment(query.from)}.` : 'Waiting for the hub…'});
   updateCost(query);
 }
@@ -33,6 +35,11 @@ export function followQuery(query, now, search = '') {
 export function showLookBack(question, plan) {
   begin('The last minute', question.sql, {question, plan, waiting: 'Asking the sites…'});
   show('answer-about', 'asked once of the sites’ cubes');
+}
+
+export function showNoSuchQuery(name) {
+  show('answer-name', name);
+  show('answer-about', 'There is no query of that name. It may have been removed.');
 }
 
 export function updateCost(query) {
@@ -50,15 +57,14 @@ function begin(name, sql, facts) {
   show('answer-name', name);
   show('answer-sql', sql);
   show('charted');
-  byId('remove').hidden = !view.query;
-  byId('search').value = view.search ?? '';
+  byId('search').value = view.chosen?.search ?? '';
   load(undefined);
 }
 
 /** Rows of one selection must never be shown under the headings of another, so all are dropped and fetched again. */
 function load(selection) {
   view.ending?.abort();
-  view = {...view, selection, answers: new Map(), offset: 0, page: undefined, trouble: undefined, ending: new AbortController()};
+  view = {...view, selection, answers: new Map(), offset: 0, page: undefined, isFetching: false, trouble: undefined, ending: new AbortController()};
   byId('rows').scrollTop = 0;
   redraw();
   keepLoaded(view);
@@ -69,26 +75,25 @@ async function keepLoaded(mine) {
     try {
       mine.plan ??= await call('POST', '/v1/explain', {sql: mine.sql});
       mine.keys = mine.plan.group_columns;
-      mine.selection ??= {...firstSelection(mine.sql, mine.plan), search: mine.search ?? ''};
+      if (mine !== view) return;
+      mine.selection ??= firstSelection(mine.sql, mine.plan, mine.chosen);
+      if (mine.query) writeAddress({query: mine.query.name, ...mine.selection});
       return mine.query ? await follow(mine) : keep(mine, await fetchPage(mine, 0));
     } catch (trouble) {
-      if (mine === view && !await recoverFrom(trouble)) return;
+      if (mine === view && !await recoverFrom(trouble, mine)) return;
     }
   }
 }
 
 /** Returns whether it is worth trying again. */
-async function recoverFrom(trouble) {
-  const isRemoved = view.query && trouble.status === 404 && await call('GET', queryPath(view.query.name))
-    .then(holder => holder.id !== view.query?.id, refusal => refusal.status === 404);
-  if (isRemoved) {
-    view.answers.clear();
-    byId('remove').hidden = true;
-  }
-  view.trouble = isRemoved ? 'this query was removed' : view.query ? `stale: ${trouble.message}` : trouble.message;
-  view.waiting = isRemoved || !view.query ? '' : view.waiting;
+async function recoverFrom(trouble, mine) {
+  const isRemoved = mine.query && trouble.status === 404 && await call('GET', queryPath(mine.query.name))
+    .then(holder => holder.id !== mine.query.id, refusal => refusal.status === 404);
+  const tryAgain = mine.query && !isRemoved;
+  if (isRemoved) Object.assign(mine, {isRemoved, answers: new Map()});
+  mine.trouble = isRemoved ? 'this query was removed' : tryAgain ? `stale: ${trouble.message}` : trouble.message;
+  mine.waiting = tryAgain ? mine.waiting : '';
   redraw();
-  const tryAgain = view.query && !isRemoved;
   await pause(RETRY_MILLIS);
   return tryAgain;
 }
@@ -141,7 +146,6 @@ function choose(choices) {
 }
 
 function select(selection) {
-  view.isFetching = false;
   view.waiting = 'The hub is sorting and searching all rows…';
   load(selection);
 }
@@ -163,7 +167,8 @@ function draw() {
   const toggle = key => choose({series: series.includes(key) ? series.filter(other => other !== key) : [...series, key].slice(-SERIES)});
   byId('newest').hidden = !view.answers.has(view.pinned);
   byId('history').hidden = !view.query || values.length === 0;
-  byId('search').hidden = false;
+  byId('search').hidden = Boolean(view.isRemoved);
+  byId('remove').hidden = !view.query || view.isRemoved;
   if (!byId('history').hidden) {
     drawChart({windows: windows.slice(-WINDOWS), shown, series, keyOf: view.keyOf, column: byId('charted').value, slide: millisOf(view.query.slide),
       onWindow: pinned => choose({pinned, offset: 0})});
@@ -187,8 +192,9 @@ byId('charted').onchange = draw;
 byId('newest').onclick = () => choose({pinned: undefined, offset: 0});
 byId('search').oninput = () => {
   clearTimeout(searching);
-  view.search = byId('search').value;
-  searching = setTimeout(() => select(view.selection && {...view.selection, search: view.search}), SEARCH_AFTER_MILLIS);
+  const search = byId('search').value;
+  view.chosen = {...view.chosen, search};
+  searching = setTimeout(() => select(view.selection && {...view.selection, search}), SEARCH_AFTER_MILLIS);
 };
 byId('remove').onclick = () => {
   if (confirm(`Remove ${view.query.name} and all its answers, for everyone?`)) {

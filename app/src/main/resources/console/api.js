@@ -14,8 +14,9 @@ export const queryPath = name => `/v1/queries/${encodeURIComponent(name)}`;
 
 export const pause = millis => new Promise(resume => setTimeout(resume, millis));
 
-export async function call(method, path, body) {
-  const reply = await request(path, {method, body: JSON.stringify(body), signal: AbortSignal.timeout(PATIENCE_MILLIS)});
+/** @returns {Promise<any>} */
+export async function call(method, path, body, patienceMillis = PATIENCE_MILLIS) {
+  const reply = await request(path, {method, body: JSON.stringify(body), signal: AbortSignal.timeout(patienceMillis)});
   return reply.status === 204 ? null : parse(await reply.text());
 }
 
@@ -23,13 +24,13 @@ export async function call(method, path, body) {
 export async function stream(path, signal, onAnswer) {
   const silence = new AbortController();
   const reply = await request(path, {signal: AbortSignal.any([signal, silence.signal])});
-  const reader = reply.body.pipeThrough(new TextDecoderStream()).getReader();
+  const reader = /** @type {ReadableStream} */ (reply.body).pipeThrough(new TextDecoderStream()).getReader();
   for (let unfinished = ''; ;) {
     const timer = setTimeout(() => silence.abort(), SILENCE_MILLIS);
-    const {value: text, done} = await reader.read().finally(() => clearTimeout(timer));
+    const {value: text, done} = await reader.read().catch(noAnswer).finally(() => clearTimeout(timer));
     if (done) throw new Error('the stream ended');
     const events = (unfinished + text).split('\n\n');
-    unfinished = events.pop();
+    unfinished = events.pop() ?? '';
     for (const event of events.filter(each => each.startsWith('event: answer'))) {
       onAnswer(parse(event.slice(event.indexOf('{'))));
     }
@@ -38,13 +39,18 @@ export async function stream(path, signal, onAnswer) {
 
 async function request(path, options) {
   const headers = {Authorization: `Bearer ${sessionStorage.token}`, 'Content-Type': 'application/json'};
-  const reply = await fetch(path, {...options, headers});
+  const reply = await fetch(path, {...options, headers}).catch(noAnswer);
   if (!reply.ok) throw new Problem(await reply.json());
   return reply;
 }
 
+/** The browser's own words for a timeout or a broken connection say nothing to an operator. */
+function noAnswer(cause) {
+  return Promise.reject(new Error('the hub does not answer', {cause}));
+}
+
 /** A day's bytes can pass 2^53, beyond which a plain parse would show an exact sum with wrong digits. */
 function parse(text) {
-  const keepDigits = (_, cell, context) => /^-?\d{16,}$/.test(context?.source) ? BigInt(context.source) : cell;
+  const keepDigits = (_, cell, context = {source: ''}) => /^-?\d{16,}$/.test(context.source) ? BigInt(context.source) : cell;
   return JSON.parse(text, /[:,[]-?\d{16}/.test(text) ? keepDigits : undefined);
 }

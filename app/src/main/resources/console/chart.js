@@ -50,7 +50,7 @@ function scaleOf(values) {
   const least = Math.min(0, ...values);
   const span = Math.max(0, ...values) - least || 1;
   const power = 10 ** Math.floor(Math.log10(span / 5));
-  const stride = [1, 2, 5, 10].map(factor => factor * power).find(each => span / each <= 5);
+  const stride = [1, 2, 5, 10].map(factor => factor * power).find(each => span / each <= 5) ?? 10 * power;
   const [from, to] = [Math.floor(least / stride), Math.ceil((least + span) / stride)];
   const share = number => Math.min(1, Math.max(0, (number / stride - from) / (to - from)));
   return {

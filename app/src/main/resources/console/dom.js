@@ -1,5 +1,6 @@
 // The only way in which anything reaches the page: as text nodes and attributes, never as markup.
 
+/** @returns {any} an element that index.html has */
 export const byId = id => document.getElementById(id);
 
 export const html = (tag, attributes, ...children) => fill(document.createElement(tag), attributes, children);

@@ -9,7 +9,10 @@ const CHECK_AFTER_MILLIS = 250;
 const SEALED_MILLIS = 10_000;
 const SLICE_MILLIS = 5_000;
 const NAMES_SHOWN = 3;
+/** A slash or a percent sign would break the URL before the hub could say what is wrong. */
+const NAME = /^[A-Za-z0-9][\w.-]{0,62}$/;
 
+/** @returns {[name: string, needs: string[], sql: string][]} */
 const examples = table => [
   ['top_sections', ['section', 'bytes'], `SELECT section, sum(bytes) AS total\nFROM ${table}\nGROUP BY section\nORDER BY total DESC\nLIMIT 10`],
   ['failing_domains', ['domain', 'status'],
@@ -33,6 +36,7 @@ export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
   byId('sql').oninput = onEdit;
   byId('editor').onsubmit = event => {
     event.preventDefault();
+    if (!NAME.test(byId('name').value)) return showError(new Error('A name is 1 to 63 letters, digits, “_”, “.” or “-”, and begins with a letter or a digit.'));
     press('add', async sql => onAdded(await call('PUT', queryPath(byId('name').value), {sql, window: byId('window').value, live: byId('live').value})));
   };
   byId('look-back').onclick = () => press('look-back', async sql => {
@@ -66,10 +70,12 @@ function cost({sites, shared_with: sharers, view_bytes_per_minute: perMinute}) {
     return `Needs a new view at ${counted(sites.length, 'site')}. Its bytes are measured once it runs; LIMIT, HAVING and “bounded” all save some.`;
   }
   const others = sharers.length > NAMES_SHOWN ? ` and ${sharers.length - NAMES_SHOWN} more` : '';
-  return `Shares the view of ${sharers.slice(0, NAMES_SHOWN).join(', ')}${others}, which costs ${bytes(perMinute ?? 0)} a minute on the links now.`;
+  const names = sharers.slice(0, NAMES_SHOWN).map(name => name === '~look-back' ? 'a one-time question' : name);
+  return `Shares the view of ${names.join(', ')}${others}, which costs ${bytes(perMinute ?? 0)} a minute on the links now.`;
 }
 
-function showError({message, line, column}) {
+/** @param {{message: string, line?: number, column?: number}} trouble */
+function showError({message, line, column = 1}) {
   show('verdict', html('span', {class: 'error'}, message));
   if (line) {
     const at = text().split('\n').slice(0, line - 1).reduce((sum, each) => sum + each.length + 1, column - 1);

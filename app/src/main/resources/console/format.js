@@ -10,7 +10,7 @@ export const compact = new Intl.NumberFormat('en', {notation: 'compact', maximum
 /** Characters that are invisible, or that reorder their neighbours, are spelled out. */
 export function value(cell, rounding = nearest) {
   if (typeof cell === 'string') {
-    return cell.replace(/[\p{Cc}\p{Cf}]/gu, found => `\\u${found.codePointAt(0).toString(16).padStart(4, '0')}`);
+    return cell.replace(/[\p{Cc}\p{Cf}]/gu, found => `\\u${Number(found.codePointAt(0)).toString(16).padStart(4, '0')}`);
   }
   if (cell === null) return 'null';
   return typeof cell === 'bigint' || Number.isInteger(cell) ? cell.toLocaleString('en') : rounding.format(cell);

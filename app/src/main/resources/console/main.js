@@ -1,14 +1,17 @@
 // Signs in, and keeps the hub's status and its list of queries up to date.
 
+import {readAddress} from './address.js';
 import {showAlerts} from './alerts.js';
 import {call, pause} from './api.js';
 import {byId, html, show} from './dom.js';
 import {openEditor} from './editor.js';
 import {bytes, counted} from './format.js';
-import {costOf, followQuery, showLookBack, shownQuery, updateCost} from './answer.js';
+import {costOf, followQuery, showLookBack, showNoSuchQuery, shownQuery, updateCost} from './answer.js';
 import {showSites} from './sites.js';
 
 const STATUS_EVERY_MILLIS = 1_000;
+/** A hub gives its status within a second, whatever else it is doing. */
+const STATUS_PATIENCE_MILLIS = 4_000;
 const QUERIES_EVERY_MILLIS = 5_000;
 
 let queries = [];
@@ -22,9 +25,9 @@ function takeLink() {
     sessionStorage.clear();
     sessionStorage.token = link.get('token');
     if (link.has('demo')) sessionStorage.demo = link.get('demo');
-    history.replaceState(null, '', location.pathname);
+    ['token', 'demo'].forEach(secret => link.delete(secret));
+    history.replaceState(null, '', `${location.pathname}#${link}`);
   }
-  return link.get('query');
 }
 
 function signIn(token, error = '') {
@@ -42,8 +45,8 @@ async function repeat(everyMillis, task) {
 }
 
 async function refreshStatus() {
-  const status = await call('GET', '/v1/status').catch(trouble => {
-    warn('The hub does not answer. What is shown is stale.');
+  const status = await call('GET', '/v1/status', undefined, STATUS_PATIENCE_MILLIS).catch(trouble => {
+    warn(`What is shown is stale: ${trouble.message}`);
     throw trouble;
   });
   hubAhead = status.time - Date.now();
@@ -51,21 +54,25 @@ async function refreshStatus() {
     : status.peer && !status.peer_reachable ? `Hub ${status.peer} is out of reach` : '');
   show('hub', `hub ${status.hub} · ${counted(status.queries, 'query', 'queries')} on ${counted(status.views, 'view')} · times are UTC`);
   show('sign-out', `Sign out ${status.you}`);
-  if (document.querySelector('main').hidden) {
-    document.querySelector('main').hidden = byId('sign-out').hidden = false;
+  if (byId('main').hidden) {
+    byId('main').hidden = false;
     openEditor(status, {hubTime, onAdded, onLookBack});
   }
   await Promise.all([showSites(status.sites), showAlerts(status, openAlert)]);
 }
 
-/** Opens the rule's answer, narrowed to the rows that have the alert's most telling group value. */
+/**
+ * Opens the rule's answer, narrowed to the rows that have the alert's longest group value.
+ *
+ * @param {Record<string, string>} alertLabels
+ */
 async function openAlert({alertname, ...labels}) {
   if (!queries.some(query => query.name === alertname)) await refreshQueries();
   const query = queries.find(known => known.name === alertname);
   if (!query) return;
   const group = Object.entries(labels).filter(([name]) => !Object.hasOwn(query.alert?.labels ?? {}, name));
   // A long value was cut, and ends in a digest.
-  select(query, group.map(([, text]) => text.replace(/…[0-9a-f]{16}$/, '')).toSorted((a, b) => b.length - a.length)[0]);
+  select(query, {search: group.map(([, text]) => text.replace(/…[0-9a-f]{16}$/, '')).toSorted((a, b) => b.length - a.length)[0]});
 }
 
 function warn(text) {
@@ -73,23 +80,26 @@ function warn(text) {
   byId('trouble').hidden = !text;
 }
 
-async function refreshQueries(wanted) {
+async function refreshQueries() {
   ({queries} = await call('GET', '/v1/queries'));
   queries.forEach(updateCost);
-  const first = queries.find(query => query.name === wanted) ?? queries[0];
-  if (first && !byId('answer-sql').textContent) select(first);
+  if (!byId('answer-sql').textContent) {
+    const address = readAddress();
+    const first = address ? queries.find(query => query.name === address.query) : queries[0];
+    if (first) select(first, address);
+    else if (address) showNoSuchQuery(address.query);
+  }
   listQueries();
 }
 
 function listQueries() {
-  const matching = queries.filter(query => query.name.includes(byId('query-filter').value));
-  show('queries', matching.map(query => html('button', {'aria-current': query.id === shownQuery()?.id, click: () => select(query)},
+  const matching = queries.filter(query => query.name.toLowerCase().includes(byId('query-filter').value.toLowerCase()));
+  show('queries', matching.map(query => html('button', {id: `query-${query.id}`, 'aria-current': query.id === shownQuery()?.id, click: () => select(query)},
     html('span', {}, query.name), html('span', {class: 'quiet'}, `${bytes(costOf(query))}/min`))));
 }
 
-function select(query, search) {
-  history.replaceState(null, '', `#query=${encodeURIComponent(query.name)}`);
-  followQuery(query, hubTime(), search);
+function select(query, chosen) {
+  followQuery(query, hubTime(), chosen);
   listQueries();
 }
 
@@ -103,17 +113,19 @@ function onLookBack(question, plan) {
   listQueries();
 }
 
-const wanted = takeLink();
+takeLink();
 byId('sign-out').onclick = () => signIn('');
 byId('query-filter').oninput = listQueries;
 byId('sign-in').onsubmit = event => {
   event.preventDefault();
-  signIn(byId('token').value.trim());
+  // Chat programs put quotes around what is pasted, and no header may hold curly ones.
+  signIn(byId('token').value.replace(/[^!-~]|["'`]/g, ''));
 };
 addEventListener('hashchange', () => location.reload());
 if (sessionStorage.token) {
+  byId('sign-out').hidden = false;
   repeat(STATUS_EVERY_MILLIS, refreshStatus);
-  repeat(QUERIES_EVERY_MILLIS, () => refreshQueries(wanted));
+  repeat(QUERIES_EVERY_MILLIS, refreshQueries);
 } else {
   byId('sign-in').hidden = false;
   show('sign-in-error', sessionStorage.error);

@@ -19,12 +19,14 @@ export const MAX_OFFSET = 100_000;
  *
  * @param {string} sql
  * @param {Plan} plan
+ * @param {Partial<Selection>} [chosen] what an address asks for instead
  * @returns {Selection}
  */
-export function firstSelection(sql, plan) {
+export function firstSelection(sql, plan, {sort: column = '', descending = false, search = ''} = {}) {
+  if (plan.columns.includes(column)) return {sort: column, descending, search};
   const isOrdered = /\border\s+by\b(?![^(]*\))/i.test(sql);
-  const sort = isOrdered ? '' : plan.columns.find(column => !plan.group_columns.includes(column)) ?? '';
-  return {sort, descending: sort !== '', search: ''};
+  const sort = isOrdered ? '' : plan.columns.find(each => !plan.group_columns.includes(each)) ?? '';
+  return {sort, descending: sort !== '', search};
 }
 
 /**

@@ -64,7 +64,7 @@ function rollups(answer, keys) {
 }
 
 /** `unlisted` bounds only the rows that are on no page, and must not be read as a bound on the other pages. */
-function rest({rows, row_count: count, unlisted}, {sort, descending, search} = {}, offset) {
+function rest({rows, row_count: count, unlisted}, {sort = '', descending = false, search = ''} = {}, offset) {
   const all = `${counted(count, 'row')}${search ? ` with “${value(search)}”` : ''}`;
   const order = sort ? `, all sorted by ${sort}, ${descending ? 'descending' : 'ascending'}` : '';
   const bounds = Object.entries(unlisted ?? {}).map(([column, ends]) => `${column} ${range(ends)}`);
@@ -81,13 +81,20 @@ function pageButtons({row_count: count}, offset, onOffset) {
   return (offset > 0 || count > PAGE_ROWS) && [button('previous', 'Previous', offset - PAGE_ROWS), button('next', 'Next', offset + PAGE_ROWS)];
 }
 
-/** @param firstRank of the first row; without it, the table has no ranks */
-function table(columns, rows, isKey, {selection, onColumn, rowAttributes = () => ({}), firstRank}) {
+/**
+ * @typedef {object} TableOptions
+ * @property {import('./selection.js').Selection} [selection]
+ * @property {(column: string) => void} [onColumn]
+ * @property {(row: object) => object} [rowAttributes]
+ * @property {number} [firstRank] of the first row; without it, the table has no ranks
+ */
+
+function table(columns, rows, isKey, /** @type {TableOptions} */ {selection, onColumn, rowAttributes = () => ({}), firstRank = 0}) {
   const heading = column => {
-    const order = column === selection?.sort && (selection.descending ? 'descending' : 'ascending');
+    const order = selection && column === selection.sort && (selection.descending ? 'descending' : 'ascending');
     return html('th', {class: classes(!isKey(column) && 'number'), 'data-column': column, ...order && {'aria-sort': order},
       ...onColumn && {id: `sort-${columns.indexOf(column)}`, tabindex: 0, ...pressed(() => onColumn(column))}},
-    column, order && (selection.descending ? ' ↓' : ' ↑'));
+    column, order && (order === 'descending' ? ' ↓' : ' ↑'));
   };
   const cell = (row, column) => {
     const bounds = Object.hasOwn(row._bounds ?? {}, column) && row._bounds[column];
@@ -96,5 +103,5 @@ function table(columns, rows, isKey, {selection, onColumn, rowAttributes = () =>
   };
   return html('table', {class: classes(firstRank && 'ranked')}, html('thead', {}, html('tr', {}, columns.map(heading))),
     html('tbody', {}, rows.map((row, place) =>
-      html('tr', {...rowAttributes(row), ...firstRank && {'data-rank': value(firstRank + place)}}, columns.map(column => cell(row, column))))));
+      html('tr', {...rowAttributes(row), ...firstRank > 0 && {'data-rank': value(firstRank + place)}}, columns.map(column => cell(row, column))))));
 }

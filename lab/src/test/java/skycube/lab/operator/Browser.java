@@ -79,6 +79,10 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
         new Actions(driver).sendKeys(Keys.ENTER).perform();
     }
 
+    int top(String id) {
+        return driver.findElement(By.id(id)).getRect().getY();
+    }
+
     void type(String id, String text) {
         WebElement field = driver.findElement(By.id(id));
         field.clear();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Dimension;
 import skycube.app.security.Secrets;
 
 abstract class ConsoleChecks {
@@ -34,7 +35,7 @@ abstract class ConsoleChecks {
             browser.await("#sign-in-error", "not an operator");
             assertThat(browser.texts(".site, #queries button")).isEmpty();
 
-            browser.type("token", stage.hub("west").token() + "\n");
+            browser.type("token", "“" + stage.hub("west").token() + "”\n");
 
             browser.await("#hub", "hub west");
         }
@@ -52,15 +53,24 @@ abstract class ConsoleChecks {
             browser.await("#verdict", "Shares the view of " + Stage.QUERY);
 
             browser.type("sql", "SELECT site, max(bytes) AS largest FROM requests GROUP BY site");
+            browser.type("name", "a/b");
+            browser.click("#add");
+            browser.await("#verdict .error", "A name is");
             browser.type("name", "largest");
             browser.type("window", "5s");
             browser.click("#add");
             browser.await("#answer-name", "largest");
             browser.await("#rows tr", "s11,000");
+            assertThat(browser.texts("#verdict .error")).isEmpty();
 
             browser.click("#remove");
             browser.driver().switchTo().alert().accept();
             browser.await("#state", "removed");
+            assertThat(browser.texts("#rows td")).isEmpty();
+            browser.driver().navigate().refresh();
+            browser.await("#answer-about", "no query of that name");
+            browser.driver().navigate().back();
+            browser.await("#answer-name", Stage.QUERY);
             assertThat(browser.complaints()).isEmpty();
         }
     }
@@ -110,6 +120,27 @@ abstract class ConsoleChecks {
                     .startsWith("2 of 3 reporting")
                     .endsWith("missing: c · less detail for the costliest queries: a, b");
             assertThat(browser.texts(".site.degraded .word")).containsOnly("coarser groups, small groups later");
+        }
+    }
+
+    @Test
+    void aOneTimeAnswerIsSortedByTheHubAndOnAPhoneLiesAboveTheEditor() throws Exception {
+        try (Browser browser = signedIn()) {
+            browser.driver().manage().window().setSize(new Dimension(420, 1_000));
+            browser.await("#verdict", "new view at 2 sites");
+            browser.type("sql", "SELECT site, count(*) AS n FROM requests GROUP BY site");
+            browser.click("#look-back");
+            browser.await("#rest", "2 rows, all sorted by n, descending");
+
+            browser.pressEnterOn("th[data-column=site]");
+            browser.await("#rest", "all sorted by site, ascending");
+            browser.pressEnterOn("th[data-column=site]");
+            browser.await("#rest", "all sorted by site, descending");
+
+            assertThat(browser.texts("#rows td:first-child")).containsExactly("s1", "s0");
+            assertThat(browser.top("answer")).isLessThan(browser.top("editor"));
+            browser.picture("phone");
+            assertThat(browser.complaints()).isEmpty();
         }
     }
 

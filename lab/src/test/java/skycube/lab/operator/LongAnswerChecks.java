@@ -35,6 +35,8 @@ abstract class LongAnswerChecks {
 
             browser.type("search", "D249");
             browser.await("#rest", "10 rows with “D249”");
+            browser.driver().navigate().refresh();
+            browser.await("#rest", "10 rows with “D249”, all sorted by domain, ascending");
             assertThat(browser.complaints()).isEmpty();
         }
         String shown = stage.run("query", "show", "many", "--at=" + start, "--sort=errors", "--desc", "--limit=1")
