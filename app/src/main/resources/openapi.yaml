@@ -249,7 +249,8 @@ paths:
   /v1/explain:
     post:
       tags: [hub]
-      summary: Check a definition and say what it would cost, without adding it
+      summary: Check a definition and say what would run where, without adding it
+      description: With `"once":true`, `from` or `to` in the body, it checks the text as a one-time question.
       requestBody: {$ref: "#/components/requestBodies/Definition"}
       responses:
         "200":
@@ -267,6 +268,47 @@ paths:
                   group_columns: {$ref: "#/components/schemas/Names"}
                   sites: {$ref: "#/components/schemas/Names"}
                   shared_with: {$ref: "#/components/schemas/Names"}
+                  column_types: {$ref: "#/components/schemas/Names"}
+                  at_sites:
+                    type: array
+                    items:
+                      type: object
+                      properties: {table: {type: string}, sql: {type: string}, view: {type: string}, sites: {$ref: "#/components/schemas/Names"}}
+                  at_hub: {type: [string, "null"], description: The SQL over the parts' tables. Null if the only part is the whole query.}
+                  warnings: {$ref: "#/components/schemas/Names"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/lookups:
+    get:
+      tags: [hub]
+      summary: List the lookups
+      responses:
+        "200":
+          description: In the order of their names.
+          content:
+            application/json:
+              schema: {type: object, required: [lookups], properties: {lookups: {type: array, items: {$ref: "#/components/schemas/Lookup"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/lookups/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    put:
+      tags: [hub]
+      summary: Add or replace a table that queries can join
+      requestBody: {required: true, description: "CSV with a header, in UTF-8, up to 16 MiB.", content: {text/csv: {}}}
+      responses:
+        "200": {description: It has replaced another., content: {application/json: {schema: {$ref: "#/components/schemas/Lookup"}}}}
+        "201": {description: It is new., content: {application/json: {schema: {$ref: "#/components/schemas/Lookup"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      tags: [hub]
+      summary: Download a lookup
+      responses:
+        "200": {description: The file as it was uploaded., content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [hub]
+      summary: Delete a lookup. Standing queries keep their versions
+      responses:
+        "204": {description: It is deleted.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sql:
     post:
@@ -285,11 +327,11 @@ paths:
           application/json:
             schema:
               type: object
-              required: [sql, from, to]
+              required: [sql]
               properties:
                 sql: {type: string}
-                from: {type: integer, multipleOf: 5000}
-                to: {type: integer, multipleOf: 5000}
+                from: {type: integer, multipleOf: 5000, description: "By default, the lower limit that WHERE sets on ts."}
+                to: {type: integer, multipleOf: 5000, description: "By default, the newest time that is sealed."}
                 timeout: {$ref: "#/components/schemas/Duration", default: 10s}
       responses:
         "200": {$ref: "#/components/responses/Answer"}
@@ -497,7 +539,16 @@ components:
     Row:
       type: object
       properties: {_bounds: {$ref: "#/components/schemas/Bounds"}, _maybe: {const: true}}
-      additionalProperties: {type: [string, number, "null"]}
+      additionalProperties: {type: [string, number, boolean, array, object, "null"]}
+    Lookup:
+      type: object
+      required: [name, rows, columns]
+      properties:
+        name: {type: string}
+        rows: {type: integer}
+        columns: {type: array, items: {type: object, properties: {name: {type: string}, type: {type: string}}}}
+        owner: {type: string}
+        created_at: {type: integer}
     Answer:
       type: object
       required: [query, window, revision, final, exact, columns, sites, missing, rows, row_count, cursor, unlisted]
@@ -521,6 +572,7 @@ components:
               data_loss: {type: boolean, description: The site may have lost records of this window or is sending it again after a loss.}
               degraded_by: {$ref: "#/components/schemas/Degradations"}
         missing: {$ref: "#/components/schemas/Names"}
+        missing_because: {type: object, description: "By site, in a hub's answer to a one-time question.", additionalProperties: {enum: [unreachable, timeout, expired]}}
         written_off: {$ref: "#/components/schemas/Names"}
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         row_count: {type: integer}

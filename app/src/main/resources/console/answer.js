@@ -73,7 +73,7 @@ function load(selection) {
 async function keepLoaded(mine) {
   while (mine === view) {
     try {
-      mine.plan ??= await call('POST', '/v1/explain', {sql: mine.sql});
+      mine.plan ??= await call('POST', '/v1/explain', {sql: mine.sql, once: !mine.query});
       mine.keys = mine.plan.group_columns;
       if (mine !== view) return;
       mine.selection ??= firstSelection(mine.sql, mine.plan, mine.chosen);

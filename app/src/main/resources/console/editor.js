@@ -41,7 +41,7 @@ export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
   };
   byId('look-back').onclick = () => press('look-back', async sql => {
     const to = Math.floor((hubTime() - SEALED_MILLIS) / SLICE_MILLIS) * SLICE_MILLIS;
-    onLookBack({sql, from: to - 60_000, to}, await call('POST', '/v1/explain', {sql}));
+    onLookBack({sql, from: to - 60_000, to}, await call('POST', '/v1/explain', {sql, once: true}));
   });
 }
 

@@ -1,5 +1,6 @@
 package skycube.hub;
 
+import java.util.List;
 import java.util.Optional;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
@@ -14,10 +15,16 @@ final class CatalogQuota {
     /** Of standing queries, tombstones and ranges of deleted ids. It takes a link of 2 Mbit/s 34 s. */
     static final int MAX_QUERY_BYTES = 8 << 20;
 
+    /** Of all versions that are kept, compressed. Every site stores them too. */
+    static final int MAX_LOOKUP_BYTES = 40 << 20;
+
+    static final int MAX_LOOKUP_PIECES = 5_000;
+
     static final int MAX_LOOK_BACKS = 1_000;
     static final int MAX_LOOK_BACK_BYTES = 4 << 20;
 
     private final Usage standing = new Usage("standing queries", MAX_QUERIES, MAX_QUERY_BYTES);
+    private final Usage lookups = new Usage("pieces of lookups", MAX_LOOKUP_PIECES, MAX_LOOKUP_BYTES);
     private final Usage lookBacks = new Usage("one-time questions under way", MAX_LOOK_BACKS, MAX_LOOK_BACK_BYTES);
 
     private static final class Usage {
@@ -44,12 +51,18 @@ final class CatalogQuota {
 
     /** Says why there is no room for the definition, if there is none. */
     Optional<String> refusal(Definition wanted) {
-        Usage usage = usageOf(wanted);
-        if (usage.count < usage.maxCount && usage.bytes + wanted.bytes() <= usage.maxBytes) {
+        return refusal(List.of(wanted));
+    }
+
+    /** @param wanted entries of one kind */
+    Optional<String> refusal(List<Definition> wanted) {
+        Usage usage = usageOf(wanted.getFirst());
+        long bytes = wanted.stream().mapToLong(Definition::bytes).sum();
+        if (usage.count + wanted.size() <= usage.maxCount && usage.bytes + bytes <= usage.maxBytes) {
             return Optional.empty();
         }
         return Optional.of("there are %d %s, in %d bytes, and this one takes %d more. The limits are %d and %d bytes"
-                .formatted(usage.count, usage.what, usage.bytes, wanted.bytes(), usage.maxCount, usage.maxBytes));
+                .formatted(usage.count, usage.what, usage.bytes, bytes, usage.maxCount, usage.maxBytes));
     }
 
     private void count(Catalog.Entry entry, int sign) {
@@ -59,6 +72,9 @@ final class CatalogQuota {
     }
 
     private Usage usageOf(Catalog.Entry entry) {
+        if (entry instanceof Definition definition && definition.lookupPiece().isPresent()) {
+            return lookups;
+        }
         return entry instanceof Definition definition && definition.isLookBack() ? lookBacks : standing;
     }
 }

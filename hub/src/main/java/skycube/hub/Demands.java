@@ -45,7 +45,7 @@ public final class Demands {
         Map<Definition, List<Demand>> known = catalog.fleet().equals(fleet) ? byDefinition : Map.of();
         fleet = catalog.fleet();
         byDefinition = new LinkedHashMap<>();
-        for (Definition definition : catalog.live()) {
+        for (Definition definition : catalog.liveParts()) {
             List<Demand> demands = known.get(definition);
             byDefinition.put(definition, demands != null ? demands : compile(definition));
         }

@@ -1,5 +1,6 @@
 package skycube.hub;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -9,16 +10,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
+import skycube.cube.View;
 import skycube.hub.answers.Answers;
 import skycube.hub.links.Links;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Deletion;
 import skycube.hub.model.HubParts;
 import skycube.hub.model.Lookup;
+import skycube.hub.model.LookupChange;
+import skycube.hub.model.LookupIndex;
+import skycube.hub.model.LookupUpload;
 import skycube.hub.model.MissingReason;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Registration;
@@ -54,6 +61,7 @@ final class Registrar {
     private final Answers answers;
     private final Supplier<Now> polledAt;
     private final CatalogQuorum quorum;
+    private final LookupKeeper lookups;
     private final Waits waits = new Waits();
     private final UnconfirmedDeletions unconfirmedDeletions = new UnconfirmedDeletions();
 
@@ -68,6 +76,7 @@ final class Registrar {
         this.links = links;
         this.answers = answers;
         this.polledAt = polledAt;
+        lookups = new LookupKeeper(registry);
         quorum = new CatalogQuorum(parts.store(), links, polledAt);
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
         nextId = parts.random().nextLong();
@@ -80,7 +89,7 @@ final class Registrar {
 
     void learnProved(List<SignedEntry> entries) {
         if (registry.add(entries)) {
-            answers.onCatalog(registry.catalog().live());
+            answers.onCatalog(registry.catalog().liveParts());
         }
     }
 
@@ -100,13 +109,17 @@ final class Registrar {
                     .filter(links.catalogs()::isStoredElsewhere)
                     .map(DeletedIds::of)
                     .toList());
+            boolean isInTouch = links.peer().name().isEmpty() || links.peer().isUp();
+            learn(lookups.takeUnneeded(isInTouch, links.sites().time().sealed()).stream()
+                    .map(DeletedIds::of)
+                    .toList());
         }
         quorum.poll(now);
         waits.poll(now);
     }
 
     CompletableFuture<Registration> register(QueryRequest request, Now now) {
-        Plan.compileStanding(parts.layout().schema(), request.sql());
+        request.parts().forEach(sql -> Plan.compileStanding(parts.layout().schema(), sql));
         if (links.sites().time().hasSecondClock(now) || registry.byName().containsKey(request.name())) {
             // The query that has the name may just have been deleted at the other hub.
             return register(request, CONFIRM_MILLIS, now)
@@ -128,6 +141,11 @@ final class Registrar {
         if (!isSame(holder, wanted, request.since().isPresent())) {
             return CompletableFuture.completedFuture(new NameTaken(standing(request.name(), holder)));
         }
+        if (holder == wanted
+                && !wanted.cut().stream().flatMap(cut -> cut.lookups().stream()).allMatch(lookups()::isCurrent)) {
+            // A lookup has been replaced since the query was cut, and its old version may be cleared away.
+            return CompletableFuture.completedFuture(new Registration.Unconfirmed());
+        }
         if (holder == wanted && tryAdd(wanted).orElse(null) instanceof String refusal) {
             return CompletableFuture.completedFuture(new Registration.CatalogFull(refusal));
         }
@@ -141,6 +159,37 @@ final class Registrar {
                         .filter(_ -> stored)
                         .<Registration>map(name -> new Registered(standing(name, holder), isNew))
                         .orElseGet(Unconfirmed::new));
+    }
+
+    LookupIndex lookups() {
+        return lookups.index();
+    }
+
+    CompletableFuture<LookupChange> putLookup(String name, byte[] content, String owner, long confirmMillis, Now now) {
+        // The other hub may just have taken an upload, which this one must come after.
+        return awaitChanges(now).thenCompose(isCurrent -> {
+            Optional<LookupUpload> latest = lookups().latest(name);
+            boolean hadLookup = lookups().current(name).isPresent();
+            boolean isKnown =
+                    Arrays.equals(content, latest.map(LookupUpload::content).orElse(new byte[0]));
+            List<Definition> pieces = isKnown
+                    ? latest.map(LookupUpload::pieces).orElse(List.of())
+                    : lookups.draft(name, content, owner, nextId, time());
+            if (!isKnown
+                    && content.length > 0
+                    && registry.quota().refusal(pieces).orElse(null) instanceof String refusal) {
+                return CompletableFuture.completedFuture(new LookupChange.NoRoom(refusal));
+            }
+            nextId += isKnown ? 0 : pieces.size();
+            learn(pieces);
+            return waits.await(
+                            () -> pieces.reversed().stream().allMatch(quorum::isStoredElsewhere),
+                            confirmMillis,
+                            polledAt.get())
+                    .thenApply(isStored -> isStored && (isCurrent || !isKnown)
+                            ? new LookupChange.Stored(hadLookup)
+                            : new LookupChange.Unconfirmed());
+        });
     }
 
     CompletableFuture<Deletion> delete(String name, OptionalLong id, Now now) {
@@ -269,26 +318,37 @@ final class Registrar {
                 .isPresent();
     }
 
+    /** The view and its cost are those of all the query's parts together. */
     StandingQuery standing(String name, Definition definition) {
-        Optional<Plan> plan = answers.planOf(definition);
-        long view = plan.map(found -> found.view().id()).orElse(0L);
-        Set<Long> reportedAs = answers.viewsOf(definition);
+        List<Definition> ownParts = definition.parts();
+        List<Plan> plans =
+                ownParts.stream().flatMap(part -> answers.planOf(part).stream()).toList();
+        Set<Long> reportedAs = ownParts.stream()
+                .flatMap(part -> answers.viewsOf(part).stream())
+                .collect(Collectors.toSet());
         var bytes = new TreeMap<String, Long>();
         links.sites().all().stream()
                 .filter(line ->
-                        plan.isPresent() && plan.get().covers(line.site().place()))
+                        plans.stream().anyMatch(plan -> plan.covers(line.site().place())))
                 .forEach(line -> bytes.put(
                         line.site().name(),
                         reportedAs.stream()
                                 .mapToLong(id -> line.traffic().bytesPerMinute(id, polledAt.get()))
                                 .sum()));
+        long sharers = plans.stream()
+                .flatMap(plan -> answers.usersOf(plan.view().id()).stream())
+                .filter(user -> !ownParts.contains(user))
+                .distinct()
+                .count();
         return new StandingQuery(
                 name,
                 definition,
-                plan.map(found -> found.view().canonical()).orElse(""),
-                Math.max(0, answers.usersOf(view).size() - 1),
+                plans.stream().map(plan -> plan.view().canonical()).distinct().collect(Collectors.joining("; ")),
+                (int) sharers,
                 bytes,
-                answers.suspensionOf(definition));
+                ownParts.stream()
+                        .flatMap(part -> answers.suspensionOf(part).stream())
+                        .findFirst());
     }
 
     /** Says why the request would be refused if its name were free, if it would be. */
@@ -316,7 +376,9 @@ final class Registrar {
                 registry.names().timeOfNextChange(request.name(), time()),
                 registry.names().deletionsOf(request.name()),
                 Definition.NEVER,
-                request.alert());
+                request.alert(),
+                request.cut(),
+                Optional.empty());
     }
 
     /** Adds a definition that has the next id, or says why there is no room for it. */
@@ -331,9 +393,18 @@ final class Registrar {
 
     /** One-time questions have a budget of their own, as they have a quota. */
     private Optional<String> refusalOfConditions(Definition wanted) {
-        return ConditionBudget.refusal(
-                answers.viewsOfQueries(known -> known.isLookBack() == wanted.isLookBack()),
-                Plan.compileStored(parts.layout().schema(), wanted.sql()).view());
+        List<View> views = wanted.parts().stream()
+                .map(part ->
+                        Plan.compileStored(parts.layout().schema(), part.sql()).view())
+                .toList();
+        return IntStream.range(0, views.size())
+                .mapToObj(part -> ConditionBudget.refusal(
+                        Stream.concat(
+                                answers.viewsOfQueries(known -> known.isLookBack() == wanted.isLookBack()),
+                                views.stream().limit(part)),
+                        views.get(part)))
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     private long time() {

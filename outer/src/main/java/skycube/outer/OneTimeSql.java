@@ -1,13 +1,14 @@
 package skycube.outer;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
 import skycube.outer.cut.Cut;
@@ -56,7 +57,7 @@ public final class OneTimeSql {
         long to = question.to().orElseGet(source::newestSealed);
         Optional<Plan> plan = Dialect.planOf(schema, question.sql());
         Cutter.Result result = plan.isPresent() && question.from().isPresent()
-                ? new Cutter.Result(Cut.of(plan.get()), Map.of(), Long.MIN_VALUE, Long.MAX_VALUE)
+                ? new Cutter.Result(Cut.of(plan.get()), List.of(), Long.MIN_VALUE, Long.MAX_VALUE)
                 : cut(question, to, isAbandoned);
         Cut cut = plan.map(Cut::of).orElse(result.cut());
         Span span = spanOf(question, result, to);
@@ -73,11 +74,20 @@ public final class OneTimeSql {
             return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns());
         }
         try (DuckDbSession session = pool.open(Dialect.outerMillis(question.timeoutMillis()), isAbandoned)) {
-            result.tables()
-                    .forEach(
-                            (name, table) -> session.load(OuterSql.table(name, table, question.from(), question.to())));
-            return new TypedAnswer(new OuterSql(cut, plans).answer(session, span, parts), cut.typedColumns());
+            result.tables().forEach(use -> session.load(tableOf(use, question)));
+            Answer answer = new OuterSql(cut, plans).answer(session, span, parts);
+            boolean areTablesFinal =
+                    result.tables().stream().allMatch(use -> use.table().isFinal());
+            return new TypedAnswer(areTablesFinal ? answer : answer.notFinal(), cut.typedColumns());
         }
+    }
+
+    private static Table tableOf(Cutter.TableUse use, Question question) {
+        return OuterSql.table(
+                use.name(),
+                use.table(),
+                LongStream.concat(use.from().stream(), question.from().stream()).max(),
+                LongStream.concat(use.to().stream(), question.to().stream()).min());
     }
 
     private Cutter.Result cut(Question question, long to, BooleanSupplier isAbandoned) throws InterruptedException {

@@ -14,7 +14,7 @@ import skycube.sql.Row;
 import skycube.sql.Rows;
 
 /** The rows that the outer SQL gave, with the bounds that its {@link Cut} allows. */
-final class OuterRows implements Rows {
+public final class OuterRows implements Rows {
     private final ResultTable result;
     private final Cut cut;
     /** The first part's rows, or null if the result is exact. */
@@ -26,12 +26,22 @@ final class OuterRows implements Rows {
         this.part = part;
     }
 
-    static Rows exact(ResultTable result, Cut cut) {
+    static OuterRows exact(ResultTable result, Cut cut) {
         return new OuterRows(result, cut, null);
     }
 
-    static Rows bounded(ResultTable result, Cut cut, Rows part) {
+    static OuterRows bounded(ResultTable result, Cut cut, Rows part) {
         return new OuterRows(result, cut, part);
+    }
+
+    /** @param nothing a result without rows */
+    static OuterRows unknown(ResultTable nothing, Cut cut) {
+        return new OuterRows(nothing, cut, null);
+    }
+
+    /** Whether they are not exact, and only the part's own doubts keep a row of the truth from being among them. */
+    boolean followsPart() {
+        return part != null && cut.membership().followsPart();
     }
 
     @Override

@@ -30,24 +30,45 @@ import skycube.sql.SqlException;
  * Makes a query's answer from those of its parts. Equal parts give equal bytes on every machine: their rows are loaded in their
  * own order, which is total, and DuckDB runs on one thread.
  */
-record OuterSql(Cut cut, List<Plan> plans) {
-    static Table table(TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to) {
+public record OuterSql(Cut cut, List<Plan> plans) {
+    /** It stands between the parts' revisions in that of the whole, and in none of theirs. */
+    public static final String BETWEEN_REVISIONS = ".";
+
+    public static boolean coverOnePosition(List<Answer> parts) {
+        return new JointCoverage(parts).isShared();
+    }
+
+    public static Table table(TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to) {
         return new Table(name.schema(), name.name(), table.columns(), table.rows(from, to), table.version());
     }
 
     /** @param session it has the cut's other tables */
     Answer answer(DuckDbSession session, Span window, List<Answer> parts) {
+        return answer(window, parts, rows(session, window, parts));
+    }
+
+    /** SQL that fails on estimates may well succeed on the truth, so it then gives no rows instead of an error. */
+    public OuterRows rows(DuckDbSession session, Span window, List<Answer> parts) {
+        if (isExact(parts)) {
+            return OuterRows.exact(run(session, window, parts), cut);
+        }
+        try {
+            return OuterRows.bounded(
+                    run(session, window, parts), cut, parts.getFirst().rows());
+        } catch (SqlException _) {
+            return OuterRows.unknown(session.query("SELECT 1 LIMIT 0"), cut);
+        }
+    }
+
+    /** @param rows what {@link #rows} has made of those parts */
+    public Answer answer(Span window, List<Answer> parts, OuterRows rows) {
         var coverage = new JointCoverage(parts);
-        boolean isExact = coverage.isShared() && parts.stream().allMatch(Answer::exact);
-        ResultTable result = run(session, window, parts);
-        Rows rows = isExact
-                ? OuterRows.exact(result, cut)
-                : OuterRows.bounded(result, cut, parts.getFirst().rows());
+        boolean isExact = isExact(parts);
         return new Answer(
                 window,
                 parts.isEmpty()
                         ? "no-records"
-                        : parts.stream().map(Answer::revision).collect(joining(".")),
+                        : parts.stream().map(Answer::revision).collect(joining(BETWEEN_REVISIONS)),
                 isExact && parts.stream().allMatch(Answer::isFinal),
                 isExact,
                 coverage.sites(),
@@ -55,10 +76,14 @@ record OuterSql(Cut cut, List<Plan> plans) {
                 coverage.writtenOff(),
                 cut.names(),
                 rows,
-                isExact ? null : unlisted(parts.getFirst()),
+                isExact ? null : unlisted(parts.getFirst(), rows.followsPart()),
                 List.of(),
                 List.of(),
                 coverage.missingBecause());
+    }
+
+    private static boolean isExact(List<Answer> parts) {
+        return coverOnePosition(parts) && parts.stream().allMatch(Answer::exact);
     }
 
     private ResultTable run(DuckDbSession session, Span window, List<Answer> parts) {
@@ -98,14 +123,14 @@ record OuterSql(Cut cut, List<Plan> plans) {
                 .iterator();
     }
 
-    private @Nullable Map<String, Row.Bounded> unlisted(Answer part) {
+    private @Nullable Map<String, Row.Bounded> unlisted(Answer part, boolean followsPart) {
         Map<String, Row.Bounded> ofPart = part.unlisted();
-        if (cut.membership().followsPart() && ofPart == null) {
+        if (followsPart && ofPart == null) {
             return null;
         }
         var unlisted = new LinkedHashMap<String, Row.Bounded>();
         for (Cut.Output column : cut.columns()) {
-            boolean isKnown = cut.membership().followsPart() && column.bounds() == Cut.Bounds.OF_PART;
+            boolean isKnown = followsPart && column.bounds() == Cut.Bounds.OF_PART;
             Row.Bounded known =
                     isKnown && ofPart != null ? ofPart.get(part.columns().get(column.partColumn())) : null;
             if (column.bounds() != Cut.Bounds.KEY) {

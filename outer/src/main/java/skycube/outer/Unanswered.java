@@ -6,6 +6,8 @@ import skycube.hub.model.Lookup;
 /** There is no answer, although the query is sound. The message says why, and what to do. */
 public final class Unanswered extends RuntimeException {
     public enum Reason {
+        /** The revision that it must come after is none of that window's. */
+        INVALID,
         NOT_FOUND,
         EXPIRED,
         /** Asking again may help. */

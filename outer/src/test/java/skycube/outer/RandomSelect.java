@@ -195,7 +195,7 @@ final class RandomSelect {
                             "max(%s)",
                             "quantile_disc(%s, 0.9)",
                             "median(CAST(%s AS DOUBLE))",
-                            "percentile_disc(0.25) WITHIN GROUP (ORDER BY %s DESC)",
+                            "percentile_disc(0.25) WITHIN GROUP (ORDER BY %s + 0 DESC)",
                             "sum(DISTINCT %s)")
                     .replace("%s", number(2)));
         }

@@ -28,6 +28,11 @@ public final class SqlException extends RuntimeException {
         return isOverLimit;
     }
 
+    /** The message without the place. */
+    public String problem() {
+        return String.valueOf(getMessage()).replaceFirst("^line \\d+, column \\d+: ", "");
+    }
+
     public int line() {
         return line;
     }

@@ -99,6 +99,13 @@ public final class Catalog {
         return all().stream().filter(definition -> !definition.deleted()).toList();
     }
 
+    /** What sites and hubs total for the live definitions: see {@link Definition#parts}. */
+    public List<Definition> liveParts() {
+        return live().stream()
+                .flatMap(definition -> definition.parts().stream())
+                .toList();
+    }
+
     /** Whether the catalog has that entry, with any proof, or one that replaces it. */
     public boolean has(Entry entry) {
         return switch (entry) {

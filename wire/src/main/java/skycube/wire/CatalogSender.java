@@ -137,10 +137,12 @@ final class CatalogSender {
         }
     }
 
-    /** The fleet and deletions go first. New definitions go before older ones, since a client may be waiting. */
+    /** The fleet and deletions go first, and lookups last. New definitions go before older ones, since a client may be waiting. */
     private void enqueue(List<SignedEntry> news, Catalog durable) {
         unsent = new ArrayDeque<>(Stream.concat(news.stream(), unsent.stream().filter(durable::lists))
-                .sorted(Comparator.comparing(signed -> signed.entry() instanceof Definition one && !one.deleted()))
+                .sorted(Comparator.comparing(signed -> signed.entry() instanceof Definition one && !one.deleted()
+                        ? (one.lookupPiece().isPresent() ? 2 : 1)
+                        : 0))
                 .toList());
         offered = durable;
     }

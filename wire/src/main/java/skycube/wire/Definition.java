@@ -2,11 +2,15 @@ package skycube.wire;
 
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
+import skycube.cube.Digest;
 import skycube.cube.Series;
+import skycube.cube.Span;
 
 /**
  * A standing query as an operator gave it. It never changes, except that it can be deleted once, so copies of the
@@ -20,6 +24,8 @@ import skycube.cube.Series;
  * @param priorDeletions how many queries its hub knew to have been deleted under its name, when it was created
  * @param deletedAt {@link #NEVER} unless this is a tombstone
  * @param alert present if each row of its answers is an alert
+ * @param cut present if its text is beyond the sites' dialect
+ * @param lookupPiece present if this is no query, but an entry that carries a piece of a lookup
  */
 public record Definition(
         long id,
@@ -32,7 +38,9 @@ public record Definition(
         long createdAt,
         long priorDeletions,
         long deletedAt,
-        Optional<AlertRule> alert)
+        Optional<AlertRule> alert,
+        Optional<StoredCut> cut,
+        Optional<LookupPiece> lookupPiece)
         implements Catalog.Entry {
 
     public static final long NEVER = Long.MAX_VALUE;
@@ -60,7 +68,41 @@ public record Definition(
     private static final int HAS_DELETION = 1;
 
     private static final int HAS_ALERT = 2;
-    private static final int ALL_PARTS = HAS_DELETION | HAS_ALERT;
+    private static final int HAS_CUT = 4;
+    private static final int HAS_LOOKUP_PIECE = 8;
+    private static final int ALL_PARTS = HAS_DELETION | HAS_ALERT | HAS_CUT | HAS_LOOKUP_PIECE;
+
+    /** The name of every entry that carries a piece of a lookup. */
+    private static final String LOOKUP = "~lookup";
+
+    /** A query in the sites' dialect. */
+    public Definition(
+            long id,
+            String name,
+            String sql,
+            Series windows,
+            long refreshMillis,
+            boolean bounded,
+            String owner,
+            long createdAt,
+            long priorDeletions,
+            long deletedAt,
+            Optional<AlertRule> alert) {
+        this(
+                id,
+                name,
+                sql,
+                windows,
+                refreshMillis,
+                bounded,
+                owner,
+                createdAt,
+                priorDeletions,
+                deletedAt,
+                alert,
+                Optional.empty(),
+                Optional.empty());
+    }
 
     /** A live definition, or the tombstone of one that was deleted as soon as it was made. */
     public Definition(
@@ -85,6 +127,54 @@ public record Definition(
                 0,
                 deleted ? createdAt : NEVER,
                 Optional.empty());
+    }
+
+    /** The entry that carries that piece. Its windows mean nothing. */
+    public static Definition of(LookupPiece piece, String owner, long createdAt) {
+        return new Definition(
+                piece.upload() + piece.index(),
+                LOOKUP,
+                "",
+                Series.once(new Span(0, Span.SLICE_MILLIS)),
+                Span.SLICE_MILLIS,
+                false,
+                owner,
+                createdAt,
+                0,
+                NEVER,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.of(piece));
+    }
+
+    /**
+     * The queries in the sites' dialect that sites and hubs total for it. The first has its id, and the others have ids that follow
+     * from that. They are in no catalog.
+     */
+    public List<Definition> parts() {
+        if (cut.isEmpty()) {
+            return lookupPiece.isPresent() ? List.of() : List.of(this);
+        }
+        List<String> texts = cut.get().parts();
+        return IntStream.range(0, texts.size())
+                .mapToObj(part -> new Definition(
+                        part == 0 ? id : Digest.of(idText() + "/" + part),
+                        name,
+                        texts.get(part),
+                        windows,
+                        refreshMillis,
+                        bounded,
+                        owner,
+                        createdAt,
+                        priorDeletions,
+                        deletedAt,
+                        Optional.empty()))
+                .toList();
+    }
+
+    /** Whether its answers are more than those of its only part. */
+    public boolean hasOuterSql() {
+        return cut.filter(StoredCut::hasOuterSql).isPresent();
     }
 
     public boolean deleted() {
@@ -123,11 +213,16 @@ public record Definition(
                 .text(owner)
                 .varint(createdAt)
                 .varint(priorDeletions)
-                .oneByte((deleted() ? HAS_DELETION : 0) | (alert.isPresent() ? HAS_ALERT : 0));
+                .oneByte((deleted() ? HAS_DELETION : 0)
+                        | (alert.isPresent() ? HAS_ALERT : 0)
+                        | (cut.isPresent() ? HAS_CUT : 0)
+                        | (lookupPiece.isPresent() ? HAS_LOOKUP_PIECE : 0));
         if (deleted()) {
             out.varint(deletedAt);
         }
         alert.ifPresent(rule -> rule.write(out));
+        cut.ifPresent(stored -> stored.write(out));
+        lookupPiece.ifPresent(piece -> piece.write(out));
     }
 
     /** @throws CorruptException also for durations that no hub accepts, since they could stop every node that has them */
@@ -144,8 +239,23 @@ public record Definition(
         int parts = in.below(ALL_PARTS + 1);
         long deletedAt = (parts & HAS_DELETION) != 0 ? in.varint() : NEVER;
         Optional<AlertRule> alert = (parts & HAS_ALERT) != 0 ? Optional.of(AlertRule.read(in)) : Optional.empty();
+        Optional<StoredCut> cut = (parts & HAS_CUT) != 0 ? Optional.of(StoredCut.read(in)) : Optional.empty();
+        Optional<LookupPiece> piece =
+                (parts & HAS_LOOKUP_PIECE) != 0 ? Optional.of(LookupPiece.read(in)) : Optional.empty();
         var definition = new Definition(
-                id, name, sql, windows, refreshMillis, bounded, owner, createdAt, priorDeletions, deletedAt, alert);
+                id,
+                name,
+                sql,
+                windows,
+                refreshMillis,
+                bounded,
+                owner,
+                createdAt,
+                priorDeletions,
+                deletedAt,
+                alert,
+                cut,
+                piece);
         if (!definition.hasUsableTimes()) {
             throw new CorruptException("the query %s has the windows %s and a refresh of %d ms, which no hub accepts"
                     .formatted(definition.idText(), definition.windows, definition.refreshMillis));

@@ -10,7 +10,6 @@ import skycube.app.topology.Setting;
 import skycube.app.topology.Times;
 import skycube.hub.alerts.Labels;
 import skycube.hub.alerts.SiteAlerts;
-import skycube.sql.Plan;
 import skycube.wire.AlertRule;
 
 /** The member {@code alert} of a query's definition. */
@@ -42,12 +41,11 @@ public final class AlertRuleJson {
     }
 
     /** @throws Problem unless each row of that query would be an alert with labels of its own */
-    public static void requireFits(AlertRule rule, String name, Plan plan) {
+    public static void requireFits(AlertRule rule, String name, List<String> groupColumns, boolean hidesGroupColumn) {
         if (SiteAlerts.isName(name)) {
             throw new Problem(400, name + " is one of the hub's own alerts; give the rule another name");
         }
-        List<String> groupColumns = plan.keyOutputs();
-        if (groupColumns.size() < plan.groupBy().size()) {
+        if (hidesGroupColumn) {
             throw new Problem(
                     400,
                     "alert: SELECT every column of GROUP BY, since those are the labels that tell its alerts apart");

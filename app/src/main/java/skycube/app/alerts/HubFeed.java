@@ -2,17 +2,29 @@ package skycube.app.alerts;
 
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Schema;
+import skycube.cube.Shape;
 import skycube.hub.Hub;
 import skycube.hub.alerts.AnswerFeed;
 import skycube.hub.model.Follower;
 import skycube.hub.model.HubStatus;
-import skycube.sql.Plan;
+import skycube.outer.hub.CompiledQuery;
 import skycube.wire.Definition;
 
 /** Gives alerts the same answers that a stream gets. */
-public record HubFeed(Hub hub, Schema schema) implements AnswerFeed {
+public record HubFeed(Hub hub, Schema schema, Streams streams) implements AnswerFeed {
+    /** As {@link Hub#follow}. */
+    public interface Streams {
+        boolean follow(Hub hub, String name, OptionalLong from, @Nullable String after, Follower follower, Now now);
+    }
+
+    /** For a hub whose queries have no outer SQL. */
+    public HubFeed(Hub hub, Schema schema) {
+        this(hub, schema, Hub::follow);
+    }
+
     @Override
     public void setPresentSince(long time) {
         hub.peerPresence().setOwn(time);
@@ -46,12 +58,12 @@ public record HubFeed(Hub hub, Schema schema) implements AnswerFeed {
 
     @Override
     public Shape shapeOf(Definition query) {
-        Plan plan = Plan.compileStored(schema, query.sql());
-        return new Shape(plan.keyOutputs(), plan.hasUpperLimit());
+        CompiledQuery compiled = CompiledQuery.of(schema, query);
+        return new Shape(compiled.cut().keyNames(), compiled.hasUpperLimit());
     }
 
     @Override
     public boolean follow(String name, Follower follower, Now now) {
-        return hub.follow(name, OptionalLong.empty(), null, follower, now);
+        return streams.follow(hub, name, OptionalLong.empty(), null, follower, now);
     }
 }

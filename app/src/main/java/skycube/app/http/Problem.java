@@ -31,6 +31,7 @@ public final class Problem extends RuntimeException {
 
     public static Problem of(Unanswered cause) {
         int status = switch (cause.reason()) {
+            case INVALID -> 400;
             case NOT_FOUND -> 404;
             case EXPIRED -> 410;
             case FAILED -> 422;

@@ -2,6 +2,7 @@ package skycube.app.hub;
 
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -18,14 +19,11 @@ import skycube.app.http.HttpLimits;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.app.http.SiteHeader;
-import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
 import skycube.outer.Question;
 import skycube.outer.Unanswered;
-import skycube.sql.Plan;
 import skycube.wire.Definition;
 
 /** Reading answers: one window, a stream of revisions, the latest as metrics, or a look back. */
@@ -42,17 +40,15 @@ final class AnswerHandlers {
     private static final int SCRAPE_WAIT_SECONDS = 5;
 
     private final HubCaller hubCaller;
-    private final Schema schema;
     private final HubSql sql;
     private final AnswerPages pages;
     private final Semaphore streams = new Semaphore(MAX_STREAMS);
     private final Semaphore largeScrapes = new Semaphore(MAX_LARGE_SCRAPES);
     private final LongAdder slowReaders = new LongAdder();
 
-    AnswerHandlers(HubCaller hubCaller, Schema schema, HubSql sql, AnswerPages pages) {
+    AnswerHandlers(HubCaller hubCaller, HubSql sql, AnswerPages pages) {
         this.sql = sql;
         this.hubCaller = hubCaller;
-        this.schema = schema;
         this.pages = pages;
     }
 
@@ -65,13 +61,12 @@ final class AnswerHandlers {
                 call,
                 name,
                 start,
-                () -> hubCaller
-                        .peek(name, start)
-                        .filter(_ -> after == null && id.isEmpty())
-                        .orElseGet(() -> Unanswered.require(hubCaller.await((hub, now) -> {
-                            QueryHandlers.requireId(hub, name, id);
-                            return checking(after, () -> hub.answer(name, start, after, now));
-                        }))),
+                () -> {
+                    Optional<Answer> atHand = hubCaller.peek(name, start).filter(_ -> after == null && id.isEmpty());
+                    return atHand.isPresent()
+                            ? atHand.get()
+                            : sql.standing().answer(hub -> QueryHandlers.definition(hub, name, id), start, after);
+                },
                 this::answer);
     }
 
@@ -83,11 +78,8 @@ final class AnswerHandlers {
         OptionalLong id = QueryHandlers.id(call);
         if (request.selection().isSorted()) {
             // Once the stream has begun, it is too late to refuse.
-            String text = hubCaller
-                    .ask((hub, _) -> QueryHandlers.find(hub, name))
-                    .definition()
-                    .sql();
-            request.selection().requireFits(Plan.compileStored(schema, text).outputs());
+            Definition query = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, name, id));
+            request.selection().requireFits(sql.standing().cutOf(query).names());
         }
         enter(streams, "streams");
         var mailbox = new Mailbox(Clock::elapsed, () -> {
@@ -97,7 +89,7 @@ final class AnswerHandlers {
         try {
             boolean isKnown = hubCaller.ask((hub, now) -> {
                 QueryHandlers.requireId(hub, name, id);
-                return checking(after, () -> hub.follow(name, from, after, mailbox, now));
+                return checking(after, () -> sql.standing().follow(hub, name, from, after, mailbox, now));
             });
             if (!isKnown) {
                 throw QueryHandlers.unknown(name);
@@ -120,29 +112,23 @@ final class AnswerHandlers {
         }
         int limit = call.number("limit").isPresent() ? AnswerPages.limit(call) : AnswerPages.MAX_LIMIT;
         OptionalLong id = QueryHandlers.id(call);
-        Definition definition = hubCaller.ask((hub, _) -> {
-            QueryHandlers.requireId(hub, name, id);
-            return QueryHandlers.find(hub, name).definition();
-        });
+        Definition definition = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, name, id));
         Series windows = definition.windows();
         long latestStart = hubCaller.ask(Hub::time) - (which.equals("open") ? 0 : windows.length());
         long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
-        Lookup lookup = hubCaller.await((hub, now) -> {
+        Answer answer;
+        try {
             // The labels and the window come from that definition, so the answer must too.
-            QueryHandlers.requireId(hub, name, OptionalLong.of(definition.id()));
-            return hub.answer(name, start, null, now);
-        });
-        if (lookup instanceof Lookup.NotFound) {
+            answer = sql.standing()
+                    .answer(hub -> QueryHandlers.definition(hub, name, OptionalLong.of(definition.id())), start, null);
+        } catch (Unanswered e) {
+            if (e.reason() != Unanswered.Reason.NOT_FOUND) {
+                throw e;
+            }
             call.reply(200, Metrics.CONTENT_TYPE, new byte[0]);
-        } else {
-            scrape(
-                    call,
-                    new AnswerMetrics(
-                            name,
-                            Plan.compileStored(schema, definition.sql()).keyOutputs(),
-                            Unanswered.require(lookup)),
-                    limit);
+            return;
         }
+        scrape(call, new AnswerMetrics(name, sql.standing().cutOf(definition).keyNames(), answer), limit);
     }
 
     private void scrape(Call call, AnswerMetrics answer, int limit) throws IOException, InterruptedException {

@@ -118,6 +118,7 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
         switch (value) {
             case Row.Bounded bounded -> report(bounded, labels, metrics);
             case Row.Exact(Number number) -> report(new Row.Bounded(number, number, number), labels, metrics);
+            case Row.Exact(Boolean flag) -> report(new Row.Exact(flag ? 1L : 0L), labels, metrics);
             case Row.Exact _ -> {}
         }
     }

@@ -51,7 +51,9 @@ record HubProcess(HttpServer http) {
         SpillCollector.start(node.data().path(), reserve::spareBytes);
         Hub hub = recover(node, loop, reserve);
         applyOptions.accept(hub);
-        var alerts = new AlertService(node, new HubFeed(hub, node.topology().schema()), hub.store());
+        var sql = HubSql.of(node.topology().schema(), new HubCaller(loop, hub, reserve));
+        var alerts =
+                new AlertService(node, new HubFeed(hub, node.topology().schema(), sql.standing()::follow), hub.store());
         warmUp.await();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));
@@ -61,7 +63,7 @@ record HubProcess(HttpServer http) {
                 node.topology().schema(),
                 Runtime.getRuntime().maxMemory() / 4,
                 node.data().path().resolve("cursors"));
-        var http = node.serve(HubRoutes.of(node, new HubCaller(loop, hub, reserve), pages, alerts.reports()));
+        var http = node.serve(HubRoutes.of(node, sql, pages, alerts.reports()));
         LOG.info(
                 "Hub {} takes links on {} and serves {}",
                 node.name(),

@@ -12,10 +12,12 @@ import skycube.app.http.Routes;
 final class HubRoutes {
     private HubRoutes() {}
 
-    static Routes of(Node node, HubCaller hubCaller, AnswerPages pages, AlertReports alerts) {
-        var sql = HubSql.of(node.topology().schema(), hubCaller);
-        var queries = new QueryHandlers(hubCaller, node.topology().schema());
-        var answers = new AnswerHandlers(hubCaller, node.topology().schema(), sql, pages);
+    static Routes of(Node node, HubSql sql, AnswerPages pages, AlertReports alerts) {
+        HubCaller hubCaller = sql.hubCaller();
+        var queries = new QueryHandlers(hubCaller, sql.standing());
+        var lookups =
+                new LookupHandlers(hubCaller, sql.lookups(), node.topology().schema());
+        var answers = new AnswerHandlers(hubCaller, sql, pages);
         var postgres = PostgresPort.open(node, sql);
         var monitor = HubMonitor.start(hubCaller);
         var sites = new SiteHandlers(hubCaller, monitor, node, alerts);
@@ -37,7 +39,11 @@ final class HubRoutes {
                 .add("PUT", "/v1/queries/{name}", OPERATOR, queries::put)
                 .add("GET", "/v1/queries/{name}", OPERATOR, queries::get, "id")
                 .add("DELETE", "/v1/queries/{name}", OPERATOR, queries::delete, "id")
-                .add("POST", "/v1/explain", OPERATOR, queries::explain)
+                .add("POST", "/v1/explain", OPERATOR, new ExplainHandler(hubCaller, sql, queries)::explain)
+                .add("GET", "/v1/lookups", OPERATOR, lookups::list)
+                .add("PUT", "/v1/lookups/{name}", OPERATOR, lookups::put)
+                .add("GET", "/v1/lookups/{name}", OPERATOR, lookups::get)
+                .add("DELETE", "/v1/lookups/{name}", OPERATOR, lookups::delete)
                 .add(
                         "GET",
                         "/v1/queries/{name}/windows/{start}",

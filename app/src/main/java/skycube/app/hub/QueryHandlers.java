@@ -1,6 +1,5 @@
 package skycube.app.hub;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -15,37 +14,35 @@ import skycube.app.http.Problem;
 import skycube.app.security.Tokens;
 import skycube.app.topology.Setting;
 import skycube.app.topology.Times;
-import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.model.Deletion;
-import skycube.hub.model.Explanation;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Registration;
 import skycube.hub.model.StandingQuery;
 import skycube.hub.model.Suspension;
-import skycube.sql.Plan;
+import skycube.outer.hub.StandingSql;
 import skycube.wire.Definition;
 
 /** Putting, listing and deleting standing queries. Any operator reads all; only its owner deletes one. */
-record QueryHandlers(HubCaller hubCaller, Schema schema) {
+record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
     private static final String AMBIGUOUS =
             "an earlier query named \"%1$s\" has been deleted, and another has that name now, so nothing was changed. If"
                     + " this request was a repeat, there is nothing left to do. To delete the query that has the name now,"
                     + " take its id from GET /v1/queries/%1$s, and send DELETE /v1/queries/%1$s?id=ID";
 
-    private static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since", "alert"};
+    static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since", "alert"};
     static final String UNCONFIRMED =
             "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
     private static final String MAY_BE_DELETED =
             ". A query that exists already is confirmed by the other hub, or else by"
                     + " all sites, since it may have just been deleted there. After a hub has rebooted, lost its disk or been removed, every site in service must be heard once";
 
-    void put(Call call) throws IOException {
+    void put(Call call) throws IOException, InterruptedException {
         Setting body = call.json(KEYS);
-        QueryRequest request =
+        QueryRequest written =
                 Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
-        compile(request); // so that bad text costs the loop nothing
+        QueryRequest request = written.withCut(prepare(written).stored());
         switch (hubCaller.<Registration>await((hub, now) -> hub.register(request, now))) {
             case Registration.Registered(StandingQuery query, boolean isNew) ->
                 call.reply(isNew ? 201 : 200, json(query));
@@ -103,30 +100,13 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
         return text == null ? OptionalLong.empty() : OptionalLong.of(HexFormat.fromHexDigitsToLong(text));
     }
 
-    void explain(Call call) throws IOException {
-        Setting body = call.json(KEYS);
-        QueryRequest request = Problem.ifInvalid(() -> request("", body, call.bearer()));
-        Plan plan = compile(request);
-        call.reply(200, hubCaller.<JsonNode>ask((hub, _) -> {
-            Explanation explanation = hub.explain(request);
-            Long cost = explanation.sharedWith().stream()
-                    .findFirst()
-                    .flatMap(hub::query)
-                    .map(QueryHandlers::cost)
-                    .orElse(null);
-            return Json.object()
-                    .put("view", explanation.view())
-                    .put("view_bytes_per_minute", cost)
-                    .put("no_room", explanation.lackOfRoom().orElse(null))
-                    .putPOJO("columns", plan.outputs())
-                    .putPOJO("group_columns", plan.keyOutputs())
-                    .putPOJO("sites", explanation.sites())
-                    .putPOJO("shared_with", explanation.sharedWith());
-        }));
-    }
-
     static StandingQuery find(Hub hub, String name) {
         return hub.query(name).orElseThrow(() -> unknown(name));
+    }
+
+    static Definition definition(Hub hub, String name, OptionalLong id) {
+        requireId(hub, name, id);
+        return hub.definition(name).orElseThrow(() -> unknown(name));
     }
 
     /** With an id, a reader is never given the answers of another query that has taken the name. */
@@ -140,7 +120,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
         return new Problem(404, "there is no query named \"" + name + "\"; GET /v1/queries lists those there are");
     }
 
-    private static QueryRequest request(String name, Setting body, String owner) {
+    static QueryRequest request(String name, Setting body, String owner) {
         long window = body.get("window").as(Times::duration, Times.duration("1m"));
         body.get("window")
                 .require(
@@ -172,23 +152,21 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
                 AlertRuleJson.read(body.get("alert")));
     }
 
-    private Plan compile(QueryRequest request) {
-        Plan plan = Plan.compileStanding(schema, request.sql());
-        request.alert().ifPresent(rule -> AlertRuleJson.requireFits(rule, request.name(), plan));
-        return plan;
+    /** Refuses what is wrong with the text or with its alert, so that this costs the hub's thread nothing. */
+    StandingSql.Prepared prepare(QueryRequest request) throws InterruptedException {
+        StandingSql.Prepared prepared = standing.prepare(request.sql());
+        request.alert()
+                .ifPresent(rule -> AlertRuleJson.requireFits(
+                        rule, request.name(), prepared.cut().keyNames(), prepared.hidesGroupColumn()));
+        return prepared;
     }
 
     private static boolean isSlices(long millis) {
         return millis > 0 && millis % Span.SLICE_MILLIS == 0;
     }
 
-    private static long cost(StandingQuery query) {
-        return query.bytesPerMinute().values().stream()
-                .mapToLong(Long::longValue)
-                .sum();
-    }
-
-    private static ObjectNode json(StandingQuery query) {
+    private ObjectNode json(StandingQuery query) {
+        Optional<Suspension> suspension = query.suspension().or(() -> standing.suspensionOf(query.definition()));
         Definition definition = query.definition();
         ObjectNode reply = Json.object()
                 .put("name", query.name())
@@ -206,12 +184,10 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
                 .putPOJO("bytes_per_minute", query.bytesPerMinute())
                 .put(
                         "state",
-                        query.suspension()
-                                .map(why -> "suspended: " + why.reason())
-                                .orElse("running"))
+                        suspension.map(why -> "suspended: " + why.reason()).orElse("running"))
                 .putPOJO(
                         "lacking_windows",
-                        query.suspension().map(Suspension::lackingWindows).orElse(List.of()));
+                        suspension.map(Suspension::lackingWindows).orElse(List.of()));
         definition.alert().ifPresent(rule -> reply.set("alert", AlertRuleJson.write(rule)));
         return reply;
     }

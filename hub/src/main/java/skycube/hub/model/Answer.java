@@ -93,6 +93,23 @@ public record Answer(
                 rollups);
     }
 
+    public Answer notFinal() {
+        return new Answer(
+                window,
+                revision,
+                false,
+                exact,
+                sites,
+                missing,
+                writtenOff,
+                columns,
+                rows,
+                unlisted,
+                rollupColumns,
+                rollups,
+                missingBecause);
+    }
+
     /** For a question whose WHERE rules out the rest of that span. */
     public Answer withWindow(Span span) {
         return new Answer(

@@ -1,8 +1,10 @@
 package skycube.hub.model;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.wire.AlertRule;
+import skycube.wire.StoredCut;
 
 /** A query as an operator puts it. The caller has checked its durations. */
 public record QueryRequest(
@@ -14,7 +16,31 @@ public record QueryRequest(
         boolean bounded,
         OptionalLong since,
         String owner,
-        Optional<AlertRule> alert) {
+        Optional<AlertRule> alert,
+        Optional<StoredCut> cut) {
+    /** For a query in the sites' dialect. */
+    public QueryRequest(
+            String name,
+            String sql,
+            long windowMillis,
+            long slideMillis,
+            long refreshMillis,
+            boolean bounded,
+            OptionalLong since,
+            String owner,
+            Optional<AlertRule> alert) {
+        this(name, sql, windowMillis, slideMillis, refreshMillis, bounded, since, owner, alert, Optional.empty());
+    }
+
+    public QueryRequest withCut(Optional<StoredCut> stored) {
+        return new QueryRequest(
+                name, sql, windowMillis, slideMillis, refreshMillis, bounded, since, owner, alert, stored);
+    }
+
+    /** The texts in the sites' dialect that it consists of. */
+    public List<String> parts() {
+        return cut.map(StoredCut::parts).orElse(List.of(sql));
+    }
     /** For a query that raises no alerts. */
     public QueryRequest(
             String name,

@@ -111,6 +111,12 @@ abstract class OpenApiChecks {
         expect(200, "hub", "PUT /v1/queries/{name}", "statuses", DEFINITION);
         expect(409, "hub", "PUT /v1/queries/{name}", "statuses", DEFINITION.replace("10s", "20s"));
         expect(200, "hub", "POST /v1/explain", "", DEFINITION);
+        expect(201, "hub", "PUT /v1/lookups/{name}", "meanings", "status,meaning\n200,fine\n");
+        expect(400, "hub", "PUT /v1/lookups/{name}", "meanings", "status,meaning\n200\n");
+        expect(200, "hub", "GET /v1/lookups", "", null);
+        expect(200, "hub", "GET /v1/lookups/{name}", "meanings", null);
+        expect(204, "hub", "DELETE /v1/lookups/{name}", "meanings", null);
+        expect(404, "hub", "DELETE /v1/lookups/{name}", "meanings", null);
         expect(200, "hub", "GET /v1/queries", "", null);
         expect(200, "hub", "GET /v1/queries/{name}", "statuses", null);
         expect(204, "hub", "DELETE /v1/queries/{name}", "statuses", null);

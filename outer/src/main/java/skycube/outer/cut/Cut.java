@@ -1,6 +1,9 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.Trees.lower;
+
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.duckdb.TypedColumn;
@@ -48,9 +51,19 @@ public record Cut(
      *
      * @param hasRowColumn whether each row stems from one row of the only part. The outer SQL's last column is then that row's place
      * @param followsPart whether only the part decides which rows there are, so that a row is as sure as those that it stems from
+     * @param hasUpperLimit whether more records may make a row vanish, by raising a count or a sum over a limit
      */
-    public record Membership(boolean hasRowColumn, boolean followsPart) {
-        static final Membership UNKNOWN = new Membership(false, false);
+    public record Membership(boolean hasRowColumn, boolean followsPart, boolean hasUpperLimit) {
+        static final Membership UNKNOWN = new Membership(false, false, true);
+    }
+
+    /** That name, or that with a number if it is among those taken, in lower case. It is then taken too. */
+    public static String freeName(String name, Set<String> taken) {
+        String free = name;
+        for (int number = 1; !taken.add(lower(free)); number++) {
+            free = name + "_" + number;
+        }
+        return free;
     }
 
     public static String tableOfPart(int part) {

@@ -3,7 +3,6 @@ package skycube.outer.cut;
 import static java.util.stream.Collectors.joining;
 import static skycube.outer.tree.Trees.find;
 import static skycube.outer.tree.Trees.isQuery;
-import static skycube.outer.tree.Trees.lower;
 import static skycube.outer.tree.Trees.rewrite;
 import static skycube.outer.tree.Trees.rewriteChildren;
 
@@ -11,7 +10,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -34,7 +32,10 @@ public final class Cutter {
      * @param tables those of {@link Cut#tables}, as they were when the query was cut
      * @param from no record that is booked earlier can matter. Likewise none from {@code to} on
      */
-    public record Result(Cut cut, Map<TableName, TableCatalog.Entry> tables, long from, long to) {}
+    public record Result(Cut cut, List<TableUse> tables, long from, long to) {}
+
+    /** @param from no row with an earlier time is needed. Likewise none from {@code to} on */
+    public record TableUse(TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to) {}
 
     private static final int MAX_CHARACTERS = 65_536;
     private static final Set<String> RESERVED_NAMES = Set.of("_bounds", "_maybe");
@@ -87,7 +88,9 @@ public final class Cutter {
             Cut cut = cutWhole(query, describe(sql));
             return new Result(
                     cut,
-                    normalizer.tables(),
+                    normalizer.tables().entrySet().stream()
+                            .map(table -> useOf(table.getKey(), table.getValue(), query))
+                            .toList(),
                     parts.times().from(),
                     parts.times().to());
         } catch (Refusal refusal) {
@@ -95,6 +98,15 @@ public final class Cutter {
         } catch (StackOverflowError _) {
             throw new Refusal(0, "the query is nested too deeply; split it").in(sql);
         }
+    }
+
+    private TableUse useOf(TableName name, TableCatalog.Entry table, JsonNode query) {
+        RecordTest.Times times = new TableTimes(engine, name, table.timeColumns()).neededBy(query);
+        return new TableUse(
+                name,
+                table,
+                times.from() == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(times.from()),
+                times.to() == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(times.to()));
     }
 
     private void createEmptyTables() {
@@ -114,7 +126,7 @@ public final class Cutter {
         try {
             var taken = new HashSet<>(RESERVED_NAMES);
             return session.describe(sql).stream()
-                    .map(column -> unique(column.name(), taken))
+                    .map(column -> Cut.freeName(column.name(), taken))
                     .toList();
         } catch (DuckDbException e) {
             if (e.kind() != DuckDbException.Kind.INVALID) {
@@ -128,15 +140,6 @@ public final class Cutter {
                             "(?s)^Referenced column \"(.*?)\" (was )?not found.*",
                             "there is no column $1; the records' columns are " + Matcher.quoteReplacement(known)));
         }
-    }
-
-    /** A row is a JSON object, so a name that comes again gets a number. */
-    private static String unique(String name, Set<String> taken) {
-        String free = name;
-        for (int number = 1; !taken.add(lower(free)); number++) {
-            free = name + "_" + number;
-        }
-        return free;
     }
 
     private Cut cutWhole(JsonNode query, List<String> names) {

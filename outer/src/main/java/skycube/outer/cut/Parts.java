@@ -9,10 +9,11 @@ import skycube.cube.Schema;
 import skycube.outer.tree.Refusal;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
+import skycube.wire.StoredCut;
 
 /** The parts of one query, as its selections add them. Equal parts are one. */
 final class Parts {
-    private static final int MAX_PARTS = 16;
+    private static final int MAX_PARTS = StoredCut.MAX_PARTS;
 
     private final Schema schema;
     private final List<String> texts = new ArrayList<>();
@@ -36,10 +37,7 @@ final class Parts {
             if (e.isOverLimit()) {
                 throw e;
             }
-            throw new Refusal(
-                    place,
-                    "the sites cannot serve this read: "
-                            + String.valueOf(e.getMessage()).replaceFirst("^line \\d+, column \\d+: ", ""));
+            throw new Refusal(place, "the sites cannot serve this read: " + e.problem());
         }
         times = times.or(part.where().passing());
         int number = Lists.placeOf(sql, texts);

@@ -3,6 +3,7 @@ package skycube.outer.cut;
 import static skycube.outer.tree.Trees.find;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.duckdb.TypedColumn;
@@ -18,9 +19,19 @@ public interface TableCatalog {
         /**
          * The rows, in an order that is the same at both hubs, with the values that {@link Table} takes.
          *
-         * @param from the question's own, if it gave one. Likewise {@code to}
+         * @param from no row with an earlier time is needed, by the question's span and its WHERE. Likewise none from {@code to} on
          */
         Iterable<? extends List<?>> rows(OptionalLong from, OptionalLong to);
+
+        /** The columns that follow from a row's time, each with the milliseconds by which it is later. */
+        default Map<String, Long> timeColumns() {
+            return Map.of();
+        }
+
+        /** Once its rows have been read: false if more time alone can change them. */
+        default boolean isFinal() {
+            return true;
+        }
 
         /** See {@link Table#version}. */
         default Optional<String> version() {

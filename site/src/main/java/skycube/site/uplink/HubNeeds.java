@@ -18,8 +18,9 @@ public record HubNeeds(long from, SortedMap<String, Long> byHub) {
     static final HubNeeds UNKNOWN = new HubNeeds(0, Collections.emptySortedMap());
 
     static HubNeeds of(List<HubConnection> hubs, Catalog catalog) {
-        List<Definition> queries =
-                catalog.live().stream().filter(query -> !query.isLookBack()).toList();
+        List<Definition> queries = catalog.liveParts().stream()
+                .filter(query -> !query.isLookBack())
+                .toList();
         var byHub = new TreeMap<String, Long>();
         for (HubConnection hub : hubs) {
             long said = Math.max(0, hub.flowControl().neededFrom());

@@ -1,0 +1,100 @@
+package skycube.app.hub;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import skycube.app.http.Call;
+import skycube.app.http.Json;
+import skycube.app.http.Problem;
+import skycube.app.topology.Setting;
+import skycube.hub.Hub;
+import skycube.hub.model.Explanation;
+import skycube.hub.model.QueryRequest;
+import skycube.outer.Question;
+import skycube.outer.cut.Cut;
+import skycube.outer.hub.StandingSql;
+
+/** {@code POST /v1/explain}: what would run where, and what it would cost. Nothing is added or asked. */
+record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
+    void explain(Call call) throws IOException, InterruptedException {
+        Setting body =
+                call.json(Stream.concat(Stream.of(QueryHandlers.KEYS), Stream.of("once", "from", "to", "timeout"))
+                        .toArray(String[]::new));
+        QueryRequest written = Problem.ifInvalid(() -> QueryHandlers.request("", body, call.bearer()));
+        boolean hasSpan = body.get("from").isPresent() || body.get("to").isPresent();
+        if (Problem.ifInvalid(() -> body.get("once").flag(hasSpan))) {
+            var question = new Question(written.sql(), OptionalLong.empty(), OptionalLong.empty(), 0);
+            call.reply(200, json(sql.oneTime().describe(question, () -> false), Optional.empty()));
+        } else {
+            StandingSql.Prepared prepared = queries.prepare(written);
+            call.reply(
+                    200,
+                    json(
+                            prepared.cut(),
+                            hubCaller.ask((hub, _) -> hub.lackOfRoom(written.withCut(prepared.stored())))));
+        }
+    }
+
+    /** The members for the whole query are those of its only part, or those of all its parts together. */
+    private ObjectNode json(Cut cut, Optional<String> lackOfRoom) {
+        List<Explanation> parts =
+                hubCaller.ask((hub, _) -> cut.parts().stream().map(hub::explain).toList());
+        List<OptionalLong> costs = hubCaller.ask(
+                (hub, _) -> parts.stream().map(part -> costOf(part, hub)).toList());
+        ObjectNode reply = Json.object()
+                .put("view", parts.stream().map(Explanation::view).collect(joining("; ")))
+                .put(
+                        "view_bytes_per_minute",
+                        costs.contains(OptionalLong.empty())
+                                ? null
+                                : Long.valueOf(costs.stream()
+                                        .mapToLong(OptionalLong::getAsLong)
+                                        .sum()))
+                .put("no_room", lackOfRoom.orElse(null))
+                .putPOJO("columns", cut.names())
+                .putPOJO(
+                        "column_types",
+                        cut.columns().stream().map(Cut.Output::type).toList())
+                .putPOJO("group_columns", cut.keyNames())
+                .putPOJO(
+                        "sites",
+                        parts.stream()
+                                .flatMap(part -> part.sites().stream())
+                                .distinct()
+                                .toList())
+                .putPOJO(
+                        "shared_with",
+                        parts.stream()
+                                .flatMap(part -> part.sharedWith().stream())
+                                .distinct()
+                                .toList())
+                .put("at_hub", cut.hasOuter() ? cut.outer() : null)
+                .putPOJO("warnings", cut.warnings());
+        ArrayNode atSites = reply.putArray("at_sites");
+        for (int part = 0; part < parts.size(); part++) {
+            atSites.addObject()
+                    .put("table", Cut.tableOfPart(part))
+                    .put("sql", cut.parts().get(part))
+                    .put("view", parts.get(part).view())
+                    .putPOJO("sites", parts.get(part).sites());
+        }
+        return reply;
+    }
+
+    /** A view's cost is known only if a query uses it already. */
+    private static OptionalLong costOf(Explanation part, Hub hub) {
+        return part.sharedWith().stream()
+                .flatMap(name -> hub.query(name).stream())
+                .filter(query -> query.view().equals(part.view()))
+                .mapToLong(query -> query.bytesPerMinute().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
+                .findFirst();
+    }
+}

@@ -1,0 +1,127 @@
+package skycube.app.hub;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import skycube.app.http.Call;
+import skycube.app.http.Json;
+import skycube.app.http.Problem;
+import skycube.app.security.Tokens;
+import skycube.cube.Schema;
+import skycube.hub.model.LookupChange;
+import skycube.hub.model.LookupUpload;
+import skycube.outer.LookupTable;
+import skycube.outer.hub.Lookups;
+
+/** Uploading, reading and deleting lookups. Any operator reads all; only its owner replaces or deletes one. */
+final class LookupHandlers {
+    /** The second machine may be behind a thin link. */
+    private static final long CONFIRM_MILLIS = 60_000;
+
+    private final HubCaller hubCaller;
+    private final Lookups lookups;
+    private final Schema schema;
+    /** Each takes several times its file's size of the heap. */
+    private final Semaphore transfers = new Semaphore(2);
+
+    LookupHandlers(HubCaller hubCaller, Lookups lookups, Schema schema) {
+        this.hubCaller = hubCaller;
+        this.lookups = lookups;
+        this.schema = schema;
+    }
+
+    void put(Call call) throws IOException, InterruptedException {
+        String name = name(call);
+        byte[] content;
+        enter();
+        try {
+            byte[] file = call.body(LookupTable.MAX_CSV_BYTES);
+            content = Problem.ifInvalid(() -> LookupTable.encode(file));
+        } finally {
+            transfers.release();
+        }
+        boolean hadLookup = change(name, content, call.bearer());
+        call.reply(hadLookup ? 200 : 201, json(name, new LookupTable(content)));
+    }
+
+    void get(Call call) throws IOException, InterruptedException {
+        LookupTable table =
+                lookups.current(name(call)).orElseThrow(() -> unknown(call)).table();
+        enter();
+        try {
+            call.reply(200, "text/csv; charset=utf-8", table.csv());
+        } finally {
+            transfers.release();
+        }
+    }
+
+    void list(Call call) throws IOException {
+        ObjectNode reply = Json.object();
+        ArrayNode all = reply.putArray("lookups");
+        lookups.all()
+                .forEach(version -> all.add(json(version.upload().name(), version.table())
+                        .put("owner", version.upload().owner())
+                        .put("created_at", version.upload().createdAt())));
+        call.reply(200, reply);
+    }
+
+    void delete(Call call) {
+        if (!change(name(call), new byte[0], call.bearer())) {
+            throw unknown(call);
+        }
+        call.replyNoContent();
+    }
+
+    /** Returns whether a lookup had that name. */
+    private boolean change(String name, byte[] content, String bearer) {
+        LookupChange change = hubCaller.await(CONFIRM_MILLIS, (hub, now) -> {
+            String owner = hub.lookups().current(name).map(LookupUpload::owner).orElse(bearer);
+            if (!bearer.equals(owner) && !bearer.equals(Tokens.ADMINISTRATOR)) {
+                throw new Problem(
+                        403,
+                        "\"%s\" belongs to %s; only that token or operator.token may change it".formatted(name, owner));
+            }
+            return hub.putLookup(name, content, owner, CONFIRM_MILLIS, now);
+        });
+        return switch (change) {
+            case LookupChange.Stored(boolean hadLookup) -> hadLookup;
+            case LookupChange.NoRoom(String detail) ->
+                throw new Problem(
+                        422,
+                        "there is no room for it: " + detail
+                                + ". Delete lookups, or the queries that keep their old versions");
+            case LookupChange.Unconfirmed() -> throw new Problem(503, QueryHandlers.UNCONFIRMED);
+        };
+    }
+
+    /** SQL ignores the case of a table's name, so a lookup's has none. */
+    private String name(Call call) {
+        String name = call.segment("name").toLowerCase(Locale.ROOT);
+        if (!name.matches("[a-z][a-z0-9_-]{0,62}") || name.equalsIgnoreCase(schema.table())) {
+            throw new Problem(
+                    400,
+                    "a lookup's name is 1 to 63 letters, digits, '_' or '-', begins with a letter, and is not "
+                            + schema.table());
+        }
+        return name;
+    }
+
+    private void enter() throws InterruptedException {
+        if (!transfers.tryAcquire(5, TimeUnit.SECONDS)) {
+            throw new Problem(429, "this hub is busy with other lookups; ask again");
+        }
+    }
+
+    private static Problem unknown(Call call) {
+        return new Problem(
+                404,
+                "there is no lookup named \"" + call.segment("name") + "\"; GET /v1/lookups lists those there are");
+    }
+
+    private static ObjectNode json(String name, LookupTable table) {
+        return Json.object().put("name", name).put("rows", table.rowCount()).putPOJO("columns", table.columns());
+    }
+}

@@ -1,0 +1,175 @@
+package skycube.outer;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Digest;
+import skycube.duckdb.TypedColumn;
+import skycube.outer.cut.TableCatalog;
+import skycube.outer.tree.Trees;
+
+/**
+ * A lookup: a table that an operator has uploaded as CSV. Its types are found once and stored with it, so that no later release
+ * reads it otherwise. It is immutable, and keeps only its compressed content.
+ *
+ * <pre>
+ * content  the number of rows; the columns, each a name, a type and whether it is unique; the CSV in UTF-8, deflated
+ * </pre>
+ */
+public final class LookupTable implements TableCatalog.Entry {
+    public static final int MAX_CSV_BYTES = 16 << 20;
+    private static final int MAX_COLUMNS = 256;
+
+    private record Heading(String name, LookupType type, boolean isUnique) {}
+
+    private final long rowCount;
+    private final List<Heading> headings;
+    private final byte[] deflated;
+    private final String version;
+
+    /** @param content what {@link #encode} gave */
+    public LookupTable(byte[] content) {
+        var in = new ByteReader(content);
+        rowCount = in.varint();
+        headings = in.list(() -> new Heading(in.text(), LookupType.valueOf(in.text()), in.flag()));
+        deflated = in.bytes();
+        version = HexFormat.of().toHexDigits(Digest.of(content));
+    }
+
+    /** @throws IllegalArgumentException if the file is not CSV with a header, saying where */
+    public static byte[] encode(byte[] file) {
+        var csv = new LookupCsv(LookupCsv.decode(file));
+        List<String> names = namesIn(csv);
+        List<ColumnSurvey> surveys = names.stream().map(_ -> new ColumnSurvey()).toList();
+        long rows = 0;
+        for (; csv.hasNext(); rows++) {
+            List<@Nullable String> row = csv.next();
+            if (row.size() != names.size()) {
+                throw new IllegalArgumentException(
+                        "line %d has %d fields, and the header has %d; put a field that holds a comma in double quotes"
+                                .formatted(csv.line(), row.size(), names.size()));
+            }
+            IntStream.range(0, row.size()).forEach(place -> surveys.get(place).add(row.get(place)));
+        }
+        var out = new ByteWriter().varint(rows).varint(names.size());
+        for (int place = 0; place < names.size(); place++) {
+            out.text(names.get(place)).text(surveys.get(place).type().name()).flag(surveys.get(place).isUnique);
+        }
+        return out.bytes(deflate(file)).toArray();
+    }
+
+    public long rowCount() {
+        return rowCount;
+    }
+
+    /** The file as it was uploaded. */
+    public byte[] csv() {
+        try (InputStream in = new InflaterInputStream(new ByteArrayInputStream(deflated))) {
+            return in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public List<TypedColumn> columns() {
+        return headings.stream()
+                .map(heading -> new TypedColumn(heading.name(), heading.type().name()))
+                .toList();
+    }
+
+    @Override
+    public Iterable<List<?>> rows(OptionalLong from, OptionalLong to) {
+        return () -> {
+            Iterable<List<@Nullable String>> lines = () -> new LookupCsv(LookupCsv.decode(csv()));
+            return StreamSupport.stream(lines.spliterator(), false)
+                    .skip(1)
+                    .<List<?>>map(this::typed)
+                    .iterator();
+        };
+    }
+
+    @Override
+    public Optional<String> version() {
+        return Optional.of(version);
+    }
+
+    @Override
+    public boolean isUnique(String column) {
+        return headings.stream().anyMatch(heading -> heading.name().equals(column) && heading.isUnique());
+    }
+
+    private List<@Nullable Object> typed(List<@Nullable String> fields) {
+        var values = new ArrayList<@Nullable Object>();
+        for (String field : fields) {
+            values.add(field == null ? null : headings.get(values.size()).type().parse(field));
+        }
+        return values;
+    }
+
+    private static List<String> namesIn(LookupCsv csv) {
+        List<String> names = csv.hasNext()
+                ? csv.next().stream()
+                        .map(name -> name == null ? "" : name.strip())
+                        .toList()
+                : List.of("");
+        if (names.size() == 1 && names.getFirst().matches("(?s).*[;\t].*")) {
+            throw new IllegalArgumentException(
+                    "the header is separated by semicolons or tabs; save the file with commas");
+        }
+        if (names.contains("")
+                || names.size() > MAX_COLUMNS
+                || names.stream().map(Trees::lower).distinct().count() < names.size()) {
+            throw new IllegalArgumentException(
+                    "the first line must name 1 to " + MAX_COLUMNS + " columns, each differently, as in asn,name");
+        }
+        return names;
+    }
+
+    private static byte[] deflate(byte[] bytes) {
+        var deflated = new ByteArrayOutputStream();
+        try (var out = new DeflaterOutputStream(deflated)) {
+            out.write(bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return deflated.toByteArray();
+    }
+
+    /** What a column's values have in common. */
+    private static final class ColumnSurvey {
+        private final Set<LookupType> fitting = EnumSet.allOf(LookupType.class);
+        /** Two digests can be equal by chance, and the column then only fails to count as unique. */
+        private final LongOpenHashSet digests = new LongOpenHashSet();
+
+        private boolean isUnique = true;
+
+        void add(@Nullable String value) {
+            if (value != null) {
+                fitting.removeIf(type -> !type.fits(value));
+                isUnique = isUnique && digests.add(Digest.of(value));
+            }
+        }
+
+        LookupType type() {
+            return digests.isEmpty() ? LookupType.VARCHAR : fitting.iterator().next();
+        }
+    }
+}

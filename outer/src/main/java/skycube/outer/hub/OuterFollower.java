@@ -1,0 +1,175 @@
+package skycube.outer.hub;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
+import skycube.outer.Unanswered;
+import skycube.wire.Definition;
+
+/**
+ * Follows the parts of a query for one follower of the whole. The hub's thread only notes which windows have changed. A thread of
+ * its own makes their answers, in that order, and tries again where there is none yet, so that no final answer is skipped.
+ */
+final class OuterFollower implements Follower {
+    private static final Logger LOG = LoggerFactory.getLogger(OuterFollower.class);
+    private static final long RETRY_MILLIS = 500;
+
+    /** Each part announces its own final, and the follower is to get the whole one once. */
+    private static final int FINALS_REMEMBERED = 4_096;
+
+    private final StandingSql standing;
+    private final Definition query;
+    private final Follower follower;
+    private final @Nullable String after;
+
+    /** By start, the newest answer of any part. The lock guards it and {@link #isWorking}. */
+    private final SequencedMap<Long, Answer> changed = new LinkedHashMap<>();
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final LinkedHashSet<Long> sentFinals = new LinkedHashSet<>();
+    private boolean isWorking;
+    private volatile boolean isOver;
+    private long unfinishedFrom = Long.MAX_VALUE;
+
+    OuterFollower(StandingSql standing, Definition query, @Nullable String after, Follower follower) {
+        this.standing = standing;
+        this.query = query;
+        this.after = after;
+        this.follower = follower;
+    }
+
+    /** It is for the hub's thread. */
+    boolean follow(Hub hub, OptionalLong from) {
+        List<Definition> parts = query.parts();
+        boolean isKnown = false;
+        lock.lock();
+        try {
+            isKnown = IntStream.range(0, parts.size())
+                    .allMatch(part ->
+                            hub.followPart(parts.get(part), from, PartAnswers.revisionOf(part, query, after), this));
+            if (isKnown) {
+                follower.onBegin(unfinishedFrom);
+            }
+            return isKnown;
+        } finally {
+            isOver = !isKnown;
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public void onBegin(long start) {
+        unfinishedFrom = Math.min(unfinishedFrom, start);
+    }
+
+    @Override
+    public void onAnswer(Answer part) {
+        lock.lock();
+        try {
+            changed.put(part.window().start(), part);
+            if (!isWorking) {
+                isWorking = true;
+                Thread.startVirtualThread(this::work);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public void onEnd() {
+        end(follower::onEnd);
+    }
+
+    @Override
+    public void onDisconnect() {
+        end(follower::onDisconnect);
+    }
+
+    @Override
+    public boolean isOpen() {
+        return !isOver && follower.isOpen();
+    }
+
+    private void end(Runnable tell) {
+        if (!isOver) {
+            isOver = true;
+            tell.run();
+        }
+    }
+
+    private void work() {
+        try {
+            for (List<Answer> round = nextRound(); !round.isEmpty(); round = nextRound()) {
+                boolean isAllSent = true;
+                for (Answer part : round) {
+                    isAllSent &= !isOpen() || trySend(part);
+                }
+                Thread.sleep(isAllSent ? 0 : RETRY_MILLIS);
+            }
+        } catch (InterruptedException | RuntimeException e) {
+            LOG.debug("A follower of {} must connect again", query.name(), e);
+            onDisconnect();
+        }
+    }
+
+    private List<Answer> nextRound() {
+        lock.lock();
+        try {
+            isWorking = isOpen() && !changed.isEmpty();
+            return isWorking ? List.copyOf(changed.values()) : List.of();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Returns false if the window is to be tried again. One that will never have an answer is left out. */
+    private boolean trySend(Answer part) throws InterruptedException {
+        long start = part.window().start();
+        try {
+            if (!sentFinals.contains(start)) {
+                send(query.parts().size() == 1 ? standing.whole(query, List.of(part)) : readAllParts(start));
+            }
+        } catch (Unanswered e) {
+            if (e.reason() == Unanswered.Reason.NOT_YET) {
+                return false;
+            }
+        }
+        lock.lock();
+        try {
+            changed.computeIfPresent(start, (_, newest) -> newest == part ? null : newest);
+        } finally {
+            lock.unlock();
+        }
+        return true;
+    }
+
+    /** The hub refuses {@code after} for every window but its own. */
+    private Answer readAllParts(long start) throws InterruptedException {
+        try {
+            return standing.answer(_ -> query, start, after);
+        } catch (Unanswered e) {
+            if (e.reason() != Unanswered.Reason.INVALID) {
+                throw e;
+            }
+            return standing.answer(_ -> query, start, null);
+        }
+    }
+
+    private void send(Answer answer) {
+        if (answer.isFinal() && sentFinals.add(answer.window().start()) && sentFinals.size() > FINALS_REMEMBERED) {
+            sentFinals.removeFirst();
+        }
+        follower.onAnswer(answer);
+    }
+}

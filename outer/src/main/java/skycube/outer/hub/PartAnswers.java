@@ -1,0 +1,55 @@
+package skycube.outer.hub;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.outer.OuterSql;
+import skycube.outer.Unanswered;
+import skycube.wire.Definition;
+
+/** What a hub has for each part of a standing query, for one window. */
+record PartAnswers(Definition query, List<Lookup> lookups) {
+    /** It is for the hub's thread, and asks for all parts in one turn. */
+    static CompletableFuture<PartAnswers> read(Hub hub, Definition query, long start, @Nullable String after, Now now) {
+        var parts = new ArrayList<CompletableFuture<Lookup>>();
+        try {
+            for (Definition part : query.parts()) {
+                parts.add(hub.answerOfPart(part, start, revisionOf(parts.size(), query, after), now));
+            }
+        } catch (IllegalArgumentException e) {
+            if (after == null) {
+                throw e;
+            }
+            return CompletableFuture.failedFuture(
+                    new Unanswered(Unanswered.Reason.INVALID, String.valueOf(e.getMessage())));
+        }
+        return HubAccess.all(parts).thenApply(lookups -> new PartAnswers(query, lookups));
+    }
+
+    /**
+     * The revision of a whole answer lists those of its parts.
+     *
+     * @throws IllegalArgumentException if it is none of that query's
+     */
+    static @Nullable String revisionOf(int part, Definition query, @Nullable String whole) {
+        if (whole == null) {
+            return null;
+        }
+        List<String> revisions = List.of(whole.split(Pattern.quote(OuterSql.BETWEEN_REVISIONS), -1));
+        if (revisions.size() != query.parts().size()) {
+            throw new IllegalArgumentException("that is not the revision of an answer of this query");
+        }
+        return revisions.get(part);
+    }
+
+    /** @throws Unanswered if a part has none */
+    List<Answer> answers() {
+        return lookups.stream().map(Unanswered::require).toList();
+    }
+}

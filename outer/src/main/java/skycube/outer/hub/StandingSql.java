@@ -1,0 +1,146 @@
+package skycube.outer.hub;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.cube.Schema;
+import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.DuckDbSession;
+import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
+import skycube.hub.model.Suspension;
+import skycube.outer.Dialect;
+import skycube.outer.OuterSql;
+import skycube.outer.cut.Cut;
+import skycube.outer.cut.Cutter;
+import skycube.outer.cut.TableCatalog;
+import skycube.outer.cut.TableName;
+import skycube.sql.Plan;
+import skycube.sql.SqlException;
+import skycube.wire.Definition;
+import skycube.wire.StoredCut;
+
+/**
+ * The answers of all standing queries, with or without SQL above their parts. It is safe for any thread. The outer SQL runs only
+ * when somebody reads, and its answers are not stored: a final one follows from the parts' finals, which never change.
+ */
+public final class StandingSql {
+    /**
+     * @param stored it is empty if the sites' dialect has the whole text
+     * @param firstPart the plan of the cut's first part
+     */
+    public record Prepared(Cut cut, Optional<StoredCut> stored, Plan firstPart) {
+        /** Whether its rows are known to be groups that its columns cannot all tell apart. */
+        public boolean hidesGroupColumn() {
+            return (!cut.hasOuter() || cut.membership().hasRowColumn())
+                    && cut.keyNames().size() < firstPart.groupBy().size();
+        }
+    }
+
+    /** The parts of a query nearly always change in one turn of the hub. If not, the others follow within a frame or two. */
+    private static final int TRIES_FOR_ONE_POSITION = 10;
+
+    private static final long PAUSE_MILLIS = 100;
+    private static final int COMPILED_KEPT = 20_000;
+
+    private final Schema schema;
+    private final HubAccess hub;
+    private final Lookups lookups;
+    private final DuckDbPool cutting;
+    private final OuterEvaluator evaluator;
+    private final Cache<Long, CompiledQuery> compiled = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(COMPILED_KEPT)
+            .build();
+
+    /**
+     * @param cutting it may be shared with one-time questions
+     * @param running it must not be, or they could delay the standing answers
+     */
+    public StandingSql(
+            Schema schema, HubAccess hub, Lookups lookups, DuckDbPool cutting, DuckDbPool running, long cacheBytes) {
+        this.schema = schema;
+        this.hub = hub;
+        this.lookups = lookups;
+        this.cutting = cutting;
+        evaluator = new OuterEvaluator(running, lookups, cacheBytes);
+    }
+
+    /** @throws SqlException if the text is refused */
+    public Prepared prepare(String sql) throws InterruptedException {
+        if (Dialect.planOf(schema, sql).isPresent()) {
+            Plan plan = Plan.compileStanding(schema, sql);
+            return new Prepared(Cut.of(plan), Optional.empty(), plan);
+        }
+        var uploads = new HashMap<TableName, Long>();
+        TableCatalog catalog = name -> lookups.named(name).map(version -> {
+            uploads.put(name, version.upload().id());
+            return version.table();
+        });
+        try (DuckDbSession session = cutting.open(Dialect.CUT_MILLIS, () -> false)) {
+            Cut cut = Cutter.standing(session, schema, catalog, sql).cut();
+            if (cut.parts().isEmpty()) {
+                throw new SqlException(
+                        "a standing query must read " + schema.table() + "; ask this one with POST /v1/sql", 1, 1);
+            }
+            return new Prepared(
+                    cut,
+                    Optional.of(StoredCuts.store(
+                            cut, cut.tables().stream().map(uploads::get).toList())),
+                    Plan.compile(schema, cut.parts().getFirst()));
+        }
+    }
+
+    /** It needs no child, so the hub's thread may call it too. */
+    public Cut cutOf(Definition query) {
+        return compile(query).cut();
+    }
+
+    /** It is present while the query's outer SQL fails for some window. */
+    public Optional<Suspension> suspensionOf(Definition query) {
+        return evaluator.suspensionOf(query);
+    }
+
+    /**
+     * @param query it runs on the hub's thread, and finds the query
+     * @throws Unanswered if there is none
+     */
+    public Answer answer(Function<Hub, Definition> query, long start, @Nullable String after)
+            throws InterruptedException {
+        for (int tries = 1; ; tries++) {
+            PartAnswers read = hub.await(0, (it, now) -> PartAnswers.read(it, query.apply(it), start, after, now));
+            List<Answer> parts = read.answers();
+            if (OuterSql.coverOnePosition(parts) || tries == TRIES_FOR_ONE_POSITION) {
+                return whole(read.query(), parts);
+            }
+            Thread.sleep(PAUSE_MILLIS);
+        }
+    }
+
+    /**
+     * As {@link Hub#follow}, and likewise for the hub's thread only. A follower of a query with outer SQL is given its answers by
+     * another thread, one at a time.
+     */
+    public boolean follow(Hub it, String name, OptionalLong from, @Nullable String after, Follower follower, Now now) {
+        Optional<Definition> query = it.definition(name).filter(Definition::hasOuterSql);
+        return query.isEmpty()
+                ? it.follow(name, from, after, follower, now)
+                : new OuterFollower(this, query.get(), after, follower).follow(it, from);
+    }
+
+    /** The query's answer from those of its parts. */
+    Answer whole(Definition query, List<Answer> parts) throws InterruptedException {
+        return query.hasOuterSql() ? evaluator.answer(compile(query), parts) : parts.getFirst();
+    }
+
+    private CompiledQuery compile(Definition query) {
+        return compiled.get(query.id(), _ -> CompiledQuery.of(schema, query));
+    }
+}

@@ -1,0 +1,81 @@
+package skycube.outer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.Test;
+import skycube.duckdb.TypedColumn;
+
+class LookupTableTest {
+    private static final String CLEAN =
+            "id,zip,price,since,ok,note\n1,007,2,2027-01-01,true,\"a, \"\"b\"\"\"\n2,100,0.5,,false,é\n";
+
+    @Test
+    void eachColumnHasTheFirstTypeThatAllItsValuesFit() {
+        LookupTable table = tableOf(CLEAN);
+
+        assertThat(table.columns())
+                .extracting(TypedColumn::type)
+                .containsExactly("BIGINT", "VARCHAR", "DOUBLE", "DATE", "BOOLEAN", "VARCHAR");
+        assertThat(rowsOf(table))
+                .containsExactly(
+                        List.of(1L, "007", 2.0, 1_798_761_600_000L, true, "a, \"b\""),
+                        Arrays.asList(2L, "100", 0.5, null, false, "é"));
+    }
+
+    @Test
+    void aFileAsASpreadsheetSavesItIsTheSameTable() {
+        String saved = "\ufeff" + CLEAN.replace("\n", "\r\n").replace("id,zip", "id, zip") + "\r\n";
+
+        assertThat(tableOf(saved).columns()).isEqualTo(tableOf(CLEAN).columns());
+        assertThat(rowsOf(tableOf(saved))).isEqualTo(rowsOf(tableOf(CLEAN)));
+        assertThat(rowsOf(tableOf(CLEAN.strip()))).isEqualTo(rowsOf(tableOf(CLEAN)));
+        assertThat(tableOf(saved).csv()).isEqualTo(saved.getBytes(UTF_8));
+    }
+
+    @Test
+    void aColumnIsUniqueOnlyIfNoValueComesTwice() {
+        LookupTable table = tableOf("a,b\n1,x\n2,x\n");
+
+        assertThat(List.of(table.isUnique("a"), table.isUnique("b"))).containsExactly(true, false);
+    }
+
+    @Test
+    void aBadFileIsRefusedWithItsCause() {
+        Map.of(
+                        "",
+                        "first line",
+                        "a,A\n",
+                        "each differently",
+                        "a;b\n1;2\n",
+                        "semicolons",
+                        "a,b\n1,2\n3\n",
+                        "line 3 has 1 fields",
+                        "a\n\"open\n",
+                        "is not CSV")
+                .forEach((csv, cause) -> assertThatThrownBy(() -> tableOf(csv))
+                        .isInstanceOf(IllegalArgumentException.class)
+                        .hasMessageContaining(cause));
+        for (var charset : List.of(StandardCharsets.UTF_16, StandardCharsets.ISO_8859_1)) {
+            assertThatThrownBy(() -> LookupTable.encode(CLEAN.getBytes(charset)))
+                    .hasMessageContaining("not UTF-8");
+        }
+    }
+
+    private static LookupTable tableOf(String csv) {
+        return new LookupTable(LookupTable.encode(csv.getBytes(UTF_8)));
+    }
+
+    private static List<List<?>> rowsOf(LookupTable table) {
+        return StreamSupport.stream(
+                        table.rows(OptionalLong.empty(), OptionalLong.empty()).spliterator(), false)
+                .toList();
+    }
+}
