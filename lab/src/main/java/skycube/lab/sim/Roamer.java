@@ -1,5 +1,7 @@
 package skycube.lab.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -84,6 +86,10 @@ final class Roamer {
                 && excuses.hasRoom(since, now)
                 && IntStream.range(0, world.sites().size()).anyMatch(site -> excuses.mustReach(site, hub, since, now))
                 && watched.sites().allMatch(site -> excuses.mustReach(site, hub, since, now));
+        if (overdue && watched.simulation().judge().mayBeOfOtherHistory(requireNonNull(seen))) {
+            moveOn(null); // Every answer may regress from it, so the hub is right to give none.
+            return;
+        }
         Promise.AFTER_IS_ANSWERED.require(
                 !overdue, "%s has nothing after %s", watched.describe(asked, hub), Deadlines.summary(seen));
     }

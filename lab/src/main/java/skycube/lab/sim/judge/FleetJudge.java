@@ -148,6 +148,11 @@ public final class FleetJudge {
                 .collect(Collectors.toSet());
     }
 
+    /** Whether the answer counts a site that has gone back to an old log unnoticed. */
+    public boolean mayBeOfOtherHistory(Revision revision) {
+        return revision.answer().sites().stream().anyMatch(site -> mayHaveLostUnseen(site.site()));
+    }
+
     private boolean mayHaveLostUnseen(String site) {
         return histories.stream().anyMatch(history -> history.name().equals(site) && history.mayHaveLostUnseen());
     }
