@@ -102,8 +102,13 @@ final class VoteAttempt {
         return chosen.filter(_ -> isDecidedBy(accepting, mayOverride));
     }
 
+    /** A voter that stays is waited for even if it is out of reach, since this hub may have only just started. */
     private boolean hasHeardEnough(Now now) {
-        return now.since(beganAt) >= PATIENCE_MILLIS || awaited(now).isEmpty() || knowAllClaims.test(fenced);
+        boolean hasHeardAll = awaited(now).isEmpty()
+                && electorate.voters().stream()
+                        .allMatch(voter -> fenced.containsKey(voter)
+                                || electorate.overridden().contains(voter));
+        return now.since(beganAt) >= PATIENCE_MILLIS || hasHeardAll || knowAllClaims.test(fenced);
     }
 
     private boolean isDecidedBy(Set<String> sites, BooleanSupplier mayOverride) {

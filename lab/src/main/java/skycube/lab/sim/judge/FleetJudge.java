@@ -1,5 +1,6 @@
 package skycube.lab.sim.judge;
 
+import static java.util.Objects.requireNonNull;
 import static skycube.lab.sim.judge.Promise.CHANGES_LAST;
 import static skycube.lab.sim.judge.Promise.FINALS_ARE_EQUAL;
 import static skycube.lab.sim.judge.Promise.FINALS_HAVE_THE_FLEETS_SITES;
@@ -53,7 +54,7 @@ public final class FleetJudge {
     /** @param holders for each hub that has shown it, how many disks that hub had lost by then */
     private record Final(Question question, Revision revision, Regions regions, Map<SimulatedHub, Integer> holders) {}
 
-    private record WriteOff(String site, long from, long agreedAt, boolean mayBeOverride) {}
+    private record WriteOff(String site, long from, long agreedAt) {}
 
     private record Replaced(SimulatedHub hub, Fleet fleet, long at) {}
 
@@ -153,6 +154,12 @@ public final class FleetJudge {
         return revision.answer().sites().stream().anyMatch(site -> mayHaveLostUnseen(site.site()));
     }
 
+    /** Such a site has forgotten its votes, until its loss is accepted or it is back on its own log. */
+    private boolean isRestored(String site) {
+        int losses = requireNonNull(newest).site(site).orElseThrow().losses().size();
+        return histories.stream().anyMatch(history -> history.name().equals(site) && history.presentLog() > losses);
+    }
+
     private boolean mayHaveLostUnseen(String site) {
         return histories.stream().anyMatch(history -> history.name().equals(site) && history.mayHaveLostUnseen());
     }
@@ -239,7 +246,9 @@ public final class FleetJudge {
                         .anyMatch(off -> off.site().equals(site.name())
                                 && window.end() > off.from()
                                 && window.end() <= off.agreedAt() + CLOCK_SLACK_MILLIS
-                                && (wasSealed || off.mayBeOverride() || histories.size() > MOST_SITES_IN_A_CLAIM))
+                                && (wasSealed
+                                        || quorumMissingAt >= window.end() - CLOCK_SLACK_MILLIS
+                                        || histories.size() > MOST_SITES_IN_A_CLAIM))
                 || site.losses().stream()
                         .anyMatch(loss -> window.end() > loss.from() && window.end() <= loss.agreedBy());
     }
@@ -252,9 +261,10 @@ public final class FleetJudge {
         for (SimulatedHub hub : world.hubs()) {
             long heard = voters.stream()
                     .filter(site -> site.isInServiceAt(now)
+                            && !isRestored(site.name())
                             && world.network().deliveredAt(site.name(), hub.name()) > now - PULSE_MILLIS)
                     .count();
-            if (hub.serving().isPresent() && heard < Quorum.of(voters.size())) {
+            if (hub.machine().isRunning() && heard < Quorum.of(voters.size())) {
                 quorumMissingAt = now;
             }
         }
@@ -303,7 +313,7 @@ public final class FleetJudge {
     private void noteWriteOff(String site, long from) {
         long now = world.timeline().now();
         if (writeOffs.stream().noneMatch(known -> known.site().equals(site) && known.from() == from)) {
-            writeOffs.add(new WriteOff(site, from, now, now - quorumMissingAt < SHOWN_LATE_MILLIS));
+            writeOffs.add(new WriteOff(site, from, now));
         }
     }
 

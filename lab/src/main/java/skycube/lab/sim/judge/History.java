@@ -94,6 +94,11 @@ public final class History {
         return hadOtherRules;
     }
 
+    /** Which of its logs the site runs on. The first is 0. */
+    int presentLog() {
+        return logs.indexOf(present());
+    }
+
     List<Receipts> logs() {
         return logs;
     }
