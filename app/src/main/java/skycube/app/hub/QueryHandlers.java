@@ -71,12 +71,12 @@ record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
         String bearer = call.bearer();
         OptionalLong id = id(call);
         Deletion deletion = hubCaller.await((hub, now) -> {
-            Optional<StandingQuery> target = id.isEmpty()
-                    ? hub.query(name)
-                    : hub.queries().stream()
-                            .filter(query -> query.definition().id() == id.getAsLong())
+            Optional<Definition> target = id.isEmpty()
+                    ? Optional.ofNullable(hub.definitions().get(name))
+                    : hub.definitions().values().stream()
+                            .filter(definition -> definition.id() == id.getAsLong())
                             .findAny();
-            String owner = target.map(query -> query.definition().owner()).orElse(bearer);
+            String owner = target.map(Definition::owner).orElse(bearer);
             if (!bearer.equals(owner) && !bearer.equals(Tokens.ADMINISTRATOR)) {
                 throw new Problem(
                         403,
