@@ -23,6 +23,8 @@ added an exception to three rules. Instead a line now counts as its batch's posi
 With an expression in ORDER BY, I first let the hub take every site's lines and sort them in DuckDB. That is 3 million rows for 300 sites, and lines left over from an earlier reading would make the two hubs'
 parts differ. Now DuckDB's sort key crosses as a further key, and the hub applies the LIMIT as for any list.
 
+The site's name was first a location, as in GROUP BY. A hub then makes one table for each site, each with the lines of all sites: by arithmetic, 720 MB for 300 sites and a LIMIT of 1,000. It is now a key of the view.
+
 ## Open spans
 
 Following an open window would put one group for each record into the live totals, beside the receipts. So such a view is never followed. It is read once, as of a cut, and reported as a window that starts over.

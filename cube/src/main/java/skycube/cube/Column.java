@@ -98,8 +98,13 @@ public sealed interface Column {
         }
     }
 
-    /** Where a record stands in its site's log. SQL cannot name these two, but they order the records that tie. */
+    /** Where a record stands among those of all sites. These are keys of log lines, and order the lines that tie. */
     enum Arrival implements Column {
+        /**
+         * The same as {@link Location#site}, but a key of the view. A hub would otherwise give each site a table with the lines
+         * of all sites, which grows with the square of their number.
+         */
+        SITE,
         /** Its batch's position. */
         POSITION,
         /** Its place among the saved lines of that batch, from 0. */
@@ -107,7 +112,7 @@ public sealed interface Column {
 
         @Override
         public Type type() {
-            return Type.INTEGER;
+            return this == SITE ? Type.TEXT : Type.INTEGER;
         }
     }
 

@@ -13,10 +13,12 @@ import java.util.stream.Stream;
  * <p>Such a view is never totalled as records come. It is read from the stored records whenever it is asked for.
  *
  * @param order records that tie in it go by their keys
+ * @param site the value of {@link Column.Arrival#SITE}, once it is bound to a place
  */
-public record FirstRecords(int limit, List<Scalar> conditions, List<Sort> order) {
+public record FirstRecords(int limit, List<Scalar> conditions, List<Sort> order, String site) {
     public static final int MAX_LIMIT = 10_000;
-    public static final List<Column> TIES = List.of(Column.Time.BOOKED, Column.Arrival.POSITION, Column.Arrival.LINE);
+    public static final List<Column> TIES =
+            List.of(Column.Time.BOOKED, Column.Arrival.SITE, Column.Arrival.POSITION, Column.Arrival.LINE);
 
     public sealed interface Sort {
         boolean descending();
@@ -25,6 +27,10 @@ public record FirstRecords(int limit, List<Scalar> conditions, List<Sort> order)
     public record ByColumn(Column column, boolean descending) implements Sort {}
 
     public record ByScalar(Scalar value, boolean descending) implements Sort {}
+
+    public FirstRecords(int limit, List<Scalar> conditions, List<Sort> order) {
+        this(limit, conditions, order, "");
+    }
 
     /** The same at that place. */
     public FirstRecords at(Place place) {
@@ -35,7 +41,8 @@ public record FirstRecords(int limit, List<Scalar> conditions, List<Sort> order)
                         .map(sort -> sort instanceof ByScalar(var value, boolean descending)
                                 ? new ByScalar(value.at(place), descending)
                                 : sort)
-                        .toList());
+                        .toList(),
+                place.site());
     }
 
     public Stream<Scalar> scalars() {
@@ -45,7 +52,7 @@ public record FirstRecords(int limit, List<Scalar> conditions, List<Sort> order)
     }
 
     String canonical() {
-        return " FIRST " + limit + " IF "
+        return " FIRST " + limit + " AT " + site + " IF "
                 + conditions.stream().map(Scalar::canonical).toList() + " ORDER "
                 + order.stream().map(FirstRecords::canonical).toList();
     }

@@ -60,7 +60,7 @@ final class Compiler {
         Filter where = filters.inNormalForm(select.where());
         List<Column> groupBy = groupBy();
         var binder = new GroupBinder(names, groupBy, filters, slots);
-        List<Output> outputs = outputs(binder);
+        List<Output> outputs = outputs(_ -> binder.nextItem());
         Condition having = select.having() instanceof Syntax syntax ? binder.condition(syntax, false) : Condition.TRUE;
         List<Ordering.Sort> orderBy =
                 atMost(MAX_SORTS, "terms in ORDER BY", select.orderBy(), Syntax.Sort::value).stream()
@@ -84,7 +84,7 @@ final class Compiler {
         atMost(MAX_SORTS, "terms in ORDER BY", select.orderBy(), Syntax.Sort::value);
         FirstRecords first = lines.first(limit());
         List<Column> groupBy = lines.keys(first);
-        List<Output> outputs = outputs(new GroupBinder(names, groupBy, filters, slots));
+        List<Output> outputs = outputs(item -> new Expression.KeyColumn(lines.key(item.value())));
         Syntax where = lines.whereWithoutScalars();
         var view = new View(
                 withoutPlaces(filters.inNormalForm(where)),
@@ -135,15 +135,15 @@ final class Compiler {
                 .toList();
     }
 
-    private List<Output> outputs(GroupBinder binder) {
+    private List<Output> outputs(Function<Syntax.Item, Expression> values) {
         var outputs = new ArrayList<Output>();
         var taken = new HashSet<>(RESERVED);
         for (Syntax.Item item : atMost(MAX_OUTPUTS, "values in SELECT", select.items(), Syntax.Item::value)) {
-            Expression value = binder.nextItem();
+            Expression value = values.apply(item);
             String name = item.alias() instanceof Syntax.Word alias
                     ? alias.text()
                     : value instanceof Expression.KeyColumn(var column) && item.value() instanceof Syntax.Word
-                            ? column.name()
+                            ? (column == Column.Arrival.SITE ? Column.Location.site : column).name()
                             : item.text();
             if (!taken.add(name.toLowerCase(Locale.ROOT))) {
                 throw item.value().at().refuse("the name " + name + " is taken; give this value another with AS");

@@ -21,9 +21,6 @@ record LineBinder(QueryNames names, Syntax.Select select) {
     /** Each takes a turn of a site's DuckDB for every few thousand records. */
     private static final int MAX_SCALARS = 16;
 
-    private static final List<Column> TIES =
-            List.of(Column.Time.BOOKED, Column.Location.site, Column.Arrival.POSITION, Column.Arrival.LINE);
-
     /** Whether the query selects plain columns, and has no groups. */
     static boolean applies(Syntax.Select select) {
         return select.groupBy().isEmpty()
@@ -67,9 +64,9 @@ record LineBinder(QueryNames names, Syntax.Select select) {
 
     /** The columns that decide ties come first, since rows that tie go by their keys. */
     List<Column> keys(FirstRecords first) {
-        Stream<Column> selected = select.items().stream().map(item -> column(item.value()));
+        Stream<Column> selected = select.items().stream().map(item -> key(item.value()));
         Stream<Column> sorted = IntStream.range(0, first.order().size()).mapToObj(term -> keyOf(first, term));
-        return Stream.of(TIES.stream(), selected, sorted)
+        return Stream.of(FirstRecords.TIES.stream(), selected, sorted)
                 .flatMap(columns -> columns)
                 .distinct()
                 .toList();
@@ -97,8 +94,7 @@ record LineBinder(QueryNames names, Syntax.Select select) {
         }
         OptionalInt item = names.item(sort.value());
         return new ByColumn(
-                column(item.isPresent() ? select.items().get(item.getAsInt()).value() : sort.value()),
-                sort.descending());
+                key(item.isPresent() ? select.items().get(item.getAsInt()).value() : sort.value()), sort.descending());
     }
 
     private static boolean isScalar(Syntax term) {
@@ -116,6 +112,12 @@ record LineBinder(QueryNames names, Syntax.Select select) {
         return new Scalar(
                 text.value(),
                 arguments.stream().skip(1).map(this::column).distinct().toList());
+    }
+
+    /** The key that has the value of a plain column. */
+    Column key(Syntax syntax) {
+        Column column = column(syntax);
+        return column == Column.Location.site ? Column.Arrival.SITE : column;
     }
 
     private Column column(Syntax syntax) {

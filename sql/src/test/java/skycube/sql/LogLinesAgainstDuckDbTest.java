@@ -64,6 +64,15 @@ class LogLinesAgainstDuckDbTest {
                 .hasMessageContaining("POST /v1/sql");
     }
 
+    /** A hub makes a table with all keys for each location that a plan groups by. */
+    @Test
+    void theLinesOfAllSitesShareOneTable() {
+        Plan plan = Plan.compile(Schema.CDN, "SELECT site, path FROM requests ORDER BY site DESC LIMIT 5");
+
+        assertThat(plan.groupBy()).isEqualTo(plan.view().keys());
+        assertThat(plan.outputs()).containsExactly("site", "path");
+    }
+
     @Test
     void everyClauseCountsInTheViewsId() {
         assertThat(Stream.of(

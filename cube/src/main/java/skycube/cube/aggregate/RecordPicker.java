@@ -65,7 +65,7 @@ public final class RecordPicker {
     /** The term that decides most. Without an order of its own, that is the booked time. */
     public FirstRecords.Sort leadingSort() {
         return order.stream()
-                .filter(sort -> !(sort instanceof ByColumn(Column.Location _, var _)))
+                .filter(sort -> !(sort instanceof ByColumn(var column, var _) && isConstant(column)))
                 .findFirst()
                 .orElseThrow();
     }
@@ -141,6 +141,10 @@ public final class RecordPicker {
         }
     }
 
+    private static boolean isConstant(Column column) {
+        return column instanceof Column.Location || column == Column.Arrival.SITE;
+    }
+
     private static void build(Key key, List<KeyPart> parts, int place) {
         key.clear();
         for (KeyPart part : parts) {
@@ -175,8 +179,10 @@ public final class RecordPicker {
 
     /** A column's bytes sort as it does and never begin with those of another value, so their complements sort the other way. */
     private KeyPart partOf(Column named, boolean descending) {
-        if (named instanceof Column.Location) {
-            return (_, _) -> {}; // All records of a site tie in it.
+        if (isConstant(named)) {
+            // As a term of the order, any constant does.
+            byte[] site = new Key().text(first.site()).toArray();
+            return (key, _) -> key.encoded(site, 0, site.length);
         }
         CodedColumn column = columns.coded(named);
         return (sortKey, place) -> {

@@ -109,6 +109,26 @@ class LogLinesTest {
         assertThat(more).isLessThan(15L * NEWEST.limit);
     }
 
+    @Test
+    void aHubOfManySitesListsTheLinesOfAnOpenSpan() {
+        var many = new Scenario(1, 60, new Load(20, 300, 1.1, false, 45), 64 << 20, List.of(), List.of(), List.of());
+        var span = new Span(Timeline.EPOCH, Timeline.EPOCH + 3_600_000);
+        var search = new Search("", _ -> true, TIES, 1_000);
+        var answers = new ArrayList<Answer>();
+
+        Outcome outcome = Simulation.runWith(
+                many,
+                simulation -> simulation
+                        .world()
+                        .timeline()
+                        .after(60_000, () -> ask(simulation, 0, search, span, 10_000, answers::add)));
+
+        assertThat(outcome.report()).isEmpty();
+        assertThat(answers)
+                .singleElement()
+                .matches(answer -> answer.exact() && answer.sites().size() == 60);
+    }
+
     private static void askAtRandom(Simulation simulation, long seed, Consumer<Answer> audience) {
         var random = new SplittableRandom(seed);
         Timeline timeline = simulation.world().timeline();
