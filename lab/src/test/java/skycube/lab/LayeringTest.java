@@ -27,8 +27,19 @@ class LayeringTest {
         var layers = layeredArchitecture()
                 .consideringOnlyDependenciesInLayers()
                 .ensureAllClassesAreContainedInArchitecture();
-        for (String module :
-                List.of("cube", "sql", "duckdb", "wire", "site", "hub", "outer", "shipper", "app", "lab", "testing")) {
+        for (String module : List.of(
+                "cube",
+                "sql",
+                "duckdb",
+                "postgres",
+                "wire",
+                "site",
+                "hub",
+                "outer",
+                "shipper",
+                "app",
+                "lab",
+                "testing")) {
             layers = layers.layer(module).definedBy("skycube." + module + "..");
         }
         layers.whereLayer("cube")
@@ -37,6 +48,8 @@ class LayeringTest {
                 .mayOnlyAccessLayers("cube")
                 .whereLayer("duckdb")
                 .mayNotAccessAnyLayer()
+                .whereLayer("postgres")
+                .mayOnlyAccessLayers("duckdb")
                 .whereLayer("wire")
                 .mayOnlyAccessLayers("cube")
                 .whereLayer("site")

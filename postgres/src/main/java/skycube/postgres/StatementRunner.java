@@ -14,7 +14,6 @@ import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.ResultTable;
 import skycube.duckdb.TypedColumn;
 import skycube.postgres.catalog.CatalogQuery;
-import skycube.postgres.catalog.Relation;
 import skycube.postgres.protocol.Field;
 import skycube.postgres.protocol.PostgresError;
 import skycube.postgres.protocol.SqlState;
@@ -84,9 +83,8 @@ record StatementRunner(
         if (query.columnsIfEmpty().orElse(null) instanceof List<TypedColumn> columns) {
             return new Outcome.Rows(columns, List.of(), 0);
         }
-        List<Relation> relations = allowed.relations();
         try (var session = catalogPool.open(CATALOG_MILLIS, isCancelled)) {
-            ResultTable result = query.run(session, relations, settings.all());
+            ResultTable result = query.run(session, allowed::relations, settings.all());
             return new Outcome.Rows(query.columnsOf(result), result, result.memoryBytes());
         }
     }

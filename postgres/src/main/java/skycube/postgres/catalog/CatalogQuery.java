@@ -8,7 +8,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skycube.duckdb.DuckDbSession;
 import skycube.duckdb.Quoting;
 import skycube.duckdb.ResultTable;
@@ -51,7 +53,7 @@ public record CatalogQuery(Statement statement) {
     }
 
     /** DuckDB's function {@code query} takes nothing but one SELECT, so the statement cannot change the child. */
-    public ResultTable run(DuckDbSession session, List<Relation> relations, Map<String, String> settings) {
+    public ResultTable run(DuckDbSession session, Supplier<List<Relation>> relations, Map<String, String> settings) {
         Respelling unqualified = CatalogRespelling::unqualified;
         String plain = unqualified.apply(statement).text();
         String sql = Statement.allIn(plain).stream()
@@ -62,7 +64,8 @@ public record CatalogQuery(Statement statement) {
                 .map(table -> table.getKey() + " AS (" + table.getValue() + ")")
                 .collect(joining(", "));
         String whole = (tables.isEmpty() ? "" : "WITH " + tables + " ") + "FROM (" + sql + ")";
-        CatalogTables.facts(relations, settings).stream()
+        boolean readsRelations = Stream.of("_schemas", "_tables", "_columns").anyMatch(whole::contains);
+        CatalogTables.facts(readsRelations ? relations.get() : List.of(), settings).stream()
                 .filter(fact -> whole.contains(fact.name()))
                 .forEach(session::load);
         return session.query("FROM query(" + Quoting.literal(whole) + ")");
