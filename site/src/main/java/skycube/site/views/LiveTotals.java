@@ -75,6 +75,7 @@ final class LiveTotals {
     private long sealedBefore;
     private long handedOverBefore;
     private long presentMillis;
+    private long codedBefore;
 
     /** @param from where the log stands, and which of its open slices hold records */
     LiveTotals(Snapshot from, CubeSettings settings, Helpers helpers, Increments increments, LongSupplier serials) {
@@ -107,6 +108,7 @@ final class LiveTotals {
         position = batch.position();
         presentMillis = batch.batch().size() > 0 ? batch.batch().times()[0] : presentMillis;
         aggregator.add(batch, Aggregator.ALL_TIME);
+        codePassedSlices();
         if (isResting) {
             considerResting();
             advance();
@@ -152,6 +154,15 @@ final class LiveTotals {
 
     private void considerResting() {
         mayRest = isFollowing && outline().slices().tailMap(sealedBefore).size() <= MOST_OPEN_SLICES_AT_REST;
+    }
+
+    /** While the seal is held, a follower neither cuts nor seals. It would have minutes of tallies to code when it takes over. */
+    private void codePassedSlices() {
+        long before = Span.sliceOf(presentMillis) - Span.SLICE_MILLIS;
+        if (before > Math.max(codedBefore, sealedBefore + Snapshot.PRESENT_SLICES * Span.SLICE_MILLIS)) {
+            codedBefore = before;
+            drainBefore(before);
+        }
     }
 
     private void drainBefore(long millis) {

@@ -42,6 +42,24 @@ class HeldSealTest {
     }
 
     @Test
+    void aFollowerThatNeverCutsKeepsOnlyThePresentSlicesUncoded() {
+        var follower = new Rig(Rig.plain());
+        var leader = new Rig(Rig.plain());
+        for (Rig node : List.of(follower, leader)) {
+            node.cube.keep(Set.copyOf(VIEWS));
+            for (long slice = START; slice < HOLD.end(); slice += Span.SLICE_MILLIS) {
+                node.add(draws.flood(300, slice));
+                node.runTasks();
+            }
+        }
+        leader.cube.cut();
+        leader.runTasks();
+
+        assertThat(follower.cube.stats().memoryBytes())
+                .isLessThan(leader.cube.stats().memoryBytes() * 5 / 4);
+    }
+
+    @Test
     void withoutRoomOnTheDiskTheOldestAreGivenUpAndThePresentStaysAtHand() {
         hasDiskRoom = false;
         hold();
