@@ -38,6 +38,7 @@ function coverage(answer) {
     answer.final ? badge('final', 'final') : answer.exact ? badge('open', exact) : badge('degraded', 'within bounds'),
     answer.missing.length > 0 && badge('missing', `missing: ${answer.missing.join(', ')}`),
     ...Object.keys(answer.sites).filter(site => answer.sites[site].data_loss).map(site => badge('missing', `lost data: ${site}`)),
+    ...Object.keys(answer.sites).filter(site => answer.sites[site].silent_producers).map(site => badge('missing', `silent producers: ${site}`)),
     answer.written_off && badge('retired', `written off: ${answer.written_off.join(', ')}`),
     degraded.length > 0 && badge('degraded', `less detail from ${some(degraded)}`),
     html('span', {id: 'coverage', class: 'quiet'}, sitesCovered(answer), late > 0 && ` · ${counted(late, 'late record')}`),
