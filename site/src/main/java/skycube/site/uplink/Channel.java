@@ -138,6 +138,11 @@ final class Channel {
         return bytesAfterRefresh(windows.overlapping()).sum();
     }
 
+    /** The part of {@link #openBytes} in windows that are open only because the seal is held. */
+    long heldBytes() {
+        return bytesAfterRefresh(windows.held()).sum();
+    }
+
     boolean isInCut() {
         return continuous || view.listsRecords();
     }
@@ -214,10 +219,11 @@ final class Channel {
         return pending.values().stream().flatMap(List::stream);
     }
 
-    /** A window that withholds something is taken to withhold what is pending as well. */
+    /** A present window that withholds something is taken to withhold what is pending as well. */
     private LongStream bytesAfterRefresh(Stream<Outbox> outboxes) {
         long pendingBytes = pendingIncrements().mapToLong(Partial::memoryBytes).sum();
-        return outboxes.mapToLong(outbox -> outbox.memoryBytes() + (outbox.withheldGroups() > 0 ? pendingBytes : 0));
+        return outboxes.mapToLong(outbox ->
+                outbox.memoryBytes() + (outbox.withheldGroups() > 0 && !windows.isHeld(outbox) ? pendingBytes : 0));
     }
 
     private long report(

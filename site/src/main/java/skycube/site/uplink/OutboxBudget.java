@@ -8,7 +8,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Bounds what all outboxes hold, on the heap and in the spill. All of it can be loaded again, so the views that hold the
- * most give some up, in this order: open windows that overlap, sealed windows that wait their turn, and all open windows.
+ * most give some up, in this order: old windows whose seal is held, open windows that overlap, sealed windows that wait their turn, and all open windows.
  * An open window goes on reporting its coverage, with caps in place of its groups.
  */
 public final class OutboxBudget {
@@ -42,6 +42,7 @@ public final class OutboxBudget {
         long overlapRoom = Math.min(heapBytes, room / 2);
         boolean isDiskShort = isDiskShort();
         channels.forEach(channel -> channel.windows().limitLoads(isDiskShort, overlapRoom));
+        shed(channels, Channel::heldBytes, overlapRoom, windows -> windows.summarize(windows.held()));
         shed(channels, Channel::overlapBytes, overlapRoom, windows -> windows.summarize(windows.overlapping()));
         shed(channels, channel -> channel.windows().queuedBytes(), room / 2, Windows::forgetQueued);
         shed(channels, Channel::openBytes, room, windows -> windows.summarize(windows.open()));

@@ -77,6 +77,9 @@ final class Windows {
     private final SortedMap<Span, WindowLoad> loads = new TreeMap<>();
     private final WaitingAsks waiting = new WaitingAsks();
     private final List<Splitting> splittings = new ArrayList<>();
+    /** The open windows that end by this time are open only because the seal is held. */
+    private long heldUpTo = Long.MIN_VALUE;
+
     private boolean isDiskShort;
     private boolean wasLastLoadLarge;
     private long loadedWholeAt = Now.LONG_AGO;
@@ -144,12 +147,10 @@ final class Windows {
     /** Starts to follow what is demanded. All increments up to the cube's latest cut must have been handed out. */
     void follow(long sealedBefore, Now now) {
         dropUndemanded();
-        if (!lacksSeries(sealedBefore) && followed.stream().noneMatch(one -> one.isPartial)) {
-            return;
-        }
         long newestRecords = Arrays.stream(cube.openSlices()).max().orElse(sealedBefore);
         long present = Math.min(now.wall(), newestRecords) - PRESENT_MILLIS;
         boolean isHeld = present - sealedBefore > LONG_HOLD_MILLIS;
+        heldUpTo = isHeld ? present : Long.MIN_VALUE;
         if (!isHeld) {
             stopLoadingHeldWindows();
         }
@@ -185,6 +186,9 @@ final class Windows {
 
     /** Once the hold has ended, the old windows load far sooner from their panes. The hubs ask for them. */
     private void stopLoadingHeldWindows() {
+        if (!hasPartialSeries()) {
+            return;
+        }
         List<FollowedSeries> late = followed.stream()
                 .filter(one ->
                         !one.ready && followed.stream().anyMatch(part -> part.isPartial && one.extendsBack(part)))
@@ -251,6 +255,15 @@ final class Windows {
 
     Stream<Outbox> open() {
         return all().stream().filter(outbox -> !outbox.isSealed());
+    }
+
+    /** The outboxes of the windows that have long ended, and are open only because the seal is held. */
+    Stream<Outbox> held() {
+        return open().filter(this::isHeld);
+    }
+
+    boolean isHeld(Outbox open) {
+        return open.window().end() <= heldUpTo;
     }
 
     /** One that has withheld nothing so far takes no room, and stays as it is. */

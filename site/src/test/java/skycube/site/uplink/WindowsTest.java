@@ -191,8 +191,26 @@ class WindowsTest {
         assertThat(windows.all()).map(Outbox::window).containsExactly(minutes.window(SEALED + 14 * MINUTE));
     }
 
-    /** A view whose cube has records in each of so many open minutes. */
+    @Test
+    void theOldWindowsOfAHeldFloodKeepOnlyBoundsHoweverLargeTheDiskAndThePresentOneKeepsItsGroups() {
+        var now = new Now(0, SEALED + 15 * MINUTE - 10_000);
+        Channel channel = channelHeldFor(15, new Series(MINUTE, MINUTE, SEALED));
+        followAndLoad(channel.windows(), now);
+        followAndLoad(channel.windows(), now);
+
+        new OutboxBudget(1 << 19, () -> 1L << 40).enforce(List.of(channel));
+
+        assertThat(channel.windows().all())
+                .hasSize(15)
+                .allMatch(outbox -> outbox.isSummarized() == (outbox.window().end() < SEALED + 15 * MINUTE));
+    }
+
     private Windows heldFor(int minutes, Series series) {
+        return channelHeldFor(minutes, series).windows();
+    }
+
+    /** A view whose cube has records in each of so many open minutes. */
+    private Channel channelHeldFor(int minutes, Series series) {
         for (int minute = 0; minute < minutes; minute++) {
             records.add(new Booked(1, SEALED, floodAt(SEALED + minute * MINUTE + 45_000)));
         }
@@ -200,9 +218,9 @@ class WindowsTest {
         cube.keep(Set.of(VIEW));
         runTasks();
         cube.cut();
-        var windows = new Windows(cube, VIEW, Schema.CDN);
-        windows.demand(List.of(demand(series)));
-        return windows;
+        var channel = new Channel(cube, VIEW.id(), VIEW, Schema.CDN);
+        channel.windows().demand(List.of(demand(series)));
+        return channel;
     }
 
     private void followAndLoad(Windows windows, Now now) {
