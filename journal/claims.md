@@ -36,6 +36,11 @@ The first version took the other hub's consent, and then fenced the sites. The m
 A scenario test found a third. A fence went on with the first quorum that replied. If that held a site whose log had been restored, its claims could not be trusted, and
 windows were given up that a third site would have spared. The fence now waits up to 2 s for the others.
 
+## The upgrade
+
+An earlier release made no claims, so the first vote on its fleet takes all that has ended for claimed. At first it also took every reboot for a lost disk. An upgrade on real processes
+then gave 410 for a window that a write-off had touched ten seconds before, and that was still open. `EarlierFinals` now goes by that release's own notes for such windows.
+
 ## The wait after a reboot stays
 
 We had hoped that a quorum would do for a hub whose disk may be old. Take three sites, of which b and c were overridden, and an emptied hub that hears only b and c. It gets
@@ -50,6 +55,16 @@ the same bytes as if a were merely away. To make finals in the one case is to ma
 
 ## What it costs
 
-@COST@
+We ran three sites with the headline queries for four minutes, at 10,000 records a second each and round trips of 30 to 300 ms. It is one run of each build, on a busy machine. The
+later build has the witnesses and other changes too, so the difference is not the claims' alone.
+
+| | release 0.1.0 | with votes |
+| --- | ---: | ---: |
+| from a window's end to its final, 99th percentile | 21.30 s | 21.46 s |
+| a site's link, kB a minute | 98.6 | 100.1 |
+| the hubs' link, kB a minute for each site | 91.6 | 92.5 |
+
+Each hub claims once for each time at which windows end. `FinalClaimsTest` shows that 100 queries need no more bytes than one, and `WantedClaimsTest` that a claim is as large with 300 sites as with 6.
+Windows of 5 s cost most: the simulator counts 5.9 kB a minute for a site's claims and witnesses together, among 6 sites as among 24.
 
 One timer stays. `TimeAway` notes a long absence, but only to decide whether removing the other hub takes `--lost`. No answer depends on it.
