@@ -54,6 +54,9 @@ record FunctionBinder(Function<Syntax, Quantity> numbers, Function<Syntax, Condi
         if (type.equals("double") && cast.details().isEmpty()) {
             return value.floating();
         }
+        if (type.equals("float") && cast.details().isEmpty()) {
+            return value.single();
+        }
         if (INTEGER_TYPES.contains(type) && cast.details().isEmpty()) {
             return value.isFloating()
                     ? rounded(value, new Rounded.ToInteger(), 0)
@@ -62,8 +65,9 @@ record FunctionBinder(Function<Syntax, Quantity> numbers, Function<Syntax, Condi
         // A decimal without places is no integer to DuckDB's functions, and a quantity could not tell them apart.
         if (!type.equals("decimal")
                 || cast.details().size() != 2
-                || places(cast.details().getLast()) < 1) {
-            throw cast.type().at().refuse("a total can be cast to BIGINT, DOUBLE or DECIMAL(width, places)");
+                || places(cast.details().getLast()) < 1
+                || value.isSingle()) {
+            throw cast.type().at().refuse("a total can be cast to BIGINT, DOUBLE, FLOAT or DECIMAL(width, places)");
         }
         int places = places(cast.details().getLast());
         return value.isFloating()
@@ -87,6 +91,9 @@ record FunctionBinder(Function<Syntax, Quantity> numbers, Function<Syntax, Condi
     }
 
     private static Quantity round(Quantity value, int places) {
+        if (value.isSingle()) {
+            return round(value.floating(), places).single();
+        }
         if (value.isFloating()) {
             Term term = new Rounded(value.term(), new Rounded.ToPlaces(places));
             return new Quantity(
@@ -108,7 +115,7 @@ record FunctionBinder(Function<Syntax, Quantity> numbers, Function<Syntax, Condi
         if (value.scale() > 0) {
             return withPlaces(value, 0, isUp ? RoundingMode.CEILING : RoundingMode.FLOOR);
         }
-        Quantity floating = value.floating();
+        Quantity floating = value.isSingle() ? value : value.floating();
         return new Quantity(
                 new Rounded(floating.term(), new Rounded.ToWhole(isUp)), floating.scale(), floating.top() + 1, 0);
     }

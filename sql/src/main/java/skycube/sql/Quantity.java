@@ -7,12 +7,15 @@ import java.math.BigInteger;
  * A number with its SQL type. As in DuckDB, integers and decimals stay exact under {@code + - *}, and whatever meets
  * {@code /} or a double is a double.
  *
- * @param scale an exact quantity is its term over ten to this power; {@link #FLOATING} for a double
+ * @param scale an exact quantity is its term over ten to this power; {@link #FLOATING} for a double, and {@link #SINGLE} for a FLOAT
  * @param top the term's size is at most two to this power
  * @param grain the term is a whole multiple of two to minus this power
  */
 record Quantity(Term term, int scale, int top, int grain) implements Expression {
     private static final int FLOATING = -1;
+    private static final int SINGLE = -2;
+    private static final int SINGLE_TOP = 128;
+    private static final int SINGLE_GRAIN = 149;
     private static final int MAX_EXPONENT = 1_000;
     private static final int MAX_SCALE = 38;
 
@@ -53,7 +56,32 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
     }
 
     boolean isFloating() {
-        return scale == FLOATING;
+        return scale < 0;
+    }
+
+    boolean isSingle() {
+        return scale == SINGLE;
+    }
+
+    /** As a FLOAT. Rounding a double's sum, product or quotient of two gives what FLOAT's own arithmetic does. */
+    Quantity single() {
+        if (isSingle()) {
+            return this;
+        }
+        if (scale > 0 && !(term instanceof Term.Constant && top <= Float.PRECISION && scale <= 10)) {
+            throw new SqlException("cast a long decimal to DOUBLE, not to FLOAT", 1, 1);
+        }
+        Quantity wide = floating();
+        return new Quantity(
+                new Rounded(wide.term, new Rounded.ToSingle()),
+                SINGLE,
+                Math.min(SINGLE_TOP, wide.top + 1),
+                Math.min(SINGLE_GRAIN, wide.grain));
+    }
+
+    /** As in DuckDB, a FLOAT and an exact number give a FLOAT. */
+    private boolean givesSingleWith(Quantity other) {
+        return (isSingle() || other.isSingle()) && scale != FLOATING && other.scale != FLOATING;
     }
 
     /**
@@ -65,6 +93,11 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
     }
 
     Quantity apply(Operator operator, Quantity other) {
+        if (givesSingleWith(other)) {
+            return single().floating()
+                    .apply(operator, other.single().floating())
+                    .single();
+        }
         if (operator == Operator.DIVIDE) {
             return floating().dividedBy(other.floating());
         }
@@ -89,6 +122,9 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
 
     /** A value of its term, as answers show it: a Long, a BigInteger or a Double. */
     Number shown(Number value) {
+        if (isSingle()) {
+            return Double.parseDouble(Float.toString(value.floatValue())) + 0.0;
+        }
         if (isFloating()) {
             return value.doubleValue() + 0.0;
         }
@@ -115,7 +151,7 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
     /** In the type that it has in common with the other. */
     Quantity like(Quantity other) {
         if (isFloating() || other.isFloating()) {
-            return floating();
+            return givesSingleWith(other) ? single() : floating();
         }
         int places = other.scale - scale;
         return places <= 0 ? this : apply(Operator.MULTIPLY, constant(BigDecimal.ONE.setScale(places), false));
@@ -123,7 +159,7 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
 
     Quantity floating() {
         if (isFloating()) {
-            return this;
+            return new Quantity(term, FLOATING, top, grain);
         }
         return new Quantity(
                 new Term.Floating(term, BigDecimal.TEN.pow(scale).doubleValue()),

@@ -43,6 +43,14 @@ record Rounded(Term operand, Rule rule) implements Term {
         }
     }
 
+    /** Rounds a double to the nearest FLOAT. */
+    record ToSingle() implements Rule {
+        @Override
+        public Number apply(Number value) {
+            return (double) Math.clamp(value.floatValue(), -Float.MAX_VALUE, Float.MAX_VALUE);
+        }
+    }
+
     /** Makes an integer of a double, whose halves go to the even neighbour. */
     record ToInteger() implements Rule {
         @Override
@@ -91,6 +99,7 @@ record Rounded(Term operand, Rule rule) implements Term {
             case DropDigits(int digits, RoundingMode mode) -> "DROP " + digits + " " + mode;
             case ToPlaces(int places) -> "ROUND " + places;
             case ToWhole(boolean isUp) -> isUp ? "CEIL" : "FLOOR";
+            case ToSingle() -> "FLOAT";
             case ToInteger() -> "INTEGER";
             case ToDecimal(int places) -> "DECIMAL " + places;
         };

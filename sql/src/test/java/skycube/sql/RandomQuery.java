@@ -163,6 +163,13 @@ record RandomQuery(String sql, String oracleSql, String ungatedSql, int keyCount
         }
 
         String function(int depth, List<String> keys) {
+            if (random.nextInt(8) == 0) {
+                return one(
+                                "CAST(%s AS FLOAT)",
+                                "round(CAST(%s AS FLOAT) / count(*) * 100.0, 1)", "(CAST(%s AS FLOAT) - 0.3)")
+                        .formatted(aggregate())
+                        .transform(text -> "CAST(" + text + " AS DOUBLE)");
+            }
             String template = one(
                     "round(%s)",
                     "round(%s, 2)",
