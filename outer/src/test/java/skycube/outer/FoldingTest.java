@@ -69,6 +69,7 @@ class FoldingTest {
             strings = {
                 "SELECT domain, round(sum(bytes / 1024), 1) AS n" + TOP,
                 "SELECT domain, sum(CASE WHEN status = 200 THEN bytes ELSE 0 END) * 8 // 60 AS n" + TOP,
+                "SELECT domain, sum(bytes)::FLOAT / 1024 AS n" + TOP,
                 "SELECT upper(domain), format_bytes(count(*)), count(*) AS n" + TOP,
                 "SELECT 'top' AS list, domain, count(*) AS n" + TOP + " OFFSET 5",
                 "SELECT upper(domain), n FROM (SELECT domain, count(*) AS n" + TOP + ") ORDER BY 1",

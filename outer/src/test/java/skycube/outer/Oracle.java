@@ -109,7 +109,8 @@ final class Oracle {
             String now = "epoch_ms(" + PlainSites.END + ")";
             return List.copyOf(session.query(sql.replace("now()", now)
                     .replace("current_date", "CAST(" + now + " AS DATE)")
-                    .replace("approx_quantile", "quantile_disc")));
+                    .replace("approx_quantile", "quantile_disc")
+                    .replace("approx_count_distinct(", "count(DISTINCT ")));
         }
     }
 

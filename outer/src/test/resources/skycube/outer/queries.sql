@@ -84,3 +84,20 @@ SELECT to_timestamp(floor(epoch(ts) / 60) * 60) AS "time", quantile_disc(latency
 SELECT date_trunc('day', event_ts AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Kathmandu') AS day, date_trunc('week', event_ts), time_bucket(INTERVAL 1 MONTH, event_ts), count(*) FROM requests GROUP BY ALL
 SELECT CASE WHEN ts > now() - INTERVAL 1 MINUTE THEN 'new' ELSE 'old' END, dayname(ts), count(*) FROM requests GROUP BY 1, 2
 SELECT min(ts), max(date_trunc('minute', ts)), count() FROM requests WHERE ts + INTERVAL 1 MONTH > TIMESTAMP '2027-02-03 23:59:00'
+SELECT epoch(ts)::BIGINT AS second, count(*) AS n, median(bytes) FROM requests GROUP BY 1 HAVING n > 2 ORDER BY n DESC, second LIMIT 4
+SELECT domain COLLATE nocase = 'b.COM' AS b, count(*) FROM requests WHERE ts AT TIME ZONE 'UTC' > '2027-01-03 23:59:00+00' GROUP BY 1
+WITH ok AS (FROM requests WHERE status < 400) SELECT site, count(*) FROM ok a WHERE bytes > (SELECT avg(bytes) FROM ok b WHERE b.path = a.path) GROUP BY 1
+WITH ok AS (FROM requests WHERE status < 400) SELECT path, max(n), count(*) FROM ok JOIN (SELECT path, count(*) AS n FROM ok GROUP BY 1) USING (path) GROUP BY 1
+SELECT domain, (SELECT count(*) FROM requests b WHERE b.domain = a.domain AND status = 200) AS fine, count(*) FROM requests a GROUP BY domain
+SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING EXISTS (SELECT 1 FROM meanings WHERE status > length(domain) * 100) ORDER BY (SELECT max(price) FROM owners WHERE owners.domain = requests.domain), 1
+SELECT site, sum(bytes) AS total, total / sum(total) OVER (), count(*) FILTER (status = 200) FROM requests GROUP BY CUBE (site)
+SELECT max(n), min(n), list(path ORDER BY n DESC, path)[1:2] FROM (SELECT path, count(*) AS n FROM requests GROUP BY 1)
+SELECT a.domain, b.n FROM (SELECT DISTINCT domain FROM requests) a, LATERAL (SELECT count(*) AS n FROM requests r WHERE r.domain = a.domain) b
+SELECT count(*), count(DISTINCT (domain, path)), approx_count_distinct(site), mode(status), sum(status = 200) FROM requests
+SELECT site, region, count(*) FROM requests WHERE (site, status) IN (('fra', 200), ('gru', 404)) GROUP BY ALL
+SELECT domain, count(*) FROM requests WHERE domain LIKE 'a\_%' ESCAPE '\' OR domain SIMILAR TO '.*de' OR domain GLOB 'w*' OR domain = ANY (['17']) GROUP BY 1
+SELECT domain FROM requests GROUP BY domain ORDER BY sum(bytes) DESC, domain LIMIT 30%
+SELECT domain, count(*) FROM requests GROUP BY 1 ORDER BY 1 LIMIT (SELECT count(*) FROM owners) OFFSET 1
+UNPIVOT (SELECT count(*) AS hits, max(status) AS worst FROM requests) ON hits, worst
+SELECT owner, (SELECT count(*) + 1 FROM requests WHERE lower(domain) = lower(owner)), (SELECT 1 FROM requests WHERE domain = owner HAVING count(*) = 0) FROM owners
+SELECT domain, countif(status >= 500)::FLOAT / count(*) * 100.0 AS pct, round(sum(bytes)::REAL / 1024, 2) FROM requests GROUP BY 1 ORDER BY pct DESC, 1 LIMIT 3

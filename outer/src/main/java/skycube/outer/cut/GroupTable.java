@@ -131,8 +131,18 @@ final class GroupTable {
                     && !is(node, "COLLATE")
                     && !contains(
                             node, part -> isSubquery(part) || functionOf(part).equals("error"));
-            return canBeTried && !isJoinOnColumns(node) ? read.engine().template("try(_0)", aliased(node, "")) : null;
+            return canBeTried && !isJoinOnColumns(node) && !isCorrelated(node, read)
+                    ? read.engine().template("try(_0)", aliased(node, ""))
+                    : null;
         });
+    }
+
+    /** DuckDB cannot plan a {@code try} around a column of an outer query. A name within a lambda is taken for its parameter. */
+    private static boolean isCorrelated(JsonNode node, Read read) {
+        if (is(node, "COLUMN_REF")) {
+            return read.columnOf(node).isEmpty() && !namesOf(node).getFirst().startsWith("_j");
+        }
+        return !is(node, "LAMBDA") && node.valueStream().anyMatch(child -> isCorrelated(child, read));
     }
 
     /** Within {@code try}, DuckDB would not see that it can join by hashing. */

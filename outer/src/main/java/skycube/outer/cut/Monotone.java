@@ -107,6 +107,7 @@ record Monotone(Read read) {
             case "*" -> true;
             case "+", "-" -> arguments.stream().noneMatch(this::hasMonths);
             case "date_trunc", "datetrunc", "time_bucket" -> place == 1;
+            case "timezone" -> place == 1 && textOf(arguments.getFirst()).equals("utc");
             case "date_part", "datepart" ->
                 place == 1 && textOf(arguments.getFirst()).matches("epoch|years?");
             default -> place == 0 && OF_FIRST_ARGUMENT.contains(functionOf(node));

@@ -117,7 +117,10 @@ final class PartKeys {
             case "+", "-", "*" ->
                 constants.stream().allMatch(PartKeys::isSmallInteger)
                         && read.valueAtEnd(node, true).map(Constant::text).isPresent();
-            case "to_timestamp", "epoch", "epoch_ms" ->
+            // The seconds of a finer key have fractions, which a cast around them would drop.
+            case "epoch" ->
+                varying.stream().flatMap(time -> oneToOneKeyOf(time).stream()).anyMatch(key -> key.step() % 1_000 == 0);
+            case "to_timestamp", "epoch_ms" ->
                 read.valueAtEnd(node, true).map(Constant::text).isPresent();
             default -> false;
         };
