@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import skycube.hub.model.LookupIndex;
@@ -17,18 +18,18 @@ final class LookupKeeper {
     /** The missing pieces of an upload that is this old were lost with the hub that took it. */
     private static final long PARTIAL_LIFE_MILLIS = 86_400_000;
 
-    private final Registry registry;
+    private final Supplier<Catalog> catalog;
     private Catalog indexed = Catalog.EMPTY;
     private LookupIndex index = new LookupIndex(Catalog.EMPTY);
     private Set<Long> wereUnneeded = Set.of();
 
-    LookupKeeper(Registry registry) {
-        this.registry = registry;
+    LookupKeeper(Supplier<Catalog> catalog) {
+        this.catalog = catalog;
     }
 
     LookupIndex index() {
-        if (indexed != registry.catalog()) {
-            indexed = registry.catalog();
+        if (indexed != catalog.get()) {
+            indexed = catalog.get();
             index = new LookupIndex(indexed);
         }
         return index;
@@ -60,7 +61,7 @@ final class LookupKeeper {
      * @param isInTouch whether the other hub, if there is one, is connected
      */
     List<Definition> takeUnneeded(boolean isInTouch, long time) {
-        Set<Long> used = registry.catalog().live().stream()
+        Set<Long> used = catalog.get().live().stream()
                 .flatMap(query -> query.cut().stream())
                 .flatMap(cut -> cut.lookups().stream())
                 .collect(Collectors.toSet());

@@ -76,7 +76,7 @@ final class Registrar {
         this.links = links;
         this.answers = answers;
         this.polledAt = polledAt;
-        lookups = new LookupKeeper(registry);
+        lookups = new LookupKeeper(registry::catalog);
         quorum = new CatalogQuorum(parts.store(), links, polledAt);
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
         nextId = parts.random().nextLong();

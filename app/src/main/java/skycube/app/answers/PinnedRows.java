@@ -7,6 +7,7 @@ import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import skycube.sql.Listing;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
@@ -14,18 +15,19 @@ import skycube.sql.Rows;
 /** Rows that are the same whether they are still in memory or have moved to the folder. Any thread may read. */
 final class PinnedRows implements Rows {
     private final int count;
-    private final boolean hasListing;
+    private final boolean canBeWritten;
     private final Optional<Plan> plan;
     private final Optional<Plan> storedUnder;
     /** The hub keeps a window's newest revision anyway, and while it does, the files need not be read. */
     private final WeakReference<Rows> original;
 
     private volatile @Nullable Rows kept;
-    private volatile @Nullable RowFiles files;
+    private volatile @Nullable WrittenRows files;
 
     PinnedRows(Rows rows) {
         count = rows.count();
-        hasListing = rows.listing().isPresent();
+        canBeWritten = rows.listing().isPresent()
+                || (rows.plan().isEmpty() && rows.fingerprint().isPresent());
         plan = rows.plan();
         storedUnder = rows.storedUnder();
         original = new WeakReference<>(rows);
@@ -67,7 +69,7 @@ final class PinnedRows implements Rows {
     }
 
     boolean canBeWritten() {
-        return hasListing;
+        return canBeWritten;
     }
 
     /** Empty once they have moved and nobody else keeps them. */
@@ -76,9 +78,12 @@ final class PinnedRows implements Rows {
     }
 
     /** Writes them unless that has been done. Only if they {@link #canBeWritten}. */
-    synchronized RowFiles writeTo(CursorFolder folder) throws IOException {
+    synchronized WrittenRows writeTo(CursorFolder folder) throws IOException {
         if (files == null) {
-            files = new RowFiles(folder, requireNonNull(kept).listing().orElseThrow());
+            Rows rows = requireNonNull(kept);
+            files = rows.listing().orElse(null) instanceof Listing listing
+                    ? new RowFiles(folder, listing)
+                    : new PlainRowFile(folder, rows);
         }
         return files;
     }
@@ -94,7 +99,7 @@ final class PinnedRows implements Rows {
 
     /** Once, when nobody reads or moves them any more. */
     void discard() {
-        if (files instanceof RowFiles written) {
+        if (files instanceof WrittenRows written) {
             written.delete();
         }
     }

@@ -25,7 +25,7 @@ import skycube.sql.Rows;
  * the keys that no earlier revision had. The first reader sorts them into a further file, where each block of keys is
  * followed by its totals, and from then on a page costs only its own blocks. Safe for any thread.
  */
-final class RowFiles {
+final class RowFiles implements WrittenRows {
     static final int ROWS_IN_BLOCK = 2_048;
 
     private final CursorFolder folder;
@@ -64,29 +64,31 @@ final class RowFiles {
     }
 
     /** The codec; the number of keys, their bytes and their file; the number of rows and their totals' file. */
-    void describe(ByteWriter out) {
+    @Override
+    public void describe(ByteWriter out) {
         codec.write(out);
         keys.describe(out.varint(keyCount).varint(keyBytes));
         totals.describe(out.varint(count));
     }
 
-    /** Syncs the files that {@link #describe} names. */
-    void sync() throws IOException {
+    @Override
+    public void sync() throws IOException {
         keys.sync();
         totals.sync();
     }
 
-    List<Row> page(int offset, int limit) {
+    @Override
+    public List<Row> page(int offset, int limit) {
         return read(rows -> rows.page(offset, limit));
     }
 
-    /** See {@link Rows#portion}. */
-    List<Row> portion(int offset, int limit) {
+    @Override
+    public List<Row> portion(int offset, int limit) {
         return read(rows -> rows.portion(offset, limit));
     }
 
-    /** Once, when nobody reads any more. */
-    void delete() {
+    @Override
+    public void delete() {
         folder.giveBack(keys);
         totals.delete();
         if (sorted instanceof Sorted inOrder) {

@@ -24,13 +24,17 @@ import skycube.sql.SqlException;
  *
  * <pre>
  * file  the body's length and bytes; its CRC32C
- * body  the version, {@value #VERSION}; the pin's id; its {@link Heading}; whether the hub stores the rows;
- *       if so their SQL, or else what {@link RowFiles#describe} says
+ * body  the version, {@value #VERSION}; the pin's id; its {@link Heading}; where the rows are: 0 and what
+ *       {@link RowFiles#describe} says, 1 and the SQL under which the hub stores them, or 2 and what {@link PlainRowFile#describe} says
  * </pre>
  */
 final class Ticket {
     /** It also stands for the form of keys and totals, and for how a plan makes rows of them. */
     private static final int VERSION = 2;
+
+    private static final int AS_TOTALS = 0;
+    private static final int IN_STORE = 1;
+    private static final int IN_PLAIN_FILE = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(Ticket.class);
 
@@ -58,7 +62,11 @@ final class Ticket {
             try {
                 ByteReader in = body(id, Files.readAllBytes(path));
                 Heading heading = Heading.read(in);
-                if (in.flag()) {
+                int place = in.below(3);
+                if (place == IN_PLAIN_FILE) {
+                    return Optional.of(new Revision(heading, PlainRowFile.described(folder, in)));
+                }
+                if (place == IN_STORE) {
                     return Optional.of(new StoredFinal(
                             new Question(in.text(), heading.window(), QuestionBody.DEFAULT_TIMEOUT_MILLIS)));
                 }
@@ -80,12 +88,11 @@ final class Ticket {
         }
         var out = new ByteWriter().varint(VERSION).text(id);
         heading.write(out);
-        out.flag(stored.isPresent());
         if (stored.isPresent()) {
-            out.text(stored.get().sql());
+            out.oneByte(IN_STORE).text(stored.get().sql());
         } else {
-            RowFiles files = rows.writeTo(folder);
-            files.describe(out);
+            WrittenRows files = rows.writeTo(folder);
+            files.describe(out.oneByte(files instanceof RowFiles ? AS_TOTALS : IN_PLAIN_FILE));
             files.sync();
         }
         byte[] body = out.toArray();

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ import skycube.hub.model.Answer;
 import skycube.outer.Question;
 import skycube.sql.Plan;
 import skycube.sql.Row;
+import skycube.sql.Rows;
 import skycube.testing.KnownBug;
 
 class AnswerPagesTest {
@@ -222,6 +224,63 @@ class AnswerPagesTest {
                     new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
             assertThat(text(restarted.next("q", cursor, PageRequest.first(4), source, store)))
                     .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void aCursorIntoOpenRowsOfOuterSqlOutlastsARestart(@TempDir Path folder) throws Exception {
+        List<Row> all = IntStream.range(0, 5_000)
+                .mapToObj(n -> new Row(
+                        List.of(
+                                new Row.Exact(n % 2 == 0 ? Boolean.TRUE : new Row.Json("[" + n + "]")),
+                                new Row.Bounded(n + 0.5, (long) n, null)),
+                        n % 3 == 0))
+                .toList();
+        var answer = new Answer(
+                new Span(0, 5_000),
+                "r",
+                false,
+                false,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of("a", "b"),
+                new OfOuterSql(all),
+                null,
+                List.of(),
+                List.of());
+        pages = new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+        String cursor = json(pages.first("q", answer, 2_000).orElseThrow())
+                .get("cursor")
+                .asText();
+        String before = text(pages.next("q", cursor, 100, () -> answer));
+
+        var restarted = new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+
+        assertThat(text(restarted.next("q", cursor, 100, () -> answer)))
+                .isEqualTo(before)
+                .contains("{\"a\":[2099],\"b\":2099.5,\"_bounds\":{\"b\":[2099,null]}}");
+    }
+
+    private record OfOuterSql(List<Row> all) implements Rows {
+        @Override
+        public int count() {
+            return all.size();
+        }
+
+        @Override
+        public long memoryBytes() {
+            return 1_000;
+        }
+
+        @Override
+        public OptionalLong fingerprint() {
+            return OptionalLong.of(7);
+        }
+
+        @Override
+        public List<Row> page(int offset, int limit) {
+            return all.subList(offset, Math.min(all.size(), offset + limit));
         }
     }
 
