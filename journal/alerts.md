@@ -24,6 +24,13 @@ its site died, and the page resolved just when it mattered.
   "any count on the small side" would delay `errors > 0.05 * hits` to the window's end.
 - **The lease is an hour.** Prometheus uses four evaluation intervals, by which the death of both hubs resolves every page. A day would leave a page stuck that long after a
   lost disk. By Alertmanager's rule for merging, a later post cannot shorten a lease without ending it, so "let it lapse unless the other hub renews it" is not to be had.
+- **A hub that is cut off** from a site and from its twin holds that site's alerts, and its renewal after 30 s would page again for what the twin has just resolved. To stop renewing would let silence
+  resolve the page if the twin is dead. It renews such pages after a third of the lease, which covers most cuts. The price is that an Alertmanager which restarts between two requests lacks them for that long.
+
+## Under load
+
+One run of two sites and two hubs on four shared cores, with a receiver that only records. An alert came from both hubs 0.5 to 1.3 s after its receipt, also just after a flood had been saved, and while a rule
+had 1,000,000 true rows. Both hubs showed 1,000 alerts and 999,000 more within 10 s of that window's beginning, and had picked the same 1,000. With 2,001 rules that one group met, all had come from both hubs after 1.8 s.
 
 ## What the seeded test found
 

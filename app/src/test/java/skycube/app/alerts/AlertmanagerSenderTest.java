@@ -99,7 +99,7 @@ class AlertmanagerSenderTest {
     }
 
     private void fire(String name) {
-        var alert = new Alert(new TreeMap<>(Map.of("alertname", name)), Alert.State.FIRING, new TreeMap<>(), 0);
+        var alert = new Alert(new TreeMap<>(Map.of("alertname", name)), Alert.State.FIRING, new TreeMap<>(), 0, 0);
         outbox.setFiring(name, List.of(alert), Clock.now());
     }
 

@@ -11,8 +11,14 @@ import skycube.cube.ByteWriter;
  * @param labels say which alert it is, and are equal at both hubs
  * @param annotations the row's other values, when it was last listed
  * @param since when its row was first surely true or, while it never was, first listed
+ * @param trueUntil the end of the newest window that has surely had its row. No hub can resolve it before then.
  */
-public record Alert(SortedMap<String, String> labels, State state, SortedMap<String, String> annotations, long since) {
+public record Alert(
+        SortedMap<String, String> labels,
+        State state,
+        SortedMap<String, String> annotations,
+        long since,
+        long trueUntil) {
     public enum State {
         FIRING,
         PENDING,

@@ -117,6 +117,10 @@ public final class Alerting {
 
     private void readStatus(HubStatus status, long time, Now now) {
         parts.outbox().onServing(time, presence.onStatus(status, time, now), now);
+        parts.outbox()
+                .setTwinMayKnowMore(status.peer().isPresent()
+                        && !status.peerReachable()
+                        && status.sites().stream().anyMatch(site -> !site.reachable() && !site.isRetired()));
         var heardAt = new HashMap<String, Long>();
         status.sites().stream()
                 .filter(site -> site.silentMillis() >= 0)

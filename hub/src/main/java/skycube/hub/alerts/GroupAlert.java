@@ -121,7 +121,7 @@ final class GroupAlert {
 
     Alert snapshot() {
         Alert.State state = hasFired ? Alert.State.FIRING : isInDoubt ? Alert.State.UNDECIDED : Alert.State.PENDING;
-        return new Alert(labels, state, values, since);
+        return new Alert(labels, state, values, since, lastTrueIn);
     }
 
     long fingerprint() {

@@ -20,7 +20,8 @@ import skycube.cube.Now;
  * that is slow or down delays no other. Safe for any thread, and no method waits for a disk.
  *
  * <p>An Alertmanager believes whichever hub spoke last. So a hub that may be behind, after a start or an absence, keeps its
- * renewals and ends to itself until it has seen current answers. New alerts never wait.
+ * renewals and ends to itself until it has seen current answers. New alerts never wait. Likewise, while a hub is cut off from
+ * both a site and the other hub, it renews what that hub may have resolved only as often as the lease needs.
  */
 public final class Outbox {
     /** An Alertmanager ends a page by itself only after hearing nothing of it for this long. */
@@ -45,6 +46,8 @@ public final class Outbox {
     /** The cluster's time less the elapsed time. */
     private long timeOffset;
 
+    private boolean twinMayKnowMore;
+
     public Outbox(int receiverCount, Now start) {
         receivers = Stream.generate(ReceiverQueue::new).limit(receiverCount).toList();
         quiet = new QuietPeriod(start);
@@ -56,6 +59,10 @@ public final class Outbox {
         timeOffset = time - now.elapsed();
         quiet.onServing(isBackFromAbsence, now);
         endResolved(now);
+    }
+
+    synchronized void setTwinMayKnowMore(boolean mayKnowMore) {
+        twinMayKnowMore = mayKnowMore;
     }
 
     /** Those are all the owner's firing alerts now. Its others are resolved. */
@@ -84,8 +91,12 @@ public final class Outbox {
     public synchronized List<Notice> next(int receiver, Now now) {
         endResolved(now);
         long renewUpTo = quiet.isOver(now) ? now.elapsed() - RENEW_MILLIS : Long.MIN_VALUE;
-        return receivers.get(receiver).take(BATCH, renewUpTo, now).stream()
-                .map(page -> page.notice(now.elapsed() + timeOffset))
+        long time = now.elapsed() + timeOffset;
+        return receivers
+                .get(receiver)
+                .take(BATCH, renewUpTo, page -> twinMayKnowMore && page.mayBeOver(time), now)
+                .stream()
+                .map(page -> page.notice(time))
                 .toList();
     }
 

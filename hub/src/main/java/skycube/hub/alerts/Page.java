@@ -26,6 +26,11 @@ final class Page {
                 alert.labels(), alert.annotations(), Math.min(alert.since(), Math.min(time, endsAt - 1)), endsAt);
     }
 
+    /** Whether its newest true window has ended, so that a hub which hears more sites may have resolved it. */
+    boolean mayBeOver(long time) {
+        return alert.trueUntil() <= time;
+    }
+
     void write(ByteWriter out) {
         Alert.writeTexts(alert.labels(), out);
         Alert.writeTexts(alert.annotations(), out);
@@ -33,6 +38,8 @@ final class Page {
     }
 
     static Page read(String owner, ByteReader in) {
-        return new Page(owner, new Alert(Alert.readTexts(in), Alert.State.FIRING, Alert.readTexts(in), in.signed()));
+        return new Page(
+                owner,
+                new Alert(Alert.readTexts(in), Alert.State.FIRING, Alert.readTexts(in), in.signed(), Long.MAX_VALUE));
     }
 }

@@ -4,16 +4,23 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Predicate;
 import skycube.cube.Now;
 
 /** What one Alertmanager is owed. No step looks at more pages than it hands out. The {@link Outbox}'s lock guards it. */
 final class ReceiverQueue {
+    /** In elapsed time, when a page was last sent, and when it was last sent or passed over. */
+    private record Lease(long sentAt, long reviewedAt) {}
+
     /** Pages that have fired or ended since it was last told of them, oldest first. */
     private final LinkedHashSet<Page> news = new LinkedHashSet<>();
-    /** Each page that it may hold, with the elapsed time at which that was last sent, oldest first. */
-    private final LinkedHashMap<Page, Long> sentAt = new LinkedHashMap<>();
+    /** Each page that it may hold, the one that is next up for renewal first. */
+    private final LinkedHashMap<Page, Lease> leases = new LinkedHashMap<>();
 
     private final List<Page> underWay = new ArrayList<>();
+    private long takenAt;
+    /** It may have restarted then, and forgotten all that it was sent before. */
+    private long failedAt = Now.LONG_AGO;
 
     void onFired(Page page) {
         news.add(page);
@@ -21,12 +28,12 @@ final class ReceiverQueue {
 
     /** The process before this one may have sent it, so it is due for renewal. */
     void onRestored(Page page) {
-        sentAt.put(page, Now.LONG_AGO);
+        leases.put(page, new Lease(Now.LONG_AGO, Now.LONG_AGO));
     }
 
     /** Of a page that it was never offered it need hear nothing, so an Alertmanager that is down causes no backlog. */
     void onEnded(Page page) {
-        if (sentAt.containsKey(page)) {
+        if (leases.containsKey(page)) {
             news.add(page);
         } else {
             news.remove(page);
@@ -34,23 +41,34 @@ final class ReceiverQueue {
     }
 
     boolean owes(Page page) {
-        return news.contains(page) || sentAt.containsKey(page);
+        return news.contains(page) || leases.containsKey(page);
     }
 
     int backlog() {
         return news.size();
     }
 
-    /** News first, and then the renewals of pages that were last sent by that elapsed time. */
-    List<Page> take(int most, long renewUpTo, Now now) {
+    /**
+     * News first, and then the renewals of pages that were last reviewed by that elapsed time.
+     *
+     * @param mayWait says which pages are to be renewed only when their lease needs it
+     */
+    List<Page> take(int most, long renewUpTo, Predicate<Page> mayWait, Now now) {
         underWay.clear();
+        takenAt = now.elapsed();
         while (underWay.size() < most && !news.isEmpty()) {
             send(news.removeFirst(), now);
         }
         while (underWay.size() < most
-                && !sentAt.isEmpty()
-                && sentAt.firstEntry().getValue() <= renewUpTo) {
-            send(sentAt.firstEntry().getKey(), now);
+                && !leases.isEmpty()
+                && leases.firstEntry().getValue().reviewedAt() <= renewUpTo) {
+            Page page = leases.firstEntry().getKey();
+            long sentAt = leases.firstEntry().getValue().sentAt();
+            if (mayWait.test(page) && sentAt > failedAt && now.since(sentAt) < Outbox.LEASE_MILLIS / 3) {
+                leases.putLast(page, new Lease(sentAt, now.elapsed()));
+            } else {
+                send(page, now);
+            }
         }
         return List.copyOf(underWay);
     }
@@ -60,16 +78,17 @@ final class ReceiverQueue {
         List<Page> done = underWay.stream()
                 .filter(page -> page.isEnded && !news.contains(page))
                 .toList();
-        done.forEach(sentAt::remove);
+        done.forEach(leases::remove);
         return done;
     }
 
     void onFailed() {
+        failedAt = takenAt;
         underWay.reversed().forEach(news::addFirst);
     }
 
     private void send(Page page, Now now) {
         underWay.add(page);
-        sentAt.putLast(page, now.elapsed());
+        leases.putLast(page, new Lease(now.elapsed(), now.elapsed()));
     }
 }

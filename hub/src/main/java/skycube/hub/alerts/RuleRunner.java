@@ -162,6 +162,6 @@ final class RuleRunner {
     private static Alert withMore(Alert alert, int more) {
         var annotations = new TreeMap<>(alert.annotations());
         annotations.put("more_alerts", Integer.toString(more));
-        return new Alert(alert.labels(), alert.state(), annotations, alert.since());
+        return new Alert(alert.labels(), alert.state(), annotations, alert.since(), alert.trueUntil());
     }
 }

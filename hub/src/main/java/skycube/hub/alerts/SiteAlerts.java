@@ -82,6 +82,7 @@ public enum SiteAlerts {
                 new TreeMap<>(Map.of(Labels.ALERT_NAME, alertName, SITE, site.site())),
                 Alert.State.FIRING,
                 new TreeMap<>(Map.of("description", describe(site))),
-                time);
+                time,
+                Long.MAX_VALUE);
     }
 }

@@ -105,6 +105,31 @@ class OutboxTest {
     }
 
     @Test
+    void aHubThatIsCutOffRevivesNoPageThatTheOtherMayHaveEndedYetLetsNoneLapse() {
+        fire("held", "current");
+        run(20);
+
+        outbox.setTwinMayKnowMore(true);
+
+        List<String> taken = run(2_000);
+        assertThat(taken).filteredOn(line -> line.contains("held")).containsExactly("1201 held fires");
+        assertThat(taken).contains("31 current fires", "61 current fires");
+    }
+
+    @Test
+    void itSendsEvenThoseAgainOnceTheAlertmanagerHasBeenDown() {
+        fire("held", "current");
+        run(20);
+        outbox.setTwinMayKnowMore(true);
+
+        isDown = true;
+        run(20);
+        isDown = false;
+
+        assertThat(run(30)).contains("61 held fires");
+    }
+
+    @Test
     void aReplacedRuleDoesNotEndThePageOfItsSuccessor() {
         fire("x");
         run(20);
@@ -135,7 +160,7 @@ class OutboxTest {
             }
             List<Notice> batch = outbox.next(0, now());
             assertThat(batch).allMatch(notice -> notice.startsAt() < notice.endsAt());
-            if (isDown) {
+            if (isDown && !batch.isEmpty()) {
                 outbox.onFailed(0);
             } else {
                 outbox.onDelivered(0);
@@ -151,6 +176,11 @@ class OutboxTest {
     }
 
     private static Alert alert(String name) {
-        return new Alert(new TreeMap<>(Map.of("name", name)), Alert.State.FIRING, new TreeMap<>(), WALL_AT_START);
+        return new Alert(
+                new TreeMap<>(Map.of("name", name)),
+                Alert.State.FIRING,
+                new TreeMap<>(),
+                WALL_AT_START,
+                name.equals("current") ? Long.MAX_VALUE : WALL_AT_START);
     }
 }
