@@ -4,7 +4,7 @@ import {writeAddress} from './address.js';
 import {call, pause, queryPath, stream} from './api.js';
 import {drawChart} from './chart.js';
 import {byId, html, show} from './dom.js';
-import {bytes, counted, millisOf, moment} from './format.js';
+import {bytes, counted, isNumber, millisOf, moment, plain} from './format.js';
 import {firstSelection, pageParameters, sortedBy} from './selection.js';
 import {drawAnswer, largestFirst} from './table.js';
 
@@ -53,7 +53,7 @@ export function updateCost(query) {
 function begin(name, sql, facts) {
   view?.ending.abort();
   clearTimeout(searching);
-  view = {sql, ...facts, keyOf: row => JSON.stringify(view.keys.map(key => String(row[key])))};
+  view = {sql, ...facts, keyOf: row => JSON.stringify(view.keys.map(key => plain(row[key])))};
   show('answer-name', name);
   show('answer-sql', sql);
   show('charted');
@@ -161,7 +161,7 @@ function draw() {
   const windows = windowsOf(view);
   // A window that has only just begun has no rows yet, and the one before it says more.
   const shown = view.answers.get(view.pinned) ?? windows.slice(-2).findLast(answer => answer.row_count > 0) ?? windows.at(-1);
-  const values = shown?.columns.filter(column => !view.keys.includes(column)) ?? [];
+  const values = shown?.columns.filter(column => !view.keys.includes(column) && shown.rows.every(row => row[column] === null || isNumber(row[column]))) ?? [];
   if (byId('charted').length === 0) show('charted', values.map(column => html('option', {value: column}, column)));
   const series = view.series ?? leadingSeries(shown?.rows.length > 0 ? shown : windows.findLast(answer => answer.rows.length > 0), values);
   const toggle = key => choose({series: series.includes(key) ? series.filter(other => other !== key) : [...series, key].slice(-SERIES)});

@@ -2,7 +2,7 @@
 // or a window is not known nothing is drawn: a gap can never be read as a zero, or as a slope between its neighbours.
 
 import {byId, classes, html, show, svg} from './dom.js';
-import {clock, compact, day, value as text} from './format.js';
+import {clock, compact, day, isNumber, value as text} from './format.js';
 import {stateOf} from './table.js';
 
 const HEIGHT = 230;
@@ -40,7 +40,7 @@ function pointsOf(answer, series, keyOf, column) {
   return answer.rows.flatMap(row => {
     const index = series.indexOf(keyOf(row));
     const [low, high] = Object.hasOwn(row._bounds ?? {}, column) ? row._bounds[column] : [row[column], row[column]];
-    return index < 0 || row[column] === null ? []
+    return index < 0 || !isNumber(row[column]) ? []
       : [{answer, index, value: Number(row[column]), low: Number(low ?? -Infinity), high: Number(high ?? Infinity)}];
   });
 }

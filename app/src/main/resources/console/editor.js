@@ -56,7 +56,7 @@ async function check() {
   const verdict = await call('POST', '/v1/explain', {sql}).catch(trouble => trouble);
   if (sql !== text()) return;
   if (verdict instanceof Error) showError(verdict);
-  else show('verdict', html('span', {class: 'quiet'}, cost(verdict)));
+  else show('verdict', html('span', {class: 'quiet'}, cost(verdict)), (verdict.warnings ?? []).map(warning => html('span', {class: 'warning'}, ` ${warning}`)));
 }
 
 async function press(button, action) {

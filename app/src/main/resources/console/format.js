@@ -7,12 +7,18 @@ const [nearest, down, up] = ['halfEven', 'floor', 'ceil'].map(digits);
 
 export const compact = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 4}).format;
 
+export const isNumber = cell => typeof cell === 'number' || typeof cell === 'bigint';
+
+/** A cell as it is, without separators. Lists and structs read as JSON. */
+export const plain = cell =>
+  typeof cell === 'object' ? JSON.stringify(cell, (_, part) => typeof part === 'bigint' ? String(part) : part) : String(cell);
+
 /** Characters that are invisible, or that reorder their neighbours, are spelled out. */
 export function value(cell, rounding = nearest) {
   if (typeof cell === 'string') {
     return cell.replace(/[\p{Cc}\p{Cf}]/gu, found => `\\u${Number(found.codePointAt(0)).toString(16).padStart(4, '0')}`);
   }
-  if (cell === null) return 'null';
+  if (!isNumber(cell)) return value(plain(cell));
   return typeof cell === 'bigint' || Number.isInteger(cell) ? cell.toLocaleString('en') : rounding.format(cell);
 }
 

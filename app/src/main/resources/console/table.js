@@ -1,7 +1,7 @@
 // One answer: what it covers, its rows, and what is known of the rows that it does not list.
 
 import {classes, html, pressed, show} from './dom.js';
-import {clock, counted, day, degradations, range, some, value} from './format.js';
+import {clock, counted, day, degradations, plain, range, some, value} from './format.js';
 import {MAX_OFFSET, PAGE_ROWS} from './selection.js';
 
 const ROLLUPS = 3;
@@ -99,7 +99,7 @@ function table(columns, rows, isKey, /** @type {TableOptions} */ {selection, onC
   };
   const cell = (row, column) => {
     const bounds = Object.hasOwn(row._bounds ?? {}, column) && row._bounds[column];
-    const text = bounds ? range(bounds) : isKey(column) ? value(String(row[column])) : value(row[column]);
+    const text = bounds ? range(bounds) : isKey(column) ? value(plain(row[column])) : value(row[column]);
     return html('td', {class: classes(!isKey(column) && 'number', bounds && 'bounded'), title: text}, text);
   };
   return html('table', {class: classes(firstRank && 'ranked')}, html('thead', {}, html('tr', {}, columns.map(heading))),

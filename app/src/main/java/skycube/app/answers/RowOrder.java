@@ -2,7 +2,6 @@ package skycube.app.answers;
 
 import java.math.BigDecimal;
 import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 import skycube.sql.Row;
 
 /**
@@ -22,19 +21,12 @@ record RowOrder(int column, boolean descending) implements Comparator<Row> {
     }
 
     private static int compareAt(int column, boolean descending, Row leftRow, Row rightRow) {
-        Object left = shown(leftRow.values().get(column));
-        Object right = shown(rightRow.values().get(column));
+        Object left = leftRow.values().get(column).shown();
+        Object right = rightRow.values().get(column).shown();
         if (left == null || right == null) {
             return Boolean.compare(left == null, right == null);
         }
         return descending ? compareValues(right, left) : compareValues(left, right);
-    }
-
-    private static @Nullable Object shown(Row.Value value) {
-        return switch (value) {
-            case Row.Exact exact -> exact.value();
-            case Row.Bounded bounded -> bounded.estimate();
-        };
     }
 
     private static int compareValues(Object left, Object right) {

@@ -75,9 +75,10 @@ public record RowSelection(String sort, boolean descending, String search) {
     }
 
     private boolean isFoundIn(Row.Value value) {
-        return value instanceof Row.Exact(Object exact)
-                && (exact instanceof String text
-                        ? text.toLowerCase(Locale.ROOT).contains(search)
-                        : exact != null && exact.toString().equals(search));
+        if (!(value instanceof Row.Exact(Object exact))) {
+            return false;
+        }
+        String text = String.valueOf(exact).toLowerCase(Locale.ROOT);
+        return exact == null || exact instanceof Number ? text.equals(search) : text.contains(search);
     }
 }

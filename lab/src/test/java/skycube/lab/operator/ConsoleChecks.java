@@ -128,7 +128,9 @@ abstract class ConsoleChecks {
         try (Browser browser = signedIn()) {
             browser.driver().manage().window().setSize(new Dimension(420, 1_000));
             browser.await("#verdict", "new view at 2 sites");
-            browser.type("sql", "SELECT site, count(*) AS n FROM requests GROUP BY site");
+            browser.type(
+                    "sql",
+                    "SELECT site, count(*) AS n, count(*) > 0 AS busy, [site] AS names FROM requests GROUP BY site");
             browser.click("#look-back");
             browser.await("#rest", "2 rows, all sorted by n, descending");
 
@@ -138,6 +140,7 @@ abstract class ConsoleChecks {
             browser.await("#rest", "all sorted by site, descending");
 
             assertThat(browser.texts("#rows td:first-child")).containsExactly("s1", "s0");
+            assertThat(browser.texts("#rows tr:first-child td")).endsWith("true", "[\"s1\"]");
             assertThat(browser.top("answer")).isLessThan(browser.top("editor"));
             browser.picture("phone");
             assertThat(browser.complaints()).isEmpty();
