@@ -24,6 +24,8 @@ const examples = table => [
 
 const text = () => byId('sql').value;
 let checking;
+/** The reply of any check but the newest is dropped. */
+let newestCheck;
 
 export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
   const fitting = examples(table).filter(([, needs]) => needs.every(column => columns.includes(column)));
@@ -53,8 +55,9 @@ function onEdit() {
 
 async function check() {
   const sql = text();
+  const mine = newestCheck = Symbol();
   const verdict = await call('POST', '/v1/explain', {sql}).catch(trouble => trouble);
-  if (sql !== text()) return;
+  if (sql !== text() || mine !== newestCheck) return;
   if (verdict instanceof Error) showError(verdict);
   else show('verdict', html('span', {class: 'quiet'}, cost(verdict)), (verdict.warnings ?? []).map(warning => html('span', {class: 'warning'}, ` ${warning}`)));
 }
@@ -76,6 +79,9 @@ function cost({sites, shared_with: sharers, view_bytes_per_minute: perMinute}) {
 
 /** @param {{message: string, line?: number, column?: number}} trouble */
 function showError({message, line, column = 1}) {
+  // A check that is still to come must not replace the reason why a button failed.
+  clearTimeout(checking);
+  newestCheck = undefined;
   show('verdict', html('span', {class: 'error'}, message));
   if (line) {
     const at = text().split('\n').slice(0, line - 1).reduce((sum, each) => sum + each.length + 1, column - 1);
