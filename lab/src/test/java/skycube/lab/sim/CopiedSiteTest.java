@@ -6,6 +6,7 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -70,6 +71,20 @@ class CopiedSiteTest {
         hubs.join("s1", "east");
         hubs.run(20);
 
+        assertThat(saves(32)).isTrue();
+    }
+
+    @Test
+    void aSiteIsCheckedThoughTheClusterHasNoQuery() {
+        hubs.call(EAST, (hub, now) -> hub.delete("all", OptionalLong.empty(), now));
+        startOn(site.log().copy().onKnownCopies());
+        hubs.run(20);
+        hubs.stopSite(1);
+
+        startOn(site.log().copy().onKnownCopies());
+        hubs.run(10);
+
+        assertThat(site.catalog().live()).isEmpty();
         assertThat(saves(32)).isTrue();
     }
 
