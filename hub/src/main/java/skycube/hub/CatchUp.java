@@ -102,7 +102,7 @@ final class CatchUp {
         return links.sites().inService(now).stream()
                 .filter(line -> patient
                         && !(line.isSpeaking(now)
-                                && line.hasFreshNews()
+                                && line.recency().hasFreshNews()
                                 && (links.hasPeersCatalog()
                                         || links.catalogs()
                                                 .hasCatalogOf(line.site().name()))))

@@ -71,7 +71,7 @@ final class WindowExpiry {
     void noteEarlierDeletions(long finalsMillis, Now now) {
         if (sealed() == 0 && finals.startOfFirstWholeHour().orElse(null) instanceof Long keptFrom) {
             long silentMillis = links.sites().all().stream()
-                    .mapToLong(line -> line.silentMillis(now))
+                    .mapToLong(line -> line.recency().silentMillis(now))
                     .min()
                     .orElse(0);
             long deletedBefore = Math.min(keptFrom, now.wall() - silentMillis - finalsMillis);

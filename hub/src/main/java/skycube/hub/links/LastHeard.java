@@ -43,11 +43,11 @@ final class LastHeard {
         long since = now.since(savedAt);
         savedAt = now.elapsed();
         List<Store.Change> heard = lines.stream()
-                .filter(line -> line.isSpeaking(now) && line.silentMillis(now) <= since)
+                .filter(line -> line.isSpeaking(now) && line.recency().silentMillis(now) <= since)
                 .<Store.Change>map(line -> new Store.Put(
                         key(line.site().name()),
                         new ByteWriter()
-                                .signed(now.wall() - line.cutAgeMillis(now))
+                                .signed(now.wall() - line.recency().cutAgeMillis(now))
                                 .toArray()))
                 .toList();
         if (!heard.isEmpty()) {

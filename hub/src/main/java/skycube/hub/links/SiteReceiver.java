@@ -16,7 +16,6 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.asks.OrderBook;
 import skycube.hub.ledger.KnownLog;
-import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.ChainCheck.Refusal;
 import skycube.hub.links.FrameInbox.Decoded;
@@ -34,21 +33,15 @@ import skycube.wire.Message.Lost;
 import skycube.wire.Message.Origin;
 import skycube.wire.Message.Progress;
 import skycube.wire.Message.Role;
-import skycube.wire.PositionTimes;
 import skycube.wire.RateLimit;
 
 /** Follows one site's chain of frames, by whichever way they come, and carries the hub's replies. */
 public final class SiteReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(SiteReceiver.class);
-    /** The contract's time after which a site is missing. */
-    private static final long UNREACHABLE_MILLIS = 15_000;
     /** An earlier term's chain is taken up only once the present one has gone quiet. */
     private static final long QUIET_MILLIS = 10_000;
 
     private static final long LONG_WAIT_MILLIS = 2_000;
-
-    /** A frame that was built this shortly before the hub woke is as good as a later one. */
-    private static final long FRESH_MILLIS = 2_000;
 
     /** A larger frame would hold up all else between the hubs. The site sends it to the other hub itself. */
     private static final int MAX_RELAYED_BYTES = 4 << 20;
@@ -56,8 +49,8 @@ public final class SiteReceiver {
     private final FrameCodec codec;
     private final FrameInbox inbox = new FrameInbox();
     private final List<Message.ToSite> replies = new ArrayList<>();
-    private final OutageTracker outages = new OutageTracker(UNREACHABLE_MILLIS);
     private final SiteTraffic traffic = new SiteTraffic();
+    private final SiteRecency recency;
     private final ChainCheck check;
 
     /** A site's own pace is far below these. What is over them is ignored, and the site sends it again. */
@@ -65,7 +58,6 @@ public final class SiteReceiver {
 
     private final RateLimit relays = new RateLimit(2_000, 10);
     private final RateLimit firstFrameRelays = new RateLimit(100, 1_000);
-    private long timeBeforeLastFrame = Long.MAX_VALUE;
     private FleetSite site;
     private @Nullable EncodedFrame firstFrame;
     private Chain chain = Chain.NONE;
@@ -79,39 +71,20 @@ public final class SiteReceiver {
     private long waitedMillis;
 
     private OrderBook orders = new OrderBook();
-    private Progress progress = new Progress(0, 0, Long.MIN_VALUE, 0, 0, 0);
-    /** Those of the present chain's cuts. */
-    private PositionTimes cutTimes = new PositionTimes();
-    /** The time of the newest cut or, if that is later, that of {@link #expectReports}. The greatest long before that. */
-    private long currentAt = Long.MAX_VALUE;
 
-    private long distrustedUpTo = Now.LONG_AGO;
     private boolean relayed;
     private boolean leads;
-    private long heardAt;
-    /** How long the site had been silent when this receiver was made. It counts until the site is heard. */
-    private final long earlierSilenceMillis;
 
-    private boolean hasBeenHeard;
-    private long returnedAt = Now.LONG_AGO;
     private long appliedAt = Now.LONG_AGO;
-    private long progressBuiltBy = Now.LONG_AGO;
-    private long progressBuiltSince = Now.LONG_AGO;
-    /** When the hub started, or last woke from a pause. */
-    private long wokeAt;
-
-    private boolean hasFreshNews;
 
     private long chainBeganAt;
     private long leaderChangedAt = Now.LONG_AGO;
 
     SiteReceiver(FleetSite site, PeerLog peerLog, FrameCodec codec, long earlierSilenceMillis, Now now) {
-        this.earlierSilenceMillis = earlierSilenceMillis;
+        recency = new SiteRecency(earlierSilenceMillis, now);
         check = new ChainCheck(site.name(), peerLog);
         this.site = site;
         this.codec = codec;
-        heardAt = now.elapsed();
-        wokeAt = now.elapsed();
     }
 
     public FleetSite site() {
@@ -174,76 +147,21 @@ public final class SiteReceiver {
         return chain;
     }
 
+    public SiteRecency recency() {
+        return recency;
+    }
+
     public Progress progress() {
-        return progress;
+        return recency.progress();
     }
 
     public boolean isReachable(Now now) {
-        return silentMillis(now) < UNREACHABLE_MILLIS;
-    }
-
-    /** When it was last heard again after being out of reach. */
-    public long returnedAt() {
-        return returnedAt;
+        return recency.isReachable(now);
     }
 
     /** Whether frames are coming, so that orders can be expected to arrive. */
     public boolean isSpeaking(Now now) {
-        return decoder != null && now.since(appliedAt) < UNREACHABLE_MILLIS;
-    }
-
-    /** How old {@link #progress} is at least. */
-    public long progressAge(Now now) {
-        return now.since(progressBuiltBy);
-    }
-
-    /** Whether a frame has come that the site built after the hub started or last woke. Those that it kept come first. */
-    public boolean hasFreshNews() {
-        return hasFreshNews;
-    }
-
-    /** How much older than {@link #progressAge} the progress can be, for the time that its frame took to cross. */
-    long progressDoubtMillis() {
-        return progressBuiltBy - progressBuiltSince;
-    }
-
-    /** Whether the site had sealed that window when it came back from an outage. */
-    public boolean isBacklog(Span window) {
-        return outages.isBacklog(window);
-    }
-
-    /** Bytes came on one of the site's connections at that elapsed time. */
-    void onContact(long at) {
-        outages.onContact(at);
-    }
-
-    /**
-     * A time until which that part of an answer surely has all the site's batches. Of the times from before the hub's start,
-     * {@link LastHeard} has only that of the newest cut.
-     *
-     * @param knownPosition the furthest that the site has reported
-     */
-    public long cutTimeOf(SiteContribution part, long knownPosition) {
-        long time = !hasBeenHeard && part.through() >= knownPosition ? heardAt - earlierSilenceMillis : part.cutAt();
-        return time <= distrustedUpTo ? Now.LONG_AGO : time;
-    }
-
-    void distrustTimesUpTo(Now now) {
-        distrustedUpTo = now.elapsed();
-    }
-
-    /** At most this long ago, the site had no batch beyond its newest cut. */
-    long cutAgeMillis(Now now) {
-        return now.since(cutTimes.lastAt(progress.position()));
-    }
-
-    public long silentMillis(Now now) {
-        return now.since(heardAt) + (hasBeenHeard ? 0 : earlierSilenceMillis);
-    }
-
-    /** Whether a frame has come since the hub started. */
-    boolean hasBeenHeard() {
-        return hasBeenHeard;
+        return decoder != null && now.since(appliedAt) < SiteRecency.UNREACHABLE_MILLIS;
     }
 
     /** Whether this hub is the one that steers the site. */
@@ -282,15 +200,15 @@ public final class SiteReceiver {
                 check.refusal().map(Refusal::reason),
                 finalsInDoubt,
                 finalsHeldAfter,
-                silentMillis(now),
-                progress.position(),
+                recency.silentMillis(now),
+                progress().position(),
                 traffic.meter().total(),
                 traffic.meter().perMinute(now),
-                1_000 * progress.kilobytesPerSecond(),
+                1_000 * progress().kilobytesPerSecond(),
                 traffic.degradedBy(now),
                 traffic.backlog().bytes(debt),
                 debt.windows(),
-                progress.silentProducers(),
+                progress().silentProducers(),
                 isSpeaking(now) ? traffic.backlog().millis(debt, now) : -1,
                 keeping);
     }
@@ -334,10 +252,7 @@ public final class SiteReceiver {
             return;
         }
         relayed = isRelayed;
-        hasBeenHeard = true;
-        returnedAt = isReachable(now) || !isLate(now) ? returnedAt : now.elapsed();
-        heardAt = now.elapsed();
-        outages.onContact(heardAt);
+        recency.onHeard(now);
         if (age != 0 && facts.number() == 0 && facts.progress().position() >= knownPosition) {
             if (!chain.equals(Chain.NONE) && facts.chain().term() != chain.term()) {
                 leaderChangedAt = now.elapsed();
@@ -356,32 +271,9 @@ public final class SiteReceiver {
         }
     }
 
-    /** The time by the site's last frame but one, or {@link Long#MAX_VALUE} if there was none. */
-    long earlierOpinionOfTime(Now now) {
-        return timeBeforeLastFrame == Long.MAX_VALUE ? Long.MAX_VALUE : timeBeforeLastFrame + progressAge(now);
-    }
-
-    void onHubResumed(Now now) {
-        wokeAt = now.elapsed();
-        hasFreshNews = false;
-        currentAt = Long.MAX_VALUE;
-        outages.onHubPaused();
-    }
-
-    /** The hub has caught up, so from now on it is not the reason if the site's reports are late. */
-    void expectReports(Now now) {
-        currentAt = Math.min(currentAt, now.elapsed());
-        outages.onListening(now);
-    }
-
-    /** Whether the site has been out of reach, or as far behind, for a reason other than the hub's own absence. */
-    private boolean isLate(Now now) {
-        return currentAt <= now.elapsed() - UNREACHABLE_MILLIS;
-    }
-
     /** Whether the newest frame that is applied is too old for a fresh answer, and has waited long at this hub. */
     public boolean isLateAtHub(Now now) {
-        return isReachable(now) && isLate(now) && waitedMillis > LONG_WAIT_MILLIS;
+        return isReachable(now) && recency.isLate(now) && waitedMillis > LONG_WAIT_MILLIS;
     }
 
     boolean hasFrames() {
@@ -428,27 +320,19 @@ public final class SiteReceiver {
 
     private WindowStore.Arrival take(Waiting next, Frame frame, Now now) {
         EncodedFrame facts = next.facts();
-        noteProgress(next, now);
-        traffic.onFrame(frame, progress, facts.frame().length, now);
+        recency.onApplied(next);
+        traffic.onFrame(frame, progress(), facts.frame().length, now);
         appliedAt = now.elapsed();
         applied++;
         check.setRefusal(Optional.empty());
         return new WindowStore.Arrival(
-                site.name(), chain, facts.number(), progress, facts.origin().map(Origin::log), cutTimes::lastAt, frame);
-    }
-
-    private void noteProgress(Waiting frame, Now now) {
-        timeBeforeLastFrame = progress.sealedBefore() == Long.MIN_VALUE
-                ? Long.MAX_VALUE
-                : Math.max(progress.sealedBefore(), progress.clock()) + frame.builtBy() - progressBuiltBy;
-        progress = frame.facts().progress();
-        progressBuiltBy = frame.builtBy();
-        progressBuiltSince = frame.builtSince();
-        hasFreshNews |= progressBuiltBy >= wokeAt - FRESH_MILLIS;
-        outages.onFrame(progress.sealedBefore(), progressBuiltBy);
-        long cutAt = progressBuiltSince - progress.cutAgeMillis();
-        cutTimes.note(progress.position(), cutAt);
-        currentAt = Math.max(currentAt, cutAt);
+                site.name(),
+                chain,
+                facts.number(),
+                progress(),
+                facts.origin().map(Origin::log),
+                recency.cutTimes()::lastAt,
+                frame);
     }
 
     /**
@@ -482,7 +366,7 @@ public final class SiteReceiver {
         inbox.clear();
         received = 0;
         applied = 0;
-        cutTimes = new PositionTimes();
+        recency.onChainBegun();
         orders = new OrderBook();
     }
 

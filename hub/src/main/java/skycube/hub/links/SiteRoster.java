@@ -53,7 +53,7 @@ public final class SiteRoster {
                     Objects.requireNonNullElseGet(dropped.remove(site.name()), () -> newReceiver.apply(site));
             receiver.update(site);
             if (hasCaughtUp) {
-                receiver.expectReports(now);
+                receiver.recency().expectReports(now);
             }
             all.put(site.name(), receiver);
         }
@@ -63,12 +63,12 @@ public final class SiteRoster {
 
     void onResumed(Now now) {
         hasCaughtUp = false;
-        all().forEach(receiver -> receiver.onHubResumed(now));
+        all().forEach(receiver -> receiver.recency().onHubResumed(now));
     }
 
     void onCaughtUp(Now now) {
         hasCaughtUp = true;
-        all().forEach(receiver -> receiver.expectReports(now));
+        all().forEach(receiver -> receiver.recency().expectReports(now));
     }
 
     Fleet fleet() {
@@ -109,7 +109,7 @@ public final class SiteRoster {
     /** Leaves those of the long silent sites that have stopped for good out of all turns, until they send a frame again. */
     void deactivateSilent(Predicate<FleetSite> hasStopped, Now now) {
         for (SiteReceiver receiver : List.copyOf(active())) {
-            if (receiver.silentMillis(now) > STOPPED_MILLIS && hasStopped.test(receiver.site())) {
+            if (receiver.recency().silentMillis(now) > STOPPED_MILLIS && hasStopped.test(receiver.site())) {
                 forgetReports(receiver.site().name());
                 active.remove(receiver.site().name());
             }
@@ -124,7 +124,7 @@ public final class SiteRoster {
 
     /** Whether this hub has ever taken a frame of that site, so that an answer may have shown it. */
     public boolean hasReported(String site) {
-        return get(site).hasBeenHeard()
+        return get(site).recency().hasBeenHeard()
                 || !windowStore.knownLog(site).history().epochs().isEmpty();
     }
 
@@ -158,7 +158,8 @@ public final class SiteRoster {
         return time.newestCredible(
                 active().stream()
                         .filter(receiver -> receiver.progress().sealedBefore() != Long.MIN_VALUE)
-                        .mapToLong(receiver -> receiver.progress().sealedBefore() + receiver.progressAge(now)),
+                        .mapToLong(receiver -> receiver.progress().sealedBefore()
+                                + receiver.recency().progressAge(now)),
                 now);
     }
 

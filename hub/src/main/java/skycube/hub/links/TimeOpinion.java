@@ -23,10 +23,10 @@ record TimeOpinion(long sealed, long clock, long earlier, long doubt) {
     /** The site must have reported. */
     static TimeOpinion of(SiteReceiver line, Now now) {
         return new TimeOpinion(
-                line.progress().sealedBefore() + line.progressAge(now),
-                line.progress().clock() + line.progressAge(now),
-                line.earlierOpinionOfTime(now),
-                line.progressDoubtMillis());
+                line.progress().sealedBefore() + line.recency().progressAge(now),
+                line.progress().clock() + line.recency().progressAge(now),
+                line.recency().earlierOpinionOfTime(now),
+                line.recency().progressDoubtMillis());
     }
 
     /** A leap ahead counts only once a second frame repeats it. */

@@ -1,4 +1,4 @@
-package skycube.hub;
+package skycube.hub.catalog;
 
 import java.util.Arrays;
 import java.util.List;
@@ -40,8 +40,8 @@ import skycube.wire.Definition;
 import skycube.wire.DeletedIds;
 import skycube.wire.SignedEntry;
 
-/** Makes every change to the catalog, and waits until a second machine has it. {@link Hub} documents the calls. */
-final class Registrar {
+/** Makes every change to the catalog, and waits until a second machine has it. {@code Hub} documents the calls. */
+public final class Registrar {
     /** How long a second machine may take to confirm a change of the catalog. */
     private static final long CONFIRM_MILLIS = 8_000;
     /** One whose hub died while it waited is cleared away by whichever hub sees it this much later. */
@@ -70,7 +70,7 @@ final class Registrar {
     private long nextId;
 
     /** @param polledAt the time of the hub's latest turn */
-    Registrar(HubParts parts, Registry registry, Links links, Answers answers, Supplier<Now> polledAt) {
+    public Registrar(HubParts parts, Registry registry, Links links, Answers answers, Supplier<Now> polledAt) {
         this.parts = parts;
         this.registry = registry;
         this.links = links;
@@ -83,22 +83,22 @@ final class Registrar {
     }
 
     /** Signs and adds entries that this hub vouches for. */
-    void learn(List<? extends Catalog.Entry> entries) {
+    public void learn(List<? extends Catalog.Entry> entries) {
         learnProved(SignedEntry.unsigned(entries));
     }
 
-    void learnProved(List<SignedEntry> entries) {
+    public void learnProved(List<SignedEntry> entries) {
         if (registry.add(entries)) {
             answers.onCatalog(registry.catalog().liveParts());
         }
     }
 
     /** See {@link CatalogQuorum#isGivenUp}. */
-    boolean isGivenUp(String site, Catalog.Entry entry) {
+    public boolean isGivenUp(String site, Catalog.Entry entry) {
         return quorum.isGivenUp(site, entry);
     }
 
-    void poll(Now now) {
+    public void poll(Now now) {
         if (now.since(clearedAt) >= CLEAR_MILLIS) {
             clearedAt = now.elapsed();
             learn(registry.lookBacksBefore(links.sites().time().sealed() - LOOK_BACK_LIFE_MILLIS)
@@ -118,7 +118,7 @@ final class Registrar {
         waits.poll(now);
     }
 
-    CompletableFuture<Registration> register(QueryRequest request, Now now) {
+    public CompletableFuture<Registration> register(QueryRequest request, Now now) {
         request.parts().forEach(sql -> Plan.compileStanding(parts.layout().schema(), sql));
         if (links.sites().time().hasSecondClock(now) || registry.byName().containsKey(request.name())) {
             // The query that has the name may just have been deleted at the other hub.
@@ -161,11 +161,12 @@ final class Registrar {
                         .orElseGet(Unconfirmed::new));
     }
 
-    LookupIndex lookups() {
+    public LookupIndex lookups() {
         return lookups.index();
     }
 
-    CompletableFuture<LookupChange> putLookup(String name, byte[] content, String owner, long confirmMillis, Now now) {
+    public CompletableFuture<LookupChange> putLookup(
+            String name, byte[] content, String owner, long confirmMillis, Now now) {
         // The other hub may just have taken an upload, which this one must come after.
         return awaitChanges(now).thenCompose(isCurrent -> {
             Optional<LookupUpload> latest = lookups().latest(name);
@@ -192,7 +193,7 @@ final class Registrar {
         });
     }
 
-    CompletableFuture<Deletion> delete(String name, OptionalLong id, Now now) {
+    public CompletableFuture<Deletion> delete(String name, OptionalLong id, Now now) {
         if (targetOf(name, id) != null) {
             return deleteAsKnown(name, id, now);
         }
@@ -276,7 +277,7 @@ final class Registrar {
                 });
     }
 
-    CompletableFuture<Lookup> lookBack(
+    public CompletableFuture<Lookup> lookBack(
             String sql, Span span, long timeoutMillis, BooleanSupplier isAbandoned, Now now) {
         boolean listsRecords = Plan.compile(parts.layout().schema(), sql).listsRecords();
         var once = new Definition(
@@ -319,7 +320,7 @@ final class Registrar {
     }
 
     /** The view and its cost are those of all the query's parts together. */
-    StandingQuery standing(String name, Definition definition) {
+    public StandingQuery standing(String name, Definition definition) {
         List<Definition> ownParts = definition.parts();
         List<Plan> plans =
                 ownParts.stream().flatMap(part -> answers.planOf(part).stream()).toList();
@@ -352,7 +353,7 @@ final class Registrar {
     }
 
     /** Says why the request would be refused if its name were free, if it would be. */
-    Optional<String> lackOfRoom(QueryRequest request) {
+    public Optional<String> lackOfRoom(QueryRequest request) {
         return lackOfRoom(draft(request));
     }
 

@@ -1,7 +1,7 @@
-package skycube.hub;
+package skycube.hub.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static skycube.hub.UnconfirmedDeletions.MAX_IDS;
+import static skycube.hub.catalog.UnconfirmedDeletions.MAX_IDS;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

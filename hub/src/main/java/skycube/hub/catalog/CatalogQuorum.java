@@ -1,4 +1,4 @@
-package skycube.hub;
+package skycube.hub.catalog;
 
 import java.util.List;
 import java.util.Optional;

@@ -1,4 +1,4 @@
-package skycube.hub;
+package skycube.hub.catalog;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package skycube.hub;
+package skycube.hub.catalog;
 
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +14,7 @@ import skycube.wire.Definition;
 import skycube.wire.LookupPiece;
 
 /** Makes the catalog's entries for an upload, and finds the uploads that nobody needs any more. */
-final class LookupKeeper {
+public final class LookupKeeper {
     /** The missing pieces of an upload that is this old were lost with the hub that took it. */
     private static final long PARTIAL_LIFE_MILLIS = 86_400_000;
 
@@ -23,7 +23,7 @@ final class LookupKeeper {
     private LookupIndex index = new LookupIndex(Catalog.EMPTY);
     private Set<Long> wereUnneeded = Set.of();
 
-    LookupKeeper(Supplier<Catalog> catalog) {
+    public LookupKeeper(Supplier<Catalog> catalog) {
         this.catalog = catalog;
     }
 

@@ -1,4 +1,4 @@
-package skycube.hub;
+package skycube.hub.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ import skycube.wire.SignedEntry;
  * operator can give. Every entry has a proof under the present secrets: those of an earlier release, or from before the
  * secrets were replaced, are signed anew at the start. The fleet in it is stored by {@link skycube.hub.fleet.ActiveFleet}.
  */
-final class Registry {
+public final class Registry {
 
     private static final StoreTable DEFINITIONS = StoreTable.DEFINITIONS;
     private static final StoreTable DELETED_IDS = StoreTable.DELETED_IDS;
@@ -35,7 +35,7 @@ final class Registry {
     /** Replaced whole, so that any thread may read it. */
     private volatile NameIndex names;
 
-    Registry(Store store, CatalogKeys keys, WorkerPool workerPool) {
+    public Registry(Store store, CatalogKeys keys, WorkerPool workerPool) {
         this.store = store;
         this.keys = keys;
         this.workerPool = workerPool;
@@ -53,11 +53,11 @@ final class Registry {
     }
 
     /** All of it is on disk. */
-    Catalog catalog() {
+    public Catalog catalog() {
         return catalog;
     }
 
-    SortedMap<String, Definition> byName() {
+    public SortedMap<String, Definition> byName() {
         return names.live();
     }
 

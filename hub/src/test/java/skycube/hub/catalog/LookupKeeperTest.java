@@ -1,4 +1,4 @@
-package skycube.hub;
+package skycube.hub.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,171 @@
+package skycube.hub;
+
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Now;
+import skycube.hub.answers.Answers;
+import skycube.hub.fleet.ActiveFleet;
+import skycube.hub.fleet.FleetKeeper;
+import skycube.hub.fleet.FleetVoting;
+import skycube.hub.links.Links;
+import skycube.hub.model.HubParts;
+
+/**
+ * Says whether a hub may serve: not before it has caught up after a start, nor while it stands still or catches up after a
+ * pause. Only the hub's thread changes it.
+ */
+final class Readiness {
+    /** A longer gap between turns means that the hub did not run. */
+    private static final long PAUSE_MILLIS = 5_000;
+
+    /** The two clocks are not read at quite the same moment. */
+    private static final long CLOCK_JITTER_MILLIS = 500;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Readiness.class);
+
+    private final HubParts parts;
+    private final Links links;
+    private final Answers answers;
+    private final ActiveFleet active;
+    private final FleetVoting voting;
+    private final FleetKeeper keeper;
+    private final CatchUp catchUp;
+
+    private volatile Optional<String> waitingFor = Optional.of("starting");
+    private boolean hasServed;
+    private boolean isMarkedCurrent;
+    /** When the hub was last seen to run. */
+    private volatile Now ranAt;
+
+    private volatile boolean isCatchingUpAfterPause;
+    private volatile boolean isBehindOnSlowDisk;
+    private volatile boolean isPeerUp;
+
+    Readiness(
+            HubParts parts,
+            Links links,
+            Answers answers,
+            ActiveFleet active,
+            FleetVoting voting,
+            FleetKeeper keeper,
+            Now start) {
+        this.parts = parts;
+        this.links = links;
+        this.answers = answers;
+        this.active = active;
+        this.voting = voting;
+        this.keeper = keeper;
+        ranAt = start;
+        catchUp = new CatchUp(
+                links,
+                keeper,
+                voting,
+                parts.keys(),
+                parts.store().isKnownCurrent() && !active.get().isDraft(),
+                start);
+    }
+
+    /** @param gapMillis the time since the hub's last turn */
+    void onTurnBegun(long gapMillis, Now now) {
+        noticePause(now);
+        catchUp.onTurn(gapMillis, now);
+    }
+
+    /** Notes for other threads what only the hub's thread can read. */
+    void onTurnEnded(Now now) {
+        isPeerUp = links.peer().isUp();
+        isBehindOnSlowDisk =
+                parts.store().isSlow() && links.sites().active().stream().anyMatch(line -> line.isLateAtHub(now));
+    }
+
+    /** Whether the hub has only just started, so that nodes which are silent may yet speak. */
+    boolean isPatient(Now now) {
+        return catchUp.isPatient(now);
+    }
+
+    /** Whether the hub has caught up once since it started. */
+    boolean hasServed() {
+        return hasServed;
+    }
+
+    /** Lets the hub serve if it has heard enough. */
+    void review(Now now) {
+        boolean wasWaiting = waitingFor.isPresent();
+        waitingFor = active.whyNotMember()
+                .or(catchUp::whyCatalogIsUnproved)
+                .or(() -> waitingFor.flatMap(_ -> catchUp.waitingFor(now)));
+        if (wasWaiting && waitingFor.isEmpty()) {
+            isCatchingUpAfterPause = false;
+            links.onCaughtUp(now);
+            answers.onCaughtUp(now);
+            if (!hasServed) {
+                keeper.logWarnings(now);
+            }
+            hasServed = true;
+        }
+
+        if (!isMarkedCurrent && hasServed && voting.knowsRegions()) {
+            isMarkedCurrent = true;
+            parts.store().markCurrent();
+        }
+    }
+
+    /**
+     * A hub that has not run for a while knows as little as one that has just started. Returns whether that is so. Call it
+     * before {@link #waitingFor}, since a request can come before the first poll after a pause.
+     */
+    boolean noticePause(Now time) {
+        boolean wasPaused = hasServed && isStalled(time);
+        if (wasPaused) {
+            LOG.warn("This hub has not run for {} ms, and catches up before it answers again", millisSinceRun(time));
+            links.onResumed(time);
+            if (millisSinceRun(time) - time.since(ranAt.elapsed()) > CLOCK_JITTER_MILLIS) {
+                links.onElapsedTimeLost(time);
+            }
+            answers.onResumed();
+            if (waitingFor.isEmpty()) {
+                isCatchingUpAfterPause = true;
+                catchUp.onResumed(time);
+                waitingFor = Optional.of("news of what it missed while it was paused");
+            }
+        }
+        ranAt = time;
+        return wasPaused;
+    }
+
+    /** Whether the hub's thread has stood still for so long that its answers may be stale. Any thread may ask. */
+    boolean isStalled(Now time) {
+        return millisSinceRun(time) > PAUSE_MILLIS;
+    }
+
+    /** Elapsed time stands still while a machine is suspended. A clock that is set forward looks the same, and costs a catch-up. */
+    private long millisSinceRun(Now time) {
+        Now last = ranAt;
+        return Math.max(time.since(last.elapsed()), time.wall() - last.wall());
+    }
+
+    /** Whether the hub is stalled, or has yet to catch up after a stall. That is usually brief. Any thread may ask. */
+    boolean isInterrupted(Now time) {
+        return isStalled(time) || isCatchingUpAfterPause;
+    }
+
+    /** Why the hub does not serve, if it does not. Any thread may ask. */
+    Optional<String> waitingFor() {
+        return waitingFor;
+    }
+
+    /**
+     * What the hub waits for before it is healthy. That is later than {@link #waitingFor()} ends, since it takes requests while
+     * it still keeps back some open answers. Any thread may ask, once it has seen that the hub is not {@link #isStalled stalled}.
+     */
+    Optional<String> healthWaitsFor() {
+        return waitingFor
+                .or(() -> Optional.of("the sites' reports of its open windows, and the other hub's newest finals")
+                        .filter(_ -> answers.isAwaitingNews()))
+                .or(() -> Optional.of("copies of the other hub's final answers, which its own disk may lack")
+                        .filter(_ -> isPeerUp && answers.isRefillingFinals()))
+                .or(() -> Optional.of("its disk, which is too slow to keep up with the sites")
+                        .filter(_ -> isBehindOnSlowDisk));
+    }
+}

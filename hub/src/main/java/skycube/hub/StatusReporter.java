@@ -1,0 +1,66 @@
+package skycube.hub;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import skycube.cube.Now;
+import skycube.hub.answers.Answers;
+import skycube.hub.answers.SiteNeed;
+import skycube.hub.catalog.Registry;
+import skycube.hub.fleet.ActiveFleet;
+import skycube.hub.fleet.FleetKeeper;
+import skycube.hub.fleet.FleetVoting;
+import skycube.hub.links.Links;
+import skycube.hub.links.SiteReceiver;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.HubStatus;
+import skycube.hub.model.SiteStatus;
+
+/** Gathers a hub's status from its parts, with work that grows with sites plus queries. Only the hub's thread calls it. */
+record StatusReporter(
+        HubParts parts,
+        Registry registry,
+        Links links,
+        Answers answers,
+        ActiveFleet active,
+        FleetVoting voting,
+        FleetKeeper keeper) {
+    HubStatus report(Optional<String> waitingFor, Now now) {
+        long time = links.sites().latestTime(now);
+        Function<SiteReceiver, SiteNeed> needs = answers.surveySites(now);
+        List<SiteStatus> sites = links.sites().all().stream()
+                .map(line -> statusOf(line, needs.apply(line), waitingFor.isEmpty(), time, now))
+                .filter(site -> !site.isRetired()
+                        || site.finalsInDoubt().isPresent()
+                        || site.member().since() > time
+                        || parts.layout().site(site.site()).isPresent())
+                .toList();
+        return new HubStatus(
+                waitingFor,
+                active.get().version(),
+                keeper.warnings(now),
+                links.catalogs().entryCheck().doubts(),
+                answers.isCopyingFinals(),
+                voting.isSure(),
+                voting.whyFinalsWait(now),
+                links.peer().name(),
+                links.peer().isUp(),
+                registry.byName().size(),
+                answers.views(),
+                sites);
+    }
+
+    private SiteStatus statusOf(SiteReceiver line, SiteNeed need, boolean isServing, long time, Now now) {
+        boolean isRetired = isServing && need.isRetired();
+        return line.status(
+                parts.name(),
+                links.peer().name().orElse(""),
+                need.debt(),
+                isRetired,
+                line.divergenceUpTo(time)
+                        .filter(span -> span.end() > time - active.get().finalsMillis()),
+                links.membership().finalsHeldAfter(line.site().name()),
+                need.keeping(),
+                now);
+    }
+}

@@ -1,0 +1,166 @@
+package skycube.hub.links;
+
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.ledger.SiteContribution;
+import skycube.hub.links.FrameInbox.Waiting;
+import skycube.wire.Message.Progress;
+import skycube.wire.PositionTimes;
+
+/** Says when one site was last heard, and how old its newest report is. All times are the hub's elapsed time. */
+public final class SiteRecency {
+    /** The contract's time after which a site is missing. */
+    static final long UNREACHABLE_MILLIS = 15_000;
+    /** A frame that was built this shortly before the hub woke is as good as a later one. */
+    private static final long FRESH_MILLIS = 2_000;
+
+    private final OutageTracker outages = new OutageTracker(UNREACHABLE_MILLIS);
+    /** How long the site had been silent when this hub started. It counts until the site is heard. */
+    private final long earlierSilenceMillis;
+
+    private Progress progress = new Progress(0, 0, Long.MIN_VALUE, 0, 0, 0);
+    /** Those of the present chain's cuts. */
+    private PositionTimes cutTimes = new PositionTimes();
+
+    private long progressBuiltBy = Now.LONG_AGO;
+    private long progressBuiltSince = Now.LONG_AGO;
+    private long timeBeforeLastFrame = Long.MAX_VALUE;
+    /** The time of the newest cut or, if that is later, that of {@link #expectReports}. The greatest long before that. */
+    private long currentAt = Long.MAX_VALUE;
+
+    private long distrustedUpTo = Now.LONG_AGO;
+    private long heardAt;
+    private boolean hasBeenHeard;
+    private long returnedAt = Now.LONG_AGO;
+    /** When the hub started, or last woke from a pause. */
+    private long wokeAt;
+
+    private boolean hasFreshNews;
+
+    SiteRecency(long earlierSilenceMillis, Now now) {
+        this.earlierSilenceMillis = earlierSilenceMillis;
+        heardAt = now.elapsed();
+        wokeAt = now.elapsed();
+    }
+
+    public Progress progress() {
+        return progress;
+    }
+
+    public boolean isReachable(Now now) {
+        return silentMillis(now) < UNREACHABLE_MILLIS;
+    }
+
+    public long silentMillis(Now now) {
+        return now.since(heardAt) + (hasBeenHeard ? 0 : earlierSilenceMillis);
+    }
+
+    /** Whether a frame has come that the site built after the hub started or last woke. Those that it kept come first. */
+    public boolean hasFreshNews() {
+        return hasFreshNews;
+    }
+
+    /** When it was last heard again after being out of reach. */
+    public long returnedAt() {
+        return returnedAt;
+    }
+
+    /** How old {@link #progress} is at least. */
+    public long progressAge(Now now) {
+        return now.since(progressBuiltBy);
+    }
+
+    /** How much older than {@link #progressAge} the progress can be, for the time that its frame took to cross. */
+    long progressDoubtMillis() {
+        return progressBuiltBy - progressBuiltSince;
+    }
+
+    /** Whether the site had sealed that window when it came back from an outage. */
+    public boolean isBacklog(Span window) {
+        return outages.isBacklog(window);
+    }
+
+    /** Bytes came on one of the site's connections at that elapsed time. */
+    void onContact(long at) {
+        outages.onContact(at);
+    }
+
+    /**
+     * A time until which that part of an answer surely has all the site's batches. Of the times from before the hub's start,
+     * {@link LastHeard} has only that of the newest cut.
+     *
+     * @param knownPosition the furthest that the site has reported
+     */
+    public long cutTimeOf(SiteContribution part, long knownPosition) {
+        long time = !hasBeenHeard && part.through() >= knownPosition ? heardAt - earlierSilenceMillis : part.cutAt();
+        return time <= distrustedUpTo ? Now.LONG_AGO : time;
+    }
+
+    void distrustTimesUpTo(Now now) {
+        distrustedUpTo = now.elapsed();
+    }
+
+    /** At most this long ago, the site had no batch beyond its newest cut. */
+    long cutAgeMillis(Now now) {
+        return now.since(cutTimes.lastAt(progress.position()));
+    }
+
+    /** Whether a frame has come since the hub started. */
+    boolean hasBeenHeard() {
+        return hasBeenHeard;
+    }
+
+    /** The time by the site's last frame but one, or {@link Long#MAX_VALUE} if there was none. */
+    long earlierOpinionOfTime(Now now) {
+        return timeBeforeLastFrame == Long.MAX_VALUE ? Long.MAX_VALUE : timeBeforeLastFrame + progressAge(now);
+    }
+
+    void onHubResumed(Now now) {
+        wokeAt = now.elapsed();
+        hasFreshNews = false;
+        currentAt = Long.MAX_VALUE;
+        outages.onHubPaused();
+    }
+
+    /** The hub has caught up, so from now on it is not the reason if the site's reports are late. */
+    void expectReports(Now now) {
+        currentAt = Math.min(currentAt, now.elapsed());
+        outages.onListening(now);
+    }
+
+    /** Whether the site has been out of reach, or as far behind, for a reason other than the hub's own absence. */
+    boolean isLate(Now now) {
+        return currentAt <= now.elapsed() - UNREACHABLE_MILLIS;
+    }
+
+    void onApplied(Waiting frame) {
+        timeBeforeLastFrame = progress.sealedBefore() == Long.MIN_VALUE
+                ? Long.MAX_VALUE
+                : Math.max(progress.sealedBefore(), progress.clock()) + frame.builtBy() - progressBuiltBy;
+        progress = frame.facts().progress();
+        progressBuiltBy = frame.builtBy();
+        progressBuiltSince = frame.builtSince();
+        hasFreshNews |= progressBuiltBy >= wokeAt - FRESH_MILLIS;
+        outages.onFrame(progress.sealedBefore(), progressBuiltBy);
+        long cutAt = progressBuiltSince - progress.cutAgeMillis();
+        cutTimes.note(progress.position(), cutAt);
+        currentAt = Math.max(currentAt, cutAt);
+    }
+
+    /** A frame has arrived, whether or not it can be applied. */
+    void onHeard(Now now) {
+        hasBeenHeard = true;
+        returnedAt = isReachable(now) || !isLate(now) ? returnedAt : now.elapsed();
+        heardAt = now.elapsed();
+        outages.onContact(heardAt);
+    }
+
+    void onChainBegun() {
+        cutTimes = new PositionTimes();
+    }
+
+    /** Those of the present chain's cuts. */
+    PositionTimes cutTimes() {
+        return cutTimes;
+    }
+}
