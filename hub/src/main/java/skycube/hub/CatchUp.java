@@ -100,14 +100,14 @@ final class CatchUp {
             return Optional.of("the sites' vote on a change of the fleet");
         }
         return links.sites().inService(now).stream()
-                .filter(line -> patient
-                        && !(line.isSpeaking(now)
-                                && line.recency().hasFreshNews()
+                .filter(receiver -> patient
+                        && !(receiver.isSpeaking(now)
+                                && receiver.recency().hasFreshNews()
                                 && (links.hasPeersCatalog()
                                         || links.catalogs()
-                                                .hasCatalogOf(line.site().name()))))
+                                                .hasCatalogOf(receiver.site().name()))))
                 .findFirst()
-                .map(line -> "news of the site " + line.site().name());
+                .map(receiver -> "news of the site " + receiver.site().name());
     }
 
     /** Present while the hub would serve without the queries or the fleet that a site has, only for want of their proofs. */

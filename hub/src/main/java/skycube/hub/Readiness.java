@@ -75,8 +75,8 @@ final class Readiness {
     /** Notes for other threads what only the hub's thread can read. */
     void onTurnEnded(Now now) {
         isPeerUp = links.peer().isUp();
-        isBehindOnSlowDisk =
-                parts.store().isSlow() && links.sites().active().stream().anyMatch(line -> line.isLateAtHub(now));
+        isBehindOnSlowDisk = parts.store().isSlow()
+                && links.sites().active().stream().anyMatch(receiver -> receiver.isLateAtHub(now));
     }
 
     /** Whether the hub has only just started, so that nodes which are silent may yet speak. */

@@ -29,7 +29,7 @@ record StatusReporter(
         long time = links.sites().latestTime(now);
         Function<SiteReceiver, SiteNeed> needs = answers.surveySites(now);
         List<SiteStatus> sites = links.sites().all().stream()
-                .map(line -> statusOf(line, needs.apply(line), waitingFor.isEmpty(), time, now))
+                .map(receiver -> statusOf(receiver, needs.apply(receiver), waitingFor.isEmpty(), time, now))
                 .filter(site -> !site.isRetired()
                         || site.finalsInDoubt().isPresent()
                         || site.member().since() > time
@@ -50,16 +50,16 @@ record StatusReporter(
                 sites);
     }
 
-    private SiteStatus statusOf(SiteReceiver line, SiteNeed need, boolean isServing, long time, Now now) {
+    private SiteStatus statusOf(SiteReceiver receiver, SiteNeed need, boolean isServing, long time, Now now) {
         boolean isRetired = isServing && need.isRetired();
-        return line.status(
+        return receiver.status(
                 parts.name(),
                 links.peer().name().orElse(""),
                 need.debt(),
                 isRetired,
-                line.divergenceUpTo(time)
+                receiver.divergenceUpTo(time)
                         .filter(span -> span.end() > time - active.get().finalsMillis()),
-                links.membership().finalsHeldAfter(line.site().name()),
+                links.membership().finalsHeldAfter(receiver.site().name()),
                 need.keeping(),
                 now);
     }

@@ -43,16 +43,16 @@ final class AnswerGate {
     void review(Stream<PendingAnswer> open, Now now) {
         if (isAwaitingNews && !isCatchingUp) {
             isAwaitingNews = now.since(caughtUpAt) < REPORT_MILLIS
-                    && open.anyMatch(question -> awaitsReports(question) || mayHaveMissedFinal(question));
+                    && open.anyMatch(pending -> awaitsReports(pending) || mayHaveMissedFinal(pending));
         }
     }
 
     /** Whether a site that is in reach may have yet to report what it saved to that window while this hub was away. */
-    boolean awaitsReports(PendingAnswer question) {
+    boolean awaitsReports(PendingAnswer pending) {
         return isAwaitingNews
-                && question.mayLackReports()
-                && question.window().start() <= awayUntil
-                && wasAskedWhileAway(question);
+                && pending.mayLackReports()
+                && pending.window().start() <= awayUntil
+                && wasAskedWhileAway(pending);
     }
 
     void onCaughtUp(Now now) {
@@ -70,54 +70,54 @@ final class AnswerGate {
         knowsRegions = isKnown;
     }
 
-    /** Why the question's open answer must not be shown now, if it must not. */
-    Optional<String> objectionTo(PendingAnswer question) {
+    /** Why the window's open answer must not be shown now, if it must not. */
+    Optional<String> objectionTo(PendingAnswer pending) {
         if (isCatchingUp) {
             return Optional.of("this hub is catching up after a pause");
         }
-        if (!knowsRegions && question.sharedPlan().plan().usesRegion()) {
+        if (!knowsRegions && pending.sharedPlan().plan().usesRegion()) {
             return Optional.of(
                     "this hub may have missed a change of region. It must first hear the other hub, or every site"
                             + " in service");
         }
-        if (mayFallToPeersFinal(question)) {
+        if (mayFallToPeersFinal(pending)) {
             return Optional.of(
                     "a site may have been put back to old disks since that window ended, so the other hub may have"
                             + " a final answer with other records. Bring that hub back, or remove it if it is lost");
         }
-        if (mayHaveMissedFinal(question)) {
+        if (mayHaveMissedFinal(pending)) {
             return Optional.of(
                     "this hub was away when that window ended, and is asking the other for its final answer");
         }
-        if (awaitsReports(question)) {
+        if (awaitsReports(pending)) {
             return Optional.of("this hub was away, and the sites have yet to report that window to it");
         }
         return Optional.empty();
     }
 
     /** Whether the open answer waits for the other hub to say if the window is final. */
-    boolean awaitsPeer(PendingAnswer question) {
-        return mayHaveMissedFinal(question) || (question.isKeptBack() && mayFallToPeersFinal(question));
+    boolean awaitsPeer(PendingAnswer pending) {
+        return mayHaveMissedFinal(pending) || (pending.isKeptBack() && mayFallToPeersFinal(pending));
     }
 
     /** That final would be copied, and could fall short of an open answer that had counted the site's new log. */
-    private boolean mayFallToPeersFinal(PendingAnswer question) {
+    private boolean mayFallToPeersFinal(PendingAnswer pending) {
         return links.peer().name().isPresent()
-                && !question.wasDeniedByPeer()
-                && question.sharedPlan().sitesIn(question.window()).stream()
-                        .anyMatch(site -> site.countsIn(question.window())
-                                && links.membership().mayBeFinalFromLostRecords(site.name(), question.window()));
+                && !pending.wasDeniedByPeer()
+                && pending.sharedPlan().sitesIn(pending.window()).stream()
+                        .anyMatch(site -> site.countsIn(pending.window())
+                                && links.membership().mayBeFinalFromLostRecords(site.name(), pending.window()));
     }
 
     /** Whether the window ended while this hub was away, and the other hub is in reach and has yet to say if it is final. */
-    private boolean mayHaveMissedFinal(PendingAnswer question) {
-        return question.window().end() <= awayUntil
-                && !question.wasDeniedByPeer()
+    private boolean mayHaveMissedFinal(PendingAnswer pending) {
+        return pending.window().end() <= awayUntil
+                && !pending.wasDeniedByPeer()
                 && links.peer().isUp()
-                && wasAskedWhileAway(question);
+                && wasAskedWhileAway(pending);
     }
 
-    private boolean wasAskedWhileAway(PendingAnswer question) {
-        return question.sharedPlan().wasAskedBefore(question.window(), awayUntil);
+    private boolean wasAskedWhileAway(PendingAnswer pending) {
+        return pending.sharedPlan().wasAskedBefore(pending.window(), awayUntil);
     }
 }

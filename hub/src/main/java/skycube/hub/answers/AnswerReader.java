@@ -11,7 +11,7 @@ import skycube.hub.links.LinkState;
 import skycube.hub.model.Lookup;
 import skycube.wire.Definition;
 
-/** Finds one window's answer for a reader: in the stored finals, or in the window's question, which it opens if need be. */
+/** Finds one window's answer for a reader: in the stored finals, or in the window's {@link PendingAnswer}, which it opens if need be. */
 final class AnswerReader {
     private final SharedPlans sharedPlans;
     private final Finals finals;
@@ -36,13 +36,13 @@ final class AnswerReader {
         if (expiry.verdictOn(query, window).orElse(null) instanceof Lookup.Expired verdict) {
             return CompletableFuture.completedFuture(verdict);
         }
-        PendingAnswer question = query.sharedPlan().questions().get(window);
-        Optional<Lookup> known = question != null ? Optional.empty() : lookUp(query, window, revision, time, now);
+        PendingAnswer pending = query.sharedPlan().pendingAnswers().get(window);
+        Optional<Lookup> known = pending != null ? Optional.empty() : lookUp(query, window, revision, time, now);
         return known.map(CompletableFuture::completedFuture)
                 .orElseGet(() -> requireNonNull(query.open(window)).read(revision, now));
     }
 
-    /** For a window that has not expired and is no question: empty if it should be one. */
+    /** For a window that has not expired and is not pending. It is empty if the window should be opened. */
     private Optional<Lookup> lookUp(Query query, Span window, @Nullable Revision after, long time, Now now) {
         query.holdFinal(window);
         return query.sharedPlan()

@@ -14,7 +14,7 @@ import skycube.hub.ledger.WindowTotals;
 import skycube.hub.model.Capacity;
 
 /**
- * Bounds the heap that evaluations take. Each makes arrays as long as its board, which unlike the board cannot spill to
+ * Bounds the heap that evaluations take. Each makes arrays as long as its window's totals, which unlike those cannot spill to
  * disk. Those under way share a sixth of the heap, and the answers that are kept for readers share a quarter.
  */
 final class EvaluationBudget {
@@ -49,20 +49,21 @@ final class EvaluationBudget {
         return mergesAtOnce;
     }
 
-    /** About the most that an evaluation of that question holds. */
-    static long bytesOf(PendingAnswer question, WindowTotals board) {
-        SharedPlan sharedPlan = question.sharedPlan();
+    /** About the most that an evaluation of that answer holds. */
+    static long bytesOf(PendingAnswer pending, WindowTotals windowTotals) {
+        SharedPlan sharedPlan = pending.sharedPlan();
         long slotBytes = SLOT_BYTES
                 * (sharedPlan.shape().width() + sharedPlan.plan().percentiles().size());
-        long keys = board.keys().size();
-        long finalBytes = board.isOpen() ? 0 : Math.min(board.keys().keyBytes(), Evaluation.MAX_KEY_BYTES_AT_ONCE);
+        long keys = windowTotals.keys().size();
+        long finalBytes =
+                windowTotals.isOpen() ? 0 : Math.min(windowTotals.keys().keyBytes(), Evaluation.MAX_KEY_BYTES_AT_ONCE);
         if (!sharedPlan.groupsByLocation()) {
             return finalBytes + keys * (slotBytes + ROW_BYTES);
         }
-        long panelKeys = keys * sharedPlan.panelsIn(question.window());
+        long panelKeys = keys * sharedPlan.panelsIn(pending.window());
         return finalBytes
                 + panelKeys * slotBytes
-                + Math.min(panelKeys, board.groupsOfAllSites()) * (slotBytes + ROW_BYTES);
+                + Math.min(panelKeys, windowTotals.groupsOfAllSites()) * (slotBytes + ROW_BYTES);
     }
 
     /** What it takes besides for the names that it watches, asks for and lists, if those are long. */
@@ -75,17 +76,17 @@ final class EvaluationBudget {
         return bytes > workBytes;
     }
 
-    /** Whether a board must stop growing now, to stay small enough to evaluate while the sites have yet to hear of that. */
+    /** Whether a window must stop growing now, to stay small enough to evaluate while the sites have yet to hear of that. */
     boolean isNearlyTooLarge(long bytes) {
         return bytes > workBytes / 2;
     }
 
     /** Takes the room for an evaluation, if it may begin now. A large one need not wait until all others have ended. */
-    boolean reserve(PendingAnswer question, @Nullable WindowTotals board) {
-        long bytes = board == null ? 0 : bytesOf(question, board) + nameBytesOf(board.keys());
+    boolean reserve(PendingAnswer pending, @Nullable WindowTotals windowTotals) {
+        long bytes = windowTotals == null ? 0 : bytesOf(pending, windowTotals) + nameBytesOf(windowTotals.keys());
         boolean hasRoom = bytes <= workBytes / SMALL_DIVISOR || bytesInWork <= workBytes / 2;
         if (hasRoom) {
-            inWork.put(question, bytes);
+            inWork.put(pending, bytes);
             bytesInWork += bytes;
         }
         return hasRoom;
@@ -93,17 +94,16 @@ final class EvaluationBudget {
 
     /** Takes back the room of the evaluations that have ended. */
     void reclaim() {
-        inWork.keySet().removeIf(question -> !question.isEvaluating() || !question.isOpen());
+        inWork.keySet().removeIf(pending -> !pending.isEvaluating() || !pending.isOpen());
         bytesInWork = inWork.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** Has the questions that keep the most forget it until the rest fit. A reader then has an answer made again. */
+    /** Has the pending answers that keep the most forget it until the rest fit. A reader then has an answer made again. */
     void trim(Collection<SharedPlan> sharedPlans, WindowStore windowStore, Now now) {
-        record Kept(PendingAnswer question, long bytes) {}
+        record Kept(PendingAnswer pending, long bytes) {}
         List<Kept> all = sharedPlans.stream()
-                .flatMap(sharedPlan -> sharedPlan.questions().values().stream())
-                .map(question ->
-                        new Kept(question, question.keptBytes(shown -> ownKeyBytes(shown, question, windowStore))))
+                .flatMap(sharedPlan -> sharedPlan.pendingAnswers().values().stream())
+                .map(pending -> new Kept(pending, pending.keptBytes(shown -> ownKeyBytes(shown, pending, windowStore))))
                 .toList();
         long excess = all.stream().mapToLong(Kept::bytes).sum() - keptBytes;
         if (excess > 0) {
@@ -113,15 +113,15 @@ final class EvaluationBudget {
             while (excess > 0) {
                 Kept next = largest.next();
                 excess -= next.bytes;
-                next.question.evict(now);
+                next.pending.evict(now);
             }
         }
     }
 
-    /** An answer's keys cost nothing while its board has them too. */
-    private static long ownKeyBytes(Shown shown, PendingAnswer question, WindowStore windowStore) {
+    /** An answer's keys cost nothing while its window's totals have them too. */
+    private static long ownKeyBytes(Shown shown, PendingAnswer pending, WindowStore windowStore) {
         return shown.keys()
-                .filter(keys -> keys.keyBytes() > FEW_KEY_BYTES && !windowStore.sharesKeys(question.board(), keys))
+                .filter(keys -> keys.keyBytes() > FEW_KEY_BYTES && !windowStore.sharesKeys(pending.windowId(), keys))
                 .map(Keys::heapBytes)
                 .orElse(0L);
     }

@@ -68,7 +68,7 @@ final class FinalPublisher {
     boolean mayBeFinal(PendingAnswer pending, Evaluation.Roll roll) {
         long end = pending.window().end();
         pending.setFinalDeferred(
-                end > latestTime || (roll.witnesses().isEmpty() && end > endedBy) || isBlocked(pending));
+                end > latestTime || (roll.contributions().isEmpty() && end > endedBy) || isBlocked(pending));
         return !pending.isFinalDeferred()
                 && !pending.isClaimOverdue()
                 && roll.unreachable().isEmpty();
@@ -130,7 +130,7 @@ final class FinalPublisher {
     /** Hands out the window's final answer, which must be synced in {@link Finals}, and forgets the window. */
     void show(PendingAnswer pending) {
         SharedPlan sharedPlan = pending.sharedPlan();
-        if (sharedPlan.questions().remove(pending.window(), pending)) {
+        if (sharedPlan.pendingAnswers().remove(pending.window(), pending)) {
             Shown answer = Shown.ofFinal(
                     sharedPlan.finalAnswer(pending.window(), finals).orElseThrow());
             sharedPlan.publish(answer);
@@ -159,7 +159,7 @@ final class FinalPublisher {
 
     private static Need needOf(Evaluation.Roll roll, PendingAnswer pending) {
         return new Need(
-                roll.witnesses().stream().map(SiteContribution::site).toList(),
+                roll.contributions().stream().map(SiteContribution::site).toList(),
                 pending.window().end());
     }
 }

@@ -22,7 +22,7 @@ import skycube.wire.Session;
 
 /**
  * Copies the final answers that only the other hub has. Whenever the hubs meet, this one goes through each query's windows that
- * it does not know to be final, newest first, and has the {@link FinalsCopier} ask for them. It opens no question, so it needs no site,
+ * it does not know to be final, newest first, and has the {@link FinalsCopier} ask for them. It opens no window, so it needs no site,
  * and little memory. It also copies the finals in the hours that the {@link HeldHoursExchange} names.
  *
  * <p>A hub that has a reason to suspect such finals goes on without the other, until it has made or copied them all.

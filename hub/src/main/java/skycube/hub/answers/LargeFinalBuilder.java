@@ -42,7 +42,7 @@ final class LargeFinalBuilder {
 
     private record Job(
             int slot,
-            PendingAnswer question,
+            PendingAnswer pending,
             Evaluation.Roll roll,
             List<Coverage> sites,
             FinalRows rows,
@@ -81,71 +81,72 @@ final class LargeFinalBuilder {
     }
 
     /**
-     * Merges the answer from the board and its tails, if all its facts have come. If there is no room for another merge,
-     * the question comes back by {@link #nextToMerge}.
+     * Merges the answer from the window's totals and tails, if all of them have come. If there is no room for another merge,
+     * the answer comes back by {@link #nextToMerge}.
      *
-     * @param board the question's {@link PendingAnswer#mergedBoard}
+     * @param windowTotals those of {@link PendingAnswer#mergedWindowId}
      */
-    void consider(PendingAnswer question, WindowTotals board, Evaluation.Roll roll) {
-        List<SiteContribution> witnesses = roll.witnesses();
-        if (hasAllFacts(roll) && mayBegin(question)) {
+    void consider(PendingAnswer pending, WindowTotals windowTotals, Evaluation.Roll roll) {
+        List<SiteContribution> contributions = roll.contributions();
+        if (hasAllTotals(roll) && mayBegin(pending)) {
             freeMergeSlot()
                     .ifPresentOrElse(
                             slot -> begin(
                                     slot,
-                                    question,
+                                    pending,
                                     roll,
-                                    new MergedRows(question.sharedPlan(), windowStore, board, witnesses, slot)),
-                            () -> waitingToMerge.add(question));
+                                    new MergedRows(
+                                            pending.sharedPlan(), windowStore, windowTotals, contributions, slot)),
+                            () -> waitingToMerge.add(pending));
         }
     }
 
-    static boolean hasAllFacts(Evaluation.Roll roll) {
-        return !roll.witnesses().isEmpty()
+    static boolean hasAllTotals(Evaluation.Roll roll) {
+        return !roll.contributions().isEmpty()
                 && roll.unheard().isEmpty()
-                && roll.witnesses().stream().allMatch(SiteContribution::hasSentAll);
+                && roll.contributions().stream().allMatch(SiteContribution::hasSentAll);
     }
 
-    /** Stores exact rows over complete sites as the final answer. If it must wait, the question is evaluated again later. */
-    void store(PendingAnswer question, Rows rows, Evaluation.Roll roll) {
-        if (!mayBegin(question)) {
+    /** Stores exact rows over complete sites as the final answer. If it must wait, the window is evaluated again later. */
+    void store(PendingAnswer pending, Rows rows, Evaluation.Roll roll) {
+        if (!mayBegin(pending)) {
             return;
         }
         if (jobs.containsKey(STORING_SLOT)) {
-            waitingToStore.add(question);
+            waitingToStore.add(pending);
         } else {
-            begin(STORING_SLOT, question, roll, FinalRows.of(rows));
+            begin(STORING_SLOT, pending, roll, FinalRows.of(rows));
         }
     }
 
-    /** Takes the smallest of the questions that wait for a merge, if there is room for one. The caller considers it anew. */
+    /** Takes the smallest of the answers that wait for a merge, if there is room for one. The caller considers it anew. */
     Optional<PendingAnswer> nextToMerge() {
         if (waitingToMerge.isEmpty() || freeMergeSlot().isEmpty()) {
             return Optional.empty();
         }
-        waitingToMerge.removeIf(question -> !question.isOpen());
+        waitingToMerge.removeIf(pending -> !pending.isOpen());
         Optional<PendingAnswer> next =
                 waitingToMerge.stream().min(Comparator.comparingLong(PendingAnswer::groupsToMerge));
         next.ifPresent(waitingToMerge::remove);
         return next;
     }
 
-    /** About how long the merges take that those questions need. */
-    long millisToMerge(Stream<PendingAnswer> questions) {
+    /** About how long the merges take that those answers need. */
+    long millisToMerge(Stream<PendingAnswer> pendingAnswers) {
         LongSummaryStatistics groups =
-                questions.mapToLong(PendingAnswer::groupsToMerge).summaryStatistics();
+                pendingAnswers.mapToLong(PendingAnswer::groupsToMerge).summaryStatistics();
         return Math.ceilDiv(Math.max(groups.getMax(), groups.getSum() / mergesAtOnce), GROUPS_PER_MILLISECOND);
     }
 
     /** Gives up the answers in hand whose windows end after that time, since they may no longer be about the right sites. */
     void abandonAfter(long time) {
         jobs.values().stream()
-                .filter(job -> job.question.window().end() > time)
+                .filter(job -> job.pending.window().end() > time)
                 .forEach(job -> abandonedSlots.add(job.slot));
     }
 
-    private boolean mayBegin(PendingAnswer question) {
-        return !question.isMergePaused() && jobs.values().stream().noneMatch(job -> job.question == question);
+    private boolean mayBegin(PendingAnswer pending) {
+        return !pending.isMergePaused() && jobs.values().stream().noneMatch(job -> job.pending == pending);
     }
 
     private OptionalInt freeMergeSlot() {
@@ -154,19 +155,19 @@ final class LargeFinalBuilder {
                 .findFirst();
     }
 
-    private void begin(int slot, PendingAnswer question, Evaluation.Roll roll, FinalRows rows) {
-        Job job = jobOf(slot, question, roll, rows);
+    private void begin(int slot, PendingAnswer pending, Evaluation.Roll roll, FinalRows rows) {
+        Job job = jobOf(slot, pending, roll, rows);
         jobs.put(slot, job);
-        question.setBeingAssembled(true);
+        pending.setBeingAssembled(true);
         goOn(job);
     }
 
     private void goOn(Job job) {
-        PendingAnswer question = job.question;
+        PendingAnswer pending = job.pending;
         workerPool.later(
-                () -> workerPool.attempt(question.window(), () -> nextStep(job), question.mergeFailures()::noteCause),
+                () -> workerPool.attempt(pending.window(), () -> nextStep(job), pending.mergeFailures()::noteCause),
                 (attempt, now) -> attempt.ifPresentOrElse(step -> onStep(job, step), () -> {
-                    question.onMergeFailed(now);
+                    pending.onMergeFailed(now);
                     end(job);
                 }));
     }
@@ -174,23 +175,23 @@ final class LargeFinalBuilder {
     private void onStep(Job job, Optional<Step> step) {
         if (step.isEmpty()
                 || abandonedSlots.contains(job.slot)
-                || !job.question.isOpen()
-                || isBlocked.test(job.question)) {
-            job.question.touch();
+                || !job.pending.isOpen()
+                || isBlocked.test(job.pending)) {
+            job.pending.touch();
             end(job);
             return;
         }
         step.get().stores.forEach(Runnable::run);
         if (step.get().isLast) {
             finals.sync();
-            onFinal.accept(job.question);
+            onFinal.accept(job.pending);
             end(job);
         } else {
             goOn(job);
         }
     }
 
-    /** Empty if the board has been thrown away. */
+    /** Empty if the window's totals have been thrown away. */
     private Optional<Step> nextStep(Job job) {
         var stores = new ArrayList<Runnable>();
         boolean isLast = false;
@@ -203,19 +204,19 @@ final class LargeFinalBuilder {
                 prepared.ifPresent(stores::add);
                 isLast = prepared.isEmpty() && !job.rows.writeSome(job.writer);
             }
-        } catch (NoSuchElementException boardIsGone) {
+        } catch (NoSuchElementException windowIsGone) {
             return Optional.empty();
         }
         if (isLast) {
             job.writer.finish(job.roll.fleetVersion(), job.sites);
         }
         List<Store.Change> parts = job.writer.take();
-        stores.add(() -> finals.put(job.question.window(), parts));
+        stores.add(() -> finals.put(job.pending.window(), parts));
         return Optional.of(new Step(stores, isLast));
     }
 
     private void end(Job ended) {
-        ended.question.setBeingAssembled(false);
+        ended.pending.setBeingAssembled(false);
         jobs.remove(ended.slot);
         abandonedSlots.remove(ended.slot);
         if (ended.slot == STORING_SLOT) {
@@ -224,23 +225,23 @@ final class LargeFinalBuilder {
         }
     }
 
-    private static Job jobOf(int slot, PendingAnswer question, Evaluation.Roll roll, FinalRows rows) {
-        List<Coverage> sites = roll.witnesses().stream()
-                .map(witness -> new Coverage(
-                        witness.site(),
-                        witness.through(),
+    private static Job jobOf(int slot, PendingAnswer pending, Evaluation.Roll roll, FinalRows rows) {
+        List<Coverage> sites = roll.contributions().stream()
+                .map(contribution -> new Coverage(
+                        contribution.site(),
+                        contribution.through(),
                         true,
-                        requireNonNull(witness.sheet()).late(),
+                        requireNonNull(contribution.siteTotals()).late(),
                         Set.of(),
-                        question.sharedPlan().hasLoss(witness.site(), question.window()),
-                        witness.sheet().silentProducers()))
+                        pending.sharedPlan().hasLoss(contribution.site(), pending.window()),
+                        contribution.siteTotals().silentProducers()))
                 .toList();
         return new Job(
                 slot,
-                question,
+                pending,
                 roll,
                 sites,
                 rows,
-                new FinalParts.Writer(question.sharedPlan().plan(), question.window()));
+                new FinalParts.Writer(pending.sharedPlan().plan(), pending.window()));
     }
 }

@@ -11,17 +11,17 @@ import skycube.wire.SendThreshold;
 final class MergeAsks {
     private MergeAsks() {}
 
-    /** By site, for those that have yet to send all that the board is to have. */
-    static Map<String, Ask> of(WindowId board, Evaluation.Roll roll) {
+    /** By site, for those that have yet to send all that the merge needs. */
+    static Map<String, Ask> of(WindowId windowId, Evaluation.Roll roll) {
         var asks = new TreeMap<String, Ask>();
-        roll.unheard().forEach(site -> asks.put(site, forAll(board, true)));
-        roll.witnesses().stream()
-                .filter(witness -> !witness.hasSentAll())
-                .forEach(witness -> asks.put(witness.site(), forAll(board, !witness.isComplete())));
+        roll.unheard().forEach(site -> asks.put(site, forAll(windowId, true)));
+        roll.contributions().stream()
+                .filter(contribution -> !contribution.hasSentAll())
+                .forEach(contribution -> asks.put(contribution.site(), forAll(windowId, !contribution.isComplete())));
         return asks;
     }
 
-    static Ask forAll(WindowId board, boolean restart) {
-        return new Ask(board.view(), board.window(), restart, List.of(SendThreshold.OPEN), List.of(), List.of());
+    static Ask forAll(WindowId windowId, boolean restart) {
+        return new Ask(windowId.view(), windowId.window(), restart, List.of(SendThreshold.OPEN), List.of(), List.of());
     }
 }

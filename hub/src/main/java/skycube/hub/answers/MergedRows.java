@@ -26,7 +26,7 @@ import skycube.sql.Plan;
 import skycube.sql.Result;
 
 /**
- * A plan's rows in their order, merged from a board and its tails. Unless the rows are the view's groups as they come, a
+ * A plan's rows in their order, merged from a window's totals and tails. Unless the rows are the view's groups as they come, a
  * first pass puts each lot through HAVING and LIMIT, and sorts what is left on disk.
  *
  * <pre>
@@ -44,21 +44,21 @@ final class MergedRows implements FinalRows {
     private @Nullable GroupReader sorted;
 
     /**
-     * @param board for a plan with percentiles, that of the {@link ExactValues}
+     * @param windowTotals for a plan with percentiles, those of the {@link ExactValues}
      * @param sortSpace a number that no other merge under way has
      */
     MergedRows(
             SharedPlan sharedPlan,
             WindowStore windowStore,
-            WindowTotals board,
-            List<SiteContribution> witnesses,
+            WindowTotals windowTotals,
+            List<SiteContribution> contributions,
             int sortSpace) {
         plan = sharedPlan.plan();
         groupsByLocation = sharedPlan.groupsByLocation();
         slots = PercentileReader.slotsOf(plan);
-        sort = windowStore.sortOf(board, sortSpace, slots);
-        for (List<SiteContribution> panel : BoundsMerger.panels(plan, witnesses)) {
-            GroupReader groups = windowStore.sorted(board, panel);
+        sort = windowStore.sortOf(windowTotals, sortSpace, slots);
+        for (List<SiteContribution> panel : BoundsMerger.panels(plan, contributions)) {
+            GroupReader groups = windowStore.sorted(windowTotals, panel);
             unsorted.add(new Panel(
                     panel.getFirst().place(),
                     sharedPlan.hasPercentiles() ? new PercentileReader(plan, groups) : groups));

@@ -28,7 +28,7 @@ final class OwedWindows {
             BitSet due = dueByEnd.computeIfAbsent(pending.window().end(), dueSites::apply);
             countBySites.merge(SiteNumbers.both(pending.wants().sites(), due), 1, Integer::sum);
             unsentByWindow
-                    .computeIfAbsent(pending.board(), _ -> new BitSet())
+                    .computeIfAbsent(pending.windowId(), _ -> new BitSet())
                     .or(SiteNumbers.both(pending.wants().sitesToRestart(), due));
         }
         countBySites.forEach((sites, count) -> sites.stream().forEach(site -> counts.merge(site, count, Integer::sum)));

@@ -119,15 +119,15 @@ final class PendingAnswer {
 
     /** False once it is final, given up, or no longer asked. */
     boolean isOpen() {
-        return sharedPlan.questions().get(window) == this;
+        return sharedPlan.pendingAnswers().get(window) == this;
     }
 
-    WindowId board() {
+    WindowId windowId() {
         return new WindowId(sharedPlan.view(window), window);
     }
 
-    WindowId mergedBoard() {
-        return sharedPlan.mergedBoard(window);
+    WindowId mergedWindowId() {
+        return sharedPlan.mergedWindowId(window);
     }
 
     boolean isBeingAssembled() {
@@ -381,7 +381,7 @@ final class PendingAnswer {
         } else if (holding != null && shown != null && holding.hasWaited(now)) {
             serveReaders(shown, now);
         }
-        // In a long outage there are thousands of these, and each answer pins its board's keys.
+        // In a long outage there are thousands of these, and each answer pins its window's keys.
         if (shown != null && now.since(shownAt) > FORGET_MILLIS) {
             shown = null;
         }

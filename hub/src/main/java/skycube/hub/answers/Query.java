@@ -17,7 +17,7 @@ import skycube.hub.model.Follower;
 import skycube.hub.model.Suspension;
 import skycube.wire.Definition;
 
-/** One live definition: which of its windows have been opened as questions, and who follows it. */
+/** One live definition: which of its windows have been opened as pending answers, and who follows it. */
 final class Query {
     /** After a start, windows older than this are opened a few at a time, so that a month of them costs no memory. */
     private static final long RECENT_MILLIS = 600_000;
@@ -98,13 +98,13 @@ final class Query {
 
     /** The start of the oldest window for which the sites must keep what they have. */
     long keptAtSitesFrom() {
-        return oldestUnfinished(question -> question.suspension().isEmpty());
+        return oldestUnfinished(pending -> pending.suspension().isEmpty());
     }
 
     /** Present while any of its windows is suspended. */
     Optional<Suspension> suspension() {
-        List<PendingAnswer> suspended = questions()
-                .filter(question -> question.suspension().isPresent())
+        List<PendingAnswer> suspended = pendingAnswers()
+                .filter(pending -> pending.suspension().isPresent())
                 .limit(Suspension.MOST_WINDOWS)
                 .toList();
         return suspended.stream()
@@ -113,21 +113,21 @@ final class Query {
                 .map(cause -> new Suspension(
                         "this hub fails to evaluate it, which is a bug: " + cause,
                         suspended.stream()
-                                .map(question -> question.window().start())
+                                .map(pending -> pending.window().start())
                                 .toList()));
     }
 
-    private Stream<PendingAnswer> questions() {
-        return sharedPlan.questions().values().stream()
-                .filter(question -> windows().has(question.window()));
+    private Stream<PendingAnswer> pendingAnswers() {
+        return sharedPlan.pendingAnswers().values().stream()
+                .filter(pending -> windows().has(pending.window()));
     }
 
     private long oldestUnfinished(Predicate<PendingAnswer> counts) {
         long unopened = coming == null || old.first() < recentFrom ? old.first() : coming.first();
-        return questions()
+        return pendingAnswers()
                 .filter(counts)
                 .findFirst()
-                .map(question -> Math.min(question.window().start(), unopened))
+                .map(pending -> Math.min(pending.window().start(), unopened))
                 .orElse(unopened);
     }
 
@@ -226,7 +226,7 @@ final class Query {
     PendingAnswer open(Span window) {
         holdFinal(window);
         return sharedPlan
-                .questions()
+                .pendingAnswers()
                 .computeIfAbsent(window, _ -> isOver(window) ? null : new PendingAnswer(sharedPlan, window));
     }
 
@@ -236,7 +236,7 @@ final class Query {
         follower.onBegin(neededFrom());
         if (from.isEmpty()) {
             newestFinal(time).ifPresent(answer -> subscription.show(Shown.ofFinal(answer)));
-            questions().forEach(subscription::showCurrent);
+            pendingAnswers().forEach(subscription::showCurrent);
         }
     }
 
@@ -276,26 +276,26 @@ final class Query {
                         start -> start - windows().slide())
                 .limit(LOOK_BACK_WINDOWS)
                 .mapToObj(windows()::window)
-                .filter(window -> !sharedPlan.questions().containsKey(window))
+                .filter(window -> !sharedPlan.pendingAnswers().containsKey(window))
                 .flatMap(window -> sharedPlan.finalAnswer(window, finals).stream())
                 .findFirst();
     }
 
     private boolean hasRoom() {
-        return sharedPlan.questions().size()
+        return sharedPlan.pendingAnswers().size()
                 < MAX_UNCONFIRMED * sharedPlan.queries().size();
     }
 
     private long roomForOld() {
         Collection<PendingAnswer> opened = sharedPlan
-                .questions()
+                .pendingAnswers()
                 .subMap(windows().window(recentFrom), windows().window(oldBefore))
                 .values();
-        boolean isCrowded =
-                sharedPlan.questions().size() >= MAX_OPEN * sharedPlan.queries().size();
+        boolean isCrowded = sharedPlan.pendingAnswers().size()
+                >= MAX_OPEN * sharedPlan.queries().size();
         return OLD_AT_ONCE
                 - opened.stream()
-                        .filter(question -> isCrowded || !question.isInArrears())
+                        .filter(pending -> isCrowded || !pending.isInArrears())
                         .limit(OLD_AT_ONCE)
                         .count();
     }

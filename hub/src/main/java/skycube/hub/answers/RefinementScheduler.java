@@ -15,7 +15,7 @@ import skycube.hub.model.WorkerPool;
 import skycube.wire.Message.Ask;
 import skycube.wire.SendThreshold;
 
-/** Decides when a question's asks go out, and gives the other hub the first chance to make them needless. */
+/** Decides when a pending answer's asks go out, and gives the other hub the first chance to make them needless. */
 final class RefinementScheduler {
     /**
      * Both hubs read the same frames and want the same things, so the one that does not lead waits for the other to
@@ -32,13 +32,13 @@ final class RefinementScheduler {
     /** Tails wait this long after their window's end for a site that is missing, whose large groups would stay wide. */
     private static final long STRAGGLER_MILLIS = 60_000;
 
-    /** Until this long after its end, the rankings on a full board have the replies to themselves. */
+    /** Until this long after its end, the rankings of a full window have the replies to themselves. */
     private static final long RANKINGS_FIRST_MILLIS = 10_000;
 
     private final LinkState links;
     private final WindowStore windowStore;
     private final FinalsCopier copier;
-    private final SiteTotalsCopier sheets;
+    private final SiteTotalsCopier totalsCopier;
     private final AnswerGate gate;
     private final WorkerPool workerPool;
 
@@ -46,77 +46,78 @@ final class RefinementScheduler {
             LinkState links,
             WindowStore windowStore,
             FinalsCopier copier,
-            SiteTotalsCopier sheets,
+            SiteTotalsCopier totalsCopier,
             AnswerGate gate,
             WorkerPool workerPool) {
         this.workerPool = workerPool;
         this.links = links;
         this.windowStore = windowStore;
         this.copier = copier;
-        this.sheets = sheets;
+        this.totalsCopier = totalsCopier;
         this.gate = gate;
     }
 
     void chase(SharedPlan sharedPlan, long time, Now now) {
         var inWork = new HashMap<String, Integer>();
-        for (PendingAnswer question : sharedPlan.questions().descendingMap().values()) {
-            var _ = workerPool.succeeds(question.window(), () -> chase(question, inWork, time, now));
+        for (PendingAnswer pending : sharedPlan.pendingAnswers().descendingMap().values()) {
+            var _ = workerPool.succeeds(pending.window(), () -> chase(pending, inWork, time, now));
         }
     }
 
     /** @param inWork by site, about how many of the plan's windows it has been asked so far */
-    private void chase(PendingAnswer question, Map<String, Integer> inWork, long time, Now now) {
-        SharedPlan sharedPlan = question.sharedPlan();
-        boolean overdue = time - question.window().end() > OVERDUE_MILLIS;
-        if (question.isCopyDue(now)
-                && (overdue || question.awaitsPeer() || gate.awaitsPeer(question))
-                && copier.begin(sharedPlan, question.window(), urgencyOf(question), now)) {
-            question.onCopyTried(now);
+    private void chase(PendingAnswer pending, Map<String, Integer> inWork, long time, Now now) {
+        SharedPlan sharedPlan = pending.sharedPlan();
+        boolean overdue = time - pending.window().end() > OVERDUE_MILLIS;
+        if (pending.isCopyDue(now)
+                && (overdue || pending.awaitsPeer() || gate.awaitsPeer(pending))
+                && copier.begin(sharedPlan, pending.window(), urgencyOf(pending), now)) {
+            pending.onCopyTried(now);
         }
-        makeUpForLacks(question, now);
-        if ((time < question.window().end() && !question.isSharpened(now))
-                || copier.isCopying(sharedPlan, question.window())) {
+        makeUpForLacks(pending, now);
+        if ((time < pending.window().end() && !pending.isSharpened(now))
+                || copier.isCopying(sharedPlan, pending.window())) {
             return;
         }
-        boolean tailsWait = doTailsWait(question, time);
-        question.wants().bySite().forEach((site, want) -> {
-            SiteReceiver line = links.sites().get(site);
-            if (line.isSpeaking(now)
+        boolean tailsWait = doTailsWait(pending, time);
+        pending.wants().bySite().forEach((site, want) -> {
+            SiteReceiver receiver = links.sites().get(site);
+            if (receiver.isSpeaking(now)
                     && !(tailsWait && !want.ask.restart() && want.ask.sieves().contains(SendThreshold.OPEN))
-                    && isWorthAsking(line, want.ask)
+                    && isWorthAsking(receiver, want.ask)
                     && inWork.merge(site, 1, Integer::sum) <= WINDOWS_AT_ONCE) {
                 send(
-                        line,
-                        question,
+                        receiver,
+                        pending,
                         want,
-                        overdue && !question.wasCopyTried() && links.peer().isUp(),
+                        overdue && !pending.wasCopyTried() && links.peer().isUp(),
                         now);
             }
         });
     }
 
-    private static FinalsCopier.Urgency urgencyOf(PendingAnswer question) {
-        return question.hasReaders() ? FinalsCopier.Urgency.READER : FinalsCopier.Urgency.OPEN_WINDOW;
+    private static FinalsCopier.Urgency urgencyOf(PendingAnswer pending) {
+        return pending.hasReaders() ? FinalsCopier.Urgency.READER : FinalsCopier.Urgency.OPEN_WINDOW;
     }
 
-    private boolean doTailsWait(PendingAnswer question, long time) {
-        boolean hasStraggler = question.wants().bySite().values().stream()
+    private boolean doTailsWait(PendingAnswer pending, long time) {
+        boolean hasStraggler = pending.wants().bySite().values().stream()
                 .anyMatch(want -> want.ask.restart()
-                        && want.ask.view() == question.board().view());
-        return windowStore.full().contains(question.board())
-                && time - question.window().end() < (hasStraggler ? STRAGGLER_MILLIS : RANKINGS_FIRST_MILLIS);
+                        && want.ask.view() == pending.windowId().view());
+        return windowStore.full().contains(pending.windowId())
+                && time - pending.window().end() < (hasStraggler ? STRAGGLER_MILLIS : RANKINGS_FIRST_MILLIS);
     }
 
     /** Frames that a reader waits for, and that will not come: the other hub has them, or else the sites must send all. */
-    private void makeUpForLacks(PendingAnswer question, Now now) {
-        question.lacks(now).entrySet().removeIf(lack -> {
-            SiteReceiver line = links.sites().get(lack.getKey());
-            SiteTotals sheet = sheetOf(line, question.board());
-            if (sheet != null && lack.getValue().stream().allMatch(source -> sheet.getsTo(source, line.chain()))) {
+    private void makeUpForLacks(PendingAnswer pending, Now now) {
+        pending.lacks(now).entrySet().removeIf(lack -> {
+            SiteReceiver receiver = links.sites().get(lack.getKey());
+            SiteTotals siteTotals = siteTotalsOf(receiver, pending.windowId());
+            if (siteTotals != null
+                    && lack.getValue().stream().allMatch(source -> siteTotals.getsTo(source, receiver.chain()))) {
                 return true;
             }
-            if (sheet == null || !sheets.fetch(question.board(), lack.getKey(), now)) {
-                question.sharpen(now);
+            if (siteTotals == null || !totalsCopier.fetch(pending.windowId(), lack.getKey(), now)) {
+                pending.sharpen(now);
             }
             return false;
         });
@@ -126,45 +127,48 @@ final class RefinementScheduler {
      * To open a window, the site must have sealed it and must not be about to report it anyway. Nor may it have just
      * done so: the wish dates from the last evaluation, and would make the site send the whole window again.
      */
-    private boolean isWorthAsking(SiteReceiver line, Ask ask) {
+    private boolean isWorthAsking(SiteReceiver receiver, Ask ask) {
         return !ask.restart()
-                || (line.progress().sealedBefore() >= ask.window().end()
-                        && !windowStore.isFollowed(line.site().name(), line.chain(), boardOf(ask))
-                        && !hasSeal(line, boardOf(ask)));
+                || (receiver.progress().sealedBefore() >= ask.window().end()
+                        && !windowStore.isFollowed(receiver.site().name(), receiver.chain(), windowIdOf(ask))
+                        && !hasSeal(receiver, windowIdOf(ask)));
     }
 
-    /** A seal that has just come is in memory. The disk has thousands of boards for a site that was long away. */
-    private boolean hasSeal(SiteReceiver line, WindowId board) {
-        SiteTotals sheet = windowStore.isInMemory(board) ? sheetOf(line, board) : null;
-        return sheet != null && sheet.isComplete() && sheet.follows(line.chain());
+    /** A seal that has just come is in memory. The disk has thousands of windows for a site that was long away. */
+    private boolean hasSeal(SiteReceiver receiver, WindowId windowId) {
+        SiteTotals siteTotals = windowStore.isInMemory(windowId) ? siteTotalsOf(receiver, windowId) : null;
+        return siteTotals != null && siteTotals.isComplete() && siteTotals.follows(receiver.chain());
     }
 
-    private static WindowId boardOf(Ask ask) {
+    private static WindowId windowIdOf(Ask ask) {
         return new WindowId(ask.view(), ask.window());
     }
 
-    private @Nullable SiteTotals sheetOf(SiteReceiver line, WindowId id) {
-        WindowTotals board = windowStore.board(id);
-        return board == null ? null : board.sheet(line.site().name());
+    private @Nullable SiteTotals siteTotalsOf(SiteReceiver receiver, WindowId id) {
+        WindowTotals windowTotals = windowStore.totalsOf(id);
+        return windowTotals == null
+                ? null
+                : windowTotals.siteTotals(receiver.site().name());
     }
 
     /** Whether this hub wants what the other has no reason to ask for: more for a reader, or what it missed while away. */
-    private boolean isOwnNeed(PendingAnswer question, Now now) {
-        return question.isSharpened(now) || (gate.awaitsReports(question) && question.wasDeniedByPeer());
+    private boolean isOwnNeed(PendingAnswer pending, Now now) {
+        return pending.isSharpened(now) || (gate.awaitsReports(pending) && pending.wasDeniedByPeer());
     }
 
-    private void send(SiteReceiver line, PendingAnswer question, Wants.Want want, boolean mayBeCopied, Now now) {
-        long waited = now.since(Math.max(want.since, line.chainBeganAt()));
+    private void send(SiteReceiver receiver, PendingAnswer pending, Wants.Want want, boolean mayBeCopied, Now now) {
+        long waited = now.since(Math.max(want.since, receiver.chainBeganAt()));
         boolean waits = mayBeCopied
-                ? waited < 2 * PATIENCE_MILLIS && !line.leads()
-                : !line.leads() && !isOwnNeed(question, now) && waited < PATIENCE_MILLIS;
+                ? waited < 2 * PATIENCE_MILLIS && !receiver.leads()
+                : !receiver.leads() && !isOwnNeed(pending, now) && waited < PATIENCE_MILLIS;
         if (waits || now.since(want.sentAt) < REPEAT_MILLIS) {
             return;
         }
         Ask ask = want.ask;
-        SiteTotals sheet = ask.restart() ? null : sheetOf(line, boardOf(ask));
-        boolean canGoOn = sheet != null && sheet.follows(line.chain());
-        line.orders().ask(new Ask(ask.view(), ask.window(), !canGoOn, ask.sieves(), ask.groups(), ask.ranges()), now);
+        SiteTotals siteTotals = ask.restart() ? null : siteTotalsOf(receiver, windowIdOf(ask));
+        boolean canGoOn = siteTotals != null && siteTotals.follows(receiver.chain());
+        receiver.orders()
+                .ask(new Ask(ask.view(), ask.window(), !canGoOn, ask.sieves(), ask.groups(), ask.ranges()), now);
         want.sentAt = now.elapsed();
     }
 }

@@ -37,18 +37,18 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
         }
     }
 
-    static Revision of(Span window, List<SiteContribution> witnesses, ToLongFunction<String> lossAt) {
+    static Revision of(Span window, List<SiteContribution> contributions, ToLongFunction<String> lossAt) {
         var sites = new TreeMap<String, Knowledge>();
-        for (SiteContribution witness : witnesses) {
-            SiteTotals sheet = witness.sheet();
+        for (SiteContribution contribution : contributions) {
+            SiteTotals siteTotals = contribution.siteTotals();
             sites.put(
-                    witness.site(),
+                    contribution.site(),
                     new Knowledge(
-                            lossAt.applyAsLong(witness.site()),
-                            witness.through(),
-                            witness.caps() == null ? witness.through() : -1,
-                            sheet == null ? List.of() : sheet.sources(),
-                            sheet == null ? 0 : sheet.outdoneSources()));
+                            lossAt.applyAsLong(contribution.site()),
+                            contribution.through(),
+                            contribution.caps() == null ? contribution.through() : -1,
+                            siteTotals == null ? List.of() : siteTotals.sources(),
+                            siteTotals == null ? 0 : siteTotals.outdoneSources()));
         }
         return new Revision(window.start(), false, sites);
     }

@@ -40,7 +40,7 @@ final class SharedPlan {
     private final SiteNumbers siteNumbers;
 
     private final List<Query> queries = new ArrayList<>();
-    private final NavigableMap<Span, PendingAnswer> questions = new TreeMap<>();
+    private final NavigableMap<Span, PendingAnswer> pendingAnswers = new TreeMap<>();
     /** Readers come for the newest, and share the pages that were rendered from one object. */
     private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
 
@@ -78,7 +78,7 @@ final class SharedPlan {
             sites = covered;
             siteSet = siteNumbers.setOf(covered.keySet().stream());
             views = ids;
-            questions.values().forEach(PendingAnswer::onFleetChanged);
+            pendingAnswers.values().forEach(PendingAnswer::onFleetChanged);
         }
     }
 
@@ -123,8 +123,8 @@ final class SharedPlan {
         return !plan.percentiles().isEmpty();
     }
 
-    /** The board from which a window's final answer is merged on disk. Tails hold no histograms, so percentiles have their own. */
-    WindowId mergedBoard(Span window) {
+    /** The totals from which a window's final answer is merged on disk. Tails hold no histograms, so percentiles have their own. */
+    WindowId mergedWindowId(Span window) {
         return new WindowId(hasPercentiles() ? ExactValues.idOf(view(window)) : view(window), window);
     }
 
@@ -132,12 +132,12 @@ final class SharedPlan {
         return hasPercentiles() ? ExactValues.viewOf(plan.view()).shape() : shape;
     }
 
-    boolean restsOn(WindowId board) {
-        return view(board.window()) == board.view()
-                || mergedBoard(board.window()).equals(board);
+    boolean restsOn(WindowId windowId) {
+        return view(windowId.window()) == windowId.view()
+                || mergedWindowId(windowId.window()).equals(windowId);
     }
 
-    /** Into how many sets GROUP BY divides that window's sites. An evaluation has the board's totals once for each. */
+    /** Into how many sets GROUP BY divides that window's sites. An evaluation has the totals once for each. */
     int panelsIn(Span window) {
         return groupsByLocation()
                 ? (int) sitesIn(window).stream()
@@ -205,7 +205,7 @@ final class SharedPlan {
     }
 
     /**
-     * Whether a reader may have seen that window with facts of the site that a loss of data has made this hub drop. A
+     * Whether a reader may have seen that window with totals of the site that a loss of data has made this hub drop. A
      * hub drops them all, also in windows from before the loss.
      */
     boolean startsOver(String site, Span window) {
@@ -235,8 +235,8 @@ final class SharedPlan {
         return queries;
     }
 
-    NavigableMap<Span, PendingAnswer> questions() {
-        return questions;
+    NavigableMap<Span, PendingAnswer> pendingAnswers() {
+        return pendingAnswers;
     }
 
     Optional<Answer> finalAnswer(Span window, Finals finals) {
@@ -254,21 +254,22 @@ final class SharedPlan {
             return;
         }
         news.named().stream()
-                .map(questions::get)
+                .map(pendingAnswers::get)
                 .filter(Objects::nonNull)
                 .forEach(news.unfinished() ? PendingAnswer::touchLightly : PendingAnswer::touch);
-        for (PendingAnswer question :
-                questions.tailMap(new Span(Long.MIN_VALUE, news.grownFrom())).values()) {
-            if (question.window().start() >= news.grownFrom()) {
-                question.touch();
+        for (PendingAnswer pending : pendingAnswers
+                .tailMap(new Span(Long.MIN_VALUE, news.grownFrom()))
+                .values()) {
+            if (pending.window().start() >= news.grownFrom()) {
+                pending.touch();
             }
         }
     }
 
     /** It says nothing of other windows: the site's roll-up may answer an older one that begins and ends on a minute. */
     void onGone(String site, Span window) {
-        if (restsOn(site, window) && questions.get(window) instanceof PendingAnswer question) {
-            question.onExpiredAt(site);
+        if (restsOn(site, window) && pendingAnswers.get(window) instanceof PendingAnswer pending) {
+            pending.onExpiredAt(site);
         }
     }
 
@@ -281,10 +282,10 @@ final class SharedPlan {
     void onTimeCorrected(long time) {
         // This time may be the wrong one, so the queries note which windows are unfinished before any is closed.
         queries.forEach(Query::onTimeCorrected);
-        for (PendingAnswer question : List.copyOf(questions.values())) {
-            if (question.window().start() > time) {
-                questions.remove(question.window());
-                question.close(new Lookup.NotYet("that window has not begun here"));
+        for (PendingAnswer pending : List.copyOf(pendingAnswers.values())) {
+            if (pending.window().start() > time) {
+                pendingAnswers.remove(pending.window());
+                pending.close(new Lookup.NotYet("that window has not begun here"));
             }
         }
     }
@@ -304,13 +305,13 @@ final class SharedPlan {
 
     /** Neither the sites nor the other hub can supply that window. */
     void giveUp(Span window) {
-        questions.remove(window);
+        pendingAnswers.remove(window);
         queries.stream().filter(query -> query.windows().has(window)).forEach(query -> query.giveUp(window));
     }
 
     void onChangeOf(String site) {
         if (sites.containsKey(site)) {
-            questions.values().forEach(PendingAnswer::touch);
+            pendingAnswers.values().forEach(PendingAnswer::touch);
         }
     }
 
@@ -319,7 +320,7 @@ final class SharedPlan {
                 .anyMatch(query -> query.hasFollowers() && query.windows().has(window));
     }
 
-    /** Readers of that window must go by its question from now on. */
+    /** Readers of that window must go by its pending answer from now on. */
     void withdraw(Span window) {
         queries.stream()
                 .filter(query -> query.windows().has(window))

@@ -69,8 +69,8 @@ final class SharedPlans implements KnownViews {
         return byView.getOrDefault(view, List.of());
     }
 
-    Stream<SharedPlan> ofBoard(WindowId board) {
-        return ofView(board.view()).stream().filter(sharedPlan -> sharedPlan.restsOn(board));
+    Stream<SharedPlan> ofWindow(WindowId windowId) {
+        return ofView(windowId.view()).stream().filter(sharedPlan -> sharedPlan.restsOn(windowId));
     }
 
     @Override
@@ -129,11 +129,11 @@ final class SharedPlans implements KnownViews {
                 .forEach(this::add);
     }
 
-    /** Whether some window that is not final rests on that board. */
-    boolean needs(WindowId board) {
-        return ofBoard(board)
-                .anyMatch(sharedPlan -> sharedPlan.questions().containsKey(board.window())
-                        || sharedPlan.queries().stream().anyMatch(query -> query.hasUnopened(board.window())));
+    /** Whether some window that is not final rests on those totals. */
+    boolean needs(WindowId windowId) {
+        return ofWindow(windowId)
+                .anyMatch(sharedPlan -> sharedPlan.pendingAnswers().containsKey(windowId.window())
+                        || sharedPlan.queries().stream().anyMatch(query -> query.hasUnopened(windowId.window())));
     }
 
     /** For each query with that view, its windows from the oldest that is not final on. */
@@ -213,10 +213,10 @@ final class SharedPlans implements KnownViews {
         store.write(List.of(new Store.Delete(key(query.definition()))));
         query.end();
         sharedPlan.queries().remove(query);
-        for (PendingAnswer question : List.copyOf(sharedPlan.questions().values())) {
-            if (sharedPlan.queries().stream().noneMatch(other -> other.windows().has(question.window()))) {
-                sharedPlan.questions().remove(question.window());
-                question.close(new Lookup.NotFound("the query has been deleted"));
+        for (PendingAnswer pending : List.copyOf(sharedPlan.pendingAnswers().values())) {
+            if (sharedPlan.queries().stream().noneMatch(other -> other.windows().has(pending.window()))) {
+                sharedPlan.pendingAnswers().remove(pending.window());
+                pending.close(new Lookup.NotFound("the query has been deleted"));
             }
         }
         if (sharedPlan.queries().isEmpty()) {

@@ -28,7 +28,7 @@ record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSinc
         return answer.rows().memoryBytes() - keys().map(Keys::memoryBytes).orElse(0L);
     }
 
-    /** Those of its rows. They are usually its board's. */
+    /** Those of its rows. They are usually its window's. */
     Optional<Keys> keys() {
         return answer.rows().listing().map(Listing::keys);
     }

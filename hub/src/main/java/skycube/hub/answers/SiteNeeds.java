@@ -90,7 +90,7 @@ final class SiteNeeds {
 
     private Function<String, Backlog.Debt> debts(long time, Now now) {
         List<PendingAnswer> all = sharedPlans.all().stream()
-                .flatMap(sharedPlan -> sharedPlan.questions().values().stream())
+                .flatMap(sharedPlan -> sharedPlan.pendingAnswers().values().stream())
                 .toList();
         var owed = new OwedWindows(
                 all.stream().filter(pending -> pending.window().end() <= time).toList(),

@@ -16,7 +16,7 @@ import skycube.wire.Message.SiteTotalsWanted;
 import skycube.wire.Plain;
 
 /**
- * Copies sheets from the other hub, when a reader has seen what that one learned from frames that this one missed. A
+ * Copies sites' totals from the other hub, when a reader has seen what that one learned from frames that this one missed. A
  * site cannot tell which of its groups those held, and in a flood takes minutes to send them all.
  */
 final class SiteTotalsCopier {
@@ -28,24 +28,24 @@ final class SiteTotalsCopier {
     /** When the other hub has been silent for this long, the sites are left time enough to stand in for it. */
     private static final long HOPE_MILLIS = 2_500;
 
-    /** A sheet is asked for again only after such a silence. */
+    /** A copy is asked for again only after such a silence. */
     private static final long TIMEOUT_MILLIS = 5_000;
 
-    private record Key(WindowId board, String site) {}
+    private record Key(WindowId windowId, String site) {}
 
     private static final class Copy {
         final SiteTotalsWanted request;
-        /** Kept until it is whole, and this hub's own sheet has come as far. */
+        /** Kept until it is whole, and this hub's own totals have come as far. */
         @Nullable
-        IncomingSiteTotals sheet;
+        IncomingSiteTotals siteTotals;
 
         int nextPart;
         boolean isOver;
         long heardAt;
 
         Copy(Key key, Now now) {
-            request = new SiteTotalsWanted(key.board.view(), key.board.window(), key.site, now.wall());
-            sheet = new IncomingSiteTotals(key.board.window());
+            request = new SiteTotalsWanted(key.windowId.view(), key.windowId.window(), key.site, now.wall());
+            siteTotals = new IncomingSiteTotals(key.windowId.window());
             heardAt = now.elapsed();
         }
     }
@@ -62,8 +62,8 @@ final class SiteTotalsCopier {
     }
 
     /** Asks for it, unless that was done lately or must wait its turn. Returns whether there is hope of it. */
-    boolean fetch(WindowId board, String site, Now now) {
-        var key = new Key(board, site);
+    boolean fetch(WindowId windowId, String site, Now now) {
+        var key = new Key(windowId, site);
         if (copies.get(key) instanceof Copy asked) {
             return now.since(asked.heardAt) < HOPE_MILLIS;
         }
@@ -77,22 +77,23 @@ final class SiteTotalsCopier {
                 && copies.values().stream().anyMatch(copy -> !copy.isOver && now.since(copy.heardAt) < HOPE_MILLIS);
     }
 
-    /** A sheet that is on its way may be of a log that no longer counts. */
+    /** A copy that is on its way may be of a log that no longer counts. */
     void onFleetChanged() {
         copies.clear();
     }
 
-    void onWanted(SiteTotalsWanted sheet) {
-        sender.onWanted(sheet);
+    void onWanted(SiteTotalsWanted siteTotals) {
+        sender.onWanted(siteTotals);
     }
 
     void onPart(SiteTotalsPart part, Now now) {
-        Copy copy = copies.get(new Key(boardOf(part.sheet()), part.sheet().site()));
-        if (copy == null || copy.isOver || !copy.request.equals(part.sheet()) || part.part() != copy.nextPart) {
+        Copy copy =
+                copies.get(new Key(windowIdOf(part.request()), part.request().site()));
+        if (copy == null || copy.isOver || !copy.request.equals(part.request()) || part.part() != copy.nextPart) {
             return;
         }
         // A failure here closes the connection. In a later poll it would stop the hub.
-        requireNonNull(copy.sheet).add(Plain.decompress(part.bytes()), part.isLast());
+        requireNonNull(copy.siteTotals).add(Plain.decompress(part.bytes()), part.isLast());
         copy.nextPart++;
         // Those that have begun take turns with it, and those that were asked for later may be waiting behind it.
         boolean isLater = false;
@@ -108,9 +109,9 @@ final class SiteTotalsCopier {
     void poll(Consumer<WindowStore.News> onNews, Now now) {
         copies.values().removeIf(copy -> now.since(copy.heardAt) > TIMEOUT_MILLIS || !(copy.isOver || peer.isUp()));
         copies.forEach((key, copy) -> {
-            if (copy.isOver && copy.sheet != null) {
-                windowStore.learnFrom(key.board, key.site, copy.sheet).ifPresent(news -> {
-                    copy.sheet = null;
+            if (copy.isOver && copy.siteTotals != null) {
+                windowStore.learnFrom(key.windowId, key.site, copy.siteTotals).ifPresent(news -> {
+                    copy.siteTotals = null;
                     onNews.accept(news);
                 });
             }
@@ -125,7 +126,7 @@ final class SiteTotalsCopier {
         }
     }
 
-    private static WindowId boardOf(SiteTotalsWanted sheet) {
-        return new WindowId(sheet.view(), sheet.window());
+    private static WindowId windowIdOf(SiteTotalsWanted siteTotals) {
+        return new WindowId(siteTotals.view(), siteTotals.window());
     }
 }

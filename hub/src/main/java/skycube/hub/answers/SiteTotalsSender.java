@@ -9,11 +9,11 @@ import skycube.wire.Message.SiteTotalsPart;
 import skycube.wire.Message.SiteTotalsWanted;
 import skycube.wire.Plain;
 
-/** Cuts the sheets that the other hub wants into parts. They take turns, so that a small sheet does not wait for a flood's. */
+/** Cuts the sites' totals that the other hub wants into parts. They take turns, so that a small copy does not wait for a flood's. */
 final class SiteTotalsSender {
     private static final int PART_BYTES = 64_000;
 
-    private record Transfer(SiteTotalsWanted request, OutgoingSiteTotals sheet, int nextPart) {}
+    private record Transfer(SiteTotalsWanted request, OutgoingSiteTotals siteTotals, int nextPart) {}
 
     private final WindowStore windowStore;
     private final long maxHeldBytes;
@@ -25,9 +25,9 @@ final class SiteTotalsSender {
         maxHeldBytes = heapBytes / 16;
     }
 
-    /** A new request for a sheet means that the other hub has given up the last. */
+    /** A new request for the same totals means that the other hub has given up the last. */
     void onWanted(SiteTotalsWanted request) {
-        transfers.removeIf(transfer -> isForSameSheet(transfer.request, request));
+        transfers.removeIf(transfer -> isForSameSiteTotals(transfer.request, request));
         if (wanted.size() < 4 * SiteTotalsCopier.AT_ONCE) {
             wanted.add(request);
         }
@@ -38,14 +38,17 @@ final class SiteTotalsSender {
         transfers.clear();
     }
 
-    /** Copies the sheet that has waited longest, if there is memory for it. */
+    /** Copies the totals that have waited longest, if there is memory for them. */
     void beginNext() {
         if (!wanted.isEmpty()
-                && transfers.stream().mapToLong(one -> one.sheet.heapBytes()).sum() <= maxHeldBytes) {
+                && transfers.stream()
+                                .mapToLong(one -> one.siteTotals.heapBytes())
+                                .sum()
+                        <= maxHeldBytes) {
             SiteTotalsWanted request = wanted.remove();
             windowStore
                     .copyOf(new WindowId(request.view(), request.window()), request.site())
-                    .ifPresent(sheet -> transfers.add(new Transfer(request, sheet, 0)));
+                    .ifPresent(siteTotals -> transfers.add(new Transfer(request, siteTotals, 0)));
         }
     }
 
@@ -55,14 +58,14 @@ final class SiteTotalsSender {
 
     SiteTotalsPart nextPart() {
         Transfer next = transfers.remove();
-        byte[] bytes = Plain.compress(next.sheet.nextPart(PART_BYTES));
-        if (!next.sheet.isSent()) {
-            transfers.add(new Transfer(next.request, next.sheet, next.nextPart + 1));
+        byte[] bytes = Plain.compress(next.siteTotals.nextPart(PART_BYTES));
+        if (!next.siteTotals.isSent()) {
+            transfers.add(new Transfer(next.request, next.siteTotals, next.nextPart + 1));
         }
-        return new SiteTotalsPart(next.request, next.nextPart, next.sheet.isSent(), bytes);
+        return new SiteTotalsPart(next.request, next.nextPart, next.siteTotals.isSent(), bytes);
     }
 
-    private static boolean isForSameSheet(SiteTotalsWanted a, SiteTotalsWanted b) {
+    private static boolean isForSameSiteTotals(SiteTotalsWanted a, SiteTotalsWanted b) {
         return a.view() == b.view() && a.window().equals(b.window()) && a.site().equals(b.site());
     }
 }

@@ -94,7 +94,7 @@ final class Subscription {
         for (int shown = 0; replay.first() <= replayUpTo && shown < WINDOWS_AT_ONCE; shown++) {
             Span window = replay.window(replay.first());
             replay = pastEmptyHours(replay.endingAfter(window.end()));
-            Optional.ofNullable(sharedPlan.questions().get(window))
+            Optional.ofNullable(sharedPlan.pendingAnswers().get(window))
                     .ifPresentOrElse(
                             this::showCurrent,
                             () -> sharedPlan
@@ -104,7 +104,8 @@ final class Subscription {
         }
         settle();
         if (after != null
-                && sharedPlan.questions().get(query.windows().window(after.start())) instanceof PendingAnswer awaited) {
+                && sharedPlan.pendingAnswers().get(query.windows().window(after.start()))
+                        instanceof PendingAnswer awaited) {
             awaited.await(after, now);
         }
     }
@@ -131,7 +132,7 @@ final class Subscription {
 
     /** A window that this hub merely lacks does not count, since the other hub may supply its final answer. */
     private boolean willNeverBeShown(Span window) {
-        if (awaitsReplay(window) || sharedPlan.questions().containsKey(window) || query.hasUnopened(window)) {
+        if (awaitsReplay(window) || sharedPlan.pendingAnswers().containsKey(window) || query.hasUnopened(window)) {
             return false;
         }
         return query.hasGivenUp(window)
@@ -145,7 +146,7 @@ final class Subscription {
     /** Skips the windows that are neither open nor in an hour with stored finals. One that is opened later is published then. */
     private Series pastEmptyHours(Series windows) {
         Span first = windows.window(windows.first());
-        Span open = sharedPlan.questions().ceilingKey(first);
+        Span open = sharedPlan.pendingAnswers().ceilingKey(first);
         long stored = finals.firstEndFrom(first.end()).orElse(Long.MAX_VALUE) - windows.length();
         return windows.startingFrom(
                 Math.min(Math.min(stored, replayUpTo + 1), open == null ? Long.MAX_VALUE : open.start()));

@@ -35,7 +35,7 @@ final class WindowExpiry {
 
     /** Empty if the query has that window, or still owes it. */
     Optional<Lookup.Expired> verdictOn(Query query, Span window) {
-        if (!query.sharedPlan().questions().containsKey(window) && query.expiresAt(window) <= sealed()) {
+        if (!query.sharedPlan().pendingAnswers().containsKey(window) && query.expiresAt(window) <= sealed()) {
             return Optional.of(tooOld(query.sharedPlan()));
         }
         if (window.end() <= query.expiredBy()) {
@@ -56,9 +56,9 @@ final class WindowExpiry {
     boolean giveUpLost() {
         boolean isOnlyHub = links.peer().name().isEmpty();
         List<PendingAnswer> lost = sharedPlans.all().stream()
-                .flatMap(sharedPlan -> sharedPlan.questions().values().stream())
-                .filter(question -> (changed.isLost(question) && isOwedByStandingQuery(question))
-                        || (question.isExpiredAtSite() && (isOnlyHub || question.isLostAtPeer())))
+                .flatMap(sharedPlan -> sharedPlan.pendingAnswers().values().stream())
+                .filter(pending -> (changed.isLost(pending) && isOwedByStandingQuery(pending))
+                        || (pending.isExpiredAtSite() && (isOnlyHub || pending.isLostAtPeer())))
                 .toList();
         giveUp(lost, GONE);
         return !lost.isEmpty();
@@ -71,7 +71,7 @@ final class WindowExpiry {
     void noteEarlierDeletions(long finalsMillis, Now now) {
         if (sealed() == 0 && finals.startOfFirstWholeHour().orElse(null) instanceof Long keptFrom) {
             long silentMillis = links.sites().all().stream()
-                    .mapToLong(line -> line.recency().silentMillis(now))
+                    .mapToLong(receiver -> receiver.recency().silentMillis(now))
                     .min()
                     .orElse(0);
             long deletedBefore = Math.min(keptFrom, now.wall() - silentMillis - finalsMillis);
@@ -103,11 +103,11 @@ final class WindowExpiry {
     }
 
     /** A one-time question is given the open answer instead. A final one could be copied, and pass for the one that was lost. */
-    private static boolean isOwedByStandingQuery(PendingAnswer question) {
-        return question.sharedPlan().queries().stream()
+    private static boolean isOwedByStandingQuery(PendingAnswer pending) {
+        return pending.sharedPlan().queries().stream()
                 .anyMatch(query -> !query.definition().isLookBack()
-                        && query.windows().has(question.window())
-                        && !query.hasGivenUp(question.window()));
+                        && query.windows().has(pending.window())
+                        && !query.hasGivenUp(pending.window()));
     }
 
     /** When the last of that plan's queries with a window that ends before that time lets its first window expire. */
@@ -125,12 +125,12 @@ final class WindowExpiry {
      * stay open for ever, and keep every other site from deleting its records. Suspended windows would pile up too.
      */
     private List<PendingAnswer> unrecoverable(SharedPlan sharedPlan, long time, Now now) {
-        return sharedPlan.questions().values().stream()
-                .takeWhile(question -> question.window().end() <= sealed() - sharedPlan.finalsMillis())
-                .filter(question -> question.suspension().isPresent()
-                        ? sharedPlan.hasExpired(question.window(), sealed())
-                        : hasStoppedSite(question, time, now)
-                                && sharedPlan.isTooOldToRecover(question.window(), sealed()))
+        return sharedPlan.pendingAnswers().values().stream()
+                .takeWhile(pending -> pending.window().end() <= sealed() - sharedPlan.finalsMillis())
+                .filter(pending -> pending.suspension().isPresent()
+                        ? sharedPlan.hasExpired(pending.window(), sealed())
+                        : hasStoppedSite(pending, time, now)
+                                && sharedPlan.isTooOldToRecover(pending.window(), sealed()))
                 .toList();
     }
 
@@ -142,17 +142,17 @@ final class WindowExpiry {
                 .orElse(Long.MAX_VALUE);
     }
 
-    private boolean hasStoppedSite(PendingAnswer question, long time, Now now) {
-        return question.sharedPlan().sitesIn(question.window()).stream()
-                .filter(site -> site.countsIn(question.window()) && !site.isInServiceAt(time))
+    private boolean hasStoppedSite(PendingAnswer pending, long time, Now now) {
+        return pending.sharedPlan().sitesIn(pending.window()).stream()
+                .filter(site -> site.countsIn(pending.window()) && !site.isInServiceAt(time))
                 .anyMatch(site -> !links.sites().get(site.name()).isReachable(now));
     }
 
-    private void giveUp(List<PendingAnswer> questions, Lookup.Expired verdict) {
-        if (!questions.isEmpty()) {
-            questions.forEach(question -> question.sharedPlan().giveUp(question.window()));
+    private void giveUp(List<PendingAnswer> pendingAnswers, Lookup.Expired verdict) {
+        if (!pendingAnswers.isEmpty()) {
+            pendingAnswers.forEach(pending -> pending.sharedPlan().giveUp(pending.window()));
             finals.sync();
-            questions.forEach(question -> question.close(verdict));
+            pendingAnswers.forEach(pending -> pending.close(verdict));
         }
     }
 

@@ -10,7 +10,7 @@ import skycube.hub.ledger.WindowTotals;
 import skycube.hub.links.LinkState;
 import skycube.wire.Definition;
 
-/** Keeps the window store's boards within bounds. It marks as full those whose answers would be too large, and discards those that no query needs. */
+/** Keeps the window store's totals within bounds. It marks as full the windows whose answers would be too large, and discards those that no query needs. */
 final class WindowTotalsUpkeep {
     private static final long WEIGH_MILLIS = 250;
 
@@ -22,7 +22,7 @@ final class WindowTotalsUpkeep {
     private final LinkState links;
     private final EvaluationBudget budget;
     private final long memoryBytes;
-    /** The boards that have had news since they were last weighed. */
+    /** The windows that have had news since they were last weighed. */
     private final Set<WindowId> grown = new TreeSet<>();
 
     private long weighedAt = Now.LONG_AGO;
@@ -55,7 +55,7 @@ final class WindowTotalsUpkeep {
     void discardUnneeded(long time, Now now) {
         long horizon = links.sites().latestTime(now) + MAX_AHEAD_MILLIS;
         windowStore.tidy(
-                board -> isWorthKeeping(board, time, horizon),
+                windowId -> isWorthKeeping(windowId, time, horizon),
                 sharedPlans::unfinished,
                 links.sites()::hasLeftBy,
                 memoryBytes,
@@ -65,22 +65,22 @@ final class WindowTotalsUpkeep {
     /** What an evaluation takes depends on the plan, which the window store does not know. Not every open window is evaluated. */
     private boolean isNearlyTooLarge(WindowId id) {
         return windowStore.isInMemory(id)
-                && windowStore.board(id) instanceof WindowTotals board
+                && windowStore.totalsOf(id) instanceof WindowTotals windowTotals
                 && sharedPlans
-                        .ofBoard(id)
-                        .map(sharedPlan -> sharedPlan.questions().get(id.window()))
-                        .anyMatch(question ->
-                                question != null && budget.isNearlyTooLarge(EvaluationBudget.bytesOf(question, board)));
+                        .ofWindow(id)
+                        .map(sharedPlan -> sharedPlan.pendingAnswers().get(id.window()))
+                        .anyMatch(pending -> pending != null
+                                && budget.isNearlyTooLarge(EvaluationBudget.bytesOf(pending, windowTotals)));
     }
 
     /**
-     * A site may know a query that this hub does not, so a board is kept until its window has ended. That is not so for one that
+     * A site may know a query that this hub does not, so a window is kept until it has ended. That is not so for one that
      * begins after the horizon, which is a lie or a wrong clock's, or for a one-time question's that ends far beyond it.
      */
-    private boolean isWorthKeeping(WindowId board, long time, long horizon) {
-        Span window = board.window();
+    private boolean isWorthKeeping(WindowId windowId, long time, long horizon) {
+        Span window = windowId.window();
         boolean isCurrent = window.end() > time - WindowStore.LINGER_MILLIS
                 && window.end() <= horizon + Definition.MAX_WINDOW_MILLIS;
-        return window.start() <= horizon && (isCurrent || sharedPlans.needs(board));
+        return window.start() <= horizon && (isCurrent || sharedPlans.needs(windowId));
     }
 }

@@ -34,7 +34,7 @@ public final class OrderBook {
     private long askedBytes;
 
     public void steer(Steering.Wish wish, Now now) {
-        var rhythm = new Rhythm(wish.board().view(), wish.board().window().length());
+        var rhythm = new Rhythm(wish.windowId().view(), wish.windowId().window().length());
         StandingOrders orders = standing.computeIfAbsent(rhythm, _ -> new StandingOrders(rhythm.view, rhythm.length));
         orders.add(wish, now);
         touched.add(orders);

@@ -99,16 +99,16 @@ public final class Refinement {
     }
 
     private void lowerCaps(List<SiteContribution> panel, int rows, boolean tooManyCandidates) {
-        for (SiteContribution witness : panel) {
-            long[] caps = witness.caps();
-            if (caps == null || !witness.isComplete()) {
+        for (SiteContribution contribution : panel) {
+            long[] caps = contribution.caps();
+            if (caps == null || !contribution.isComplete()) {
                 continue;
             }
             SendThreshold sendThreshold = SendThreshold.OPEN;
             if (!plan.listsAll() && focus.limit().isPresent()) {
                 Focus.Limit limit = focus.limit().get();
                 long cap = caps[limit.measure()];
-                long floor = Math.min(shareOf(witness, panel, limit), tooManyCandidates ? cap / 2 : cap);
+                long floor = Math.min(shareOf(contribution, panel, limit), tooManyCandidates ? cap / 2 : cap);
                 if (floor == cap && !(tooManyCandidates && isSpent(panel, limit))) {
                     continue;
                 }
@@ -116,19 +116,19 @@ public final class Refinement {
             } else if (rows < plan.limit().orElse(0) && !plan.hasHaving()) {
                 sendThreshold = new SendThreshold(0, caps[0] / 4, 0);
             }
-            draft(witness).sieves.add(sendThreshold);
+            draft(contribution).sieves.add(sendThreshold);
         }
     }
 
     /** A site's part of the limit follows its part of the total. */
-    private long shareOf(SiteContribution witness, List<SiteContribution> panel, Focus.Limit limit) {
+    private long shareOf(SiteContribution contribution, List<SiteContribution> panel, Focus.Limit limit) {
         if (!plan.view().measures().get(limit.measure()).fold().isAdditive()) {
             return limit.total();
         }
         double all = panel.stream()
                 .mapToDouble(one -> Steering.totalOf(one, limit.measure()))
                 .sum();
-        return (long) ((double) limit.total() * Steering.totalOf(witness, limit.measure()) / Math.max(1, all));
+        return (long) ((double) limit.total() * Steering.totalOf(contribution, limit.measure()) / Math.max(1, all));
     }
 
     private static boolean isSpent(List<SiteContribution> panel, Focus.Limit limit) {
@@ -144,14 +144,14 @@ public final class Refinement {
     private void name(int[] rows, boolean ifPressed) {
         for (int i = 0; i < rows.length && hasRoomForNames(); i++) {
             int row = rows[i];
-            List<SiteContribution> lacking = evidence.witnesses(row).stream()
-                    .filter(witness -> witness.isComplete()
-                            && (!ifPressed || witness.isPressed())
-                            && !requireNonNull(witness.sheet()).isExact(evidence.boardRow(row)))
+            List<SiteContribution> lacking = evidence.contributions(row).stream()
+                    .filter(contribution -> contribution.isComplete()
+                            && (!ifPressed || contribution.isPressed())
+                            && !requireNonNull(contribution.siteTotals()).isExact(evidence.windowRow(row)))
                     .toList();
             if (!lacking.isEmpty()) {
                 Name name = nameOf(row);
-                lacking.forEach(witness -> draft(witness).groups.add(name));
+                lacking.forEach(contribution -> draft(contribution).groups.add(name));
             }
         }
     }
@@ -185,28 +185,28 @@ public final class Refinement {
     }
 
     private int split(int row, int distribution, long low, long high) {
-        List<SiteContribution> witnesses = evidence.witnesses(row).stream()
-                .filter(witness -> witness.sheet() != null)
+        List<SiteContribution> contributions = evidence.contributions(row).stream()
+                .filter(contribution -> contribution.siteTotals() != null)
                 .toList();
         // One site's unsplit bucket would keep the bounds as wide as they are.
-        if (!witnesses.stream().allMatch(SiteContribution::isComplete)) {
+        if (!contributions.stream().allMatch(SiteContribution::isComplete)) {
             return 0;
         }
         Name name = nameOf(row);
         int bucket = Buckets.of(low);
-        for (SiteContribution witness : witnesses) {
+        for (SiteContribution contribution : contributions) {
             for (Piece piece : Percentiles.pieces(
-                    requireNonNull(witness.sheet()), distribution, evidence.boardRow(row), name, bucket)) {
+                    requireNonNull(contribution.siteTotals()), distribution, evidence.windowRow(row), name, bucket)) {
                 if (piece.low() < piece.high() && piece.low() <= high && piece.high() >= low) {
-                    draft(witness).ranges.add(new Range(distribution, name, piece.low(), piece.high()));
+                    draft(contribution).ranges.add(new Range(distribution, name, piece.low(), piece.high()));
                 }
             }
         }
         return 1;
     }
 
-    private Draft draft(SiteContribution witness) {
+    private Draft draft(SiteContribution contribution) {
         return drafts.computeIfAbsent(
-                witness.site(), _ -> new Draft(new ArrayList<>(), new LinkedHashSet<>(), new LinkedHashSet<>()));
+                contribution.site(), _ -> new Draft(new ArrayList<>(), new LinkedHashSet<>(), new LinkedHashSet<>()));
     }
 }

@@ -60,7 +60,7 @@ final class StandingOrders {
     }
 
     void add(Steering.Wish wish, Now now) {
-        var waiter = new Waiter(wish.plan(), wish.board().window());
+        var waiter = new Waiter(wish.plan(), wish.windowId().window());
         waitingAt.compute(waiter, (_, _) -> wish.awaited() ? now.elapsed() : null);
         ahead.compute(
                 waiter,

@@ -40,7 +40,7 @@ public final class Steering {
      */
     public record Wish(
             long plan,
-            WindowId board,
+            WindowId windowId,
             List<SendThreshold> sieves,
             long records,
             Watch watch,
@@ -59,7 +59,7 @@ public final class Steering {
         var wishes = new TreeMap<String, Wish>();
         var names = new HashMap<String, List<Name>>();
         for (int row : focus.watch()) {
-            names.computeIfAbsent(evidence.witnesses(row).getFirst().site(), _ -> new ArrayList<>())
+            names.computeIfAbsent(evidence.contributions(row).getFirst().site(), _ -> new ArrayList<>())
                     .add(evidence.name(row));
         }
         Map<String, List<Name>> inexact = inexactOf(evidence, focus);
@@ -73,29 +73,32 @@ public final class Steering {
                             .toList();
                 case LOWER_CAPS -> sieves.isEmpty() ? List.of(SendThreshold.OPEN) : sieves;
             };
-            long records =
-                    panel.stream().mapToLong(witness -> totalOf(witness, 0)).sum();
+            long records = panel.stream()
+                    .mapToLong(contribution -> totalOf(contribution, 0))
+                    .sum();
             var watch = new Watch(names.getOrDefault(panel.getFirst().site(), List.of()));
             panel.stream()
-                    .filter(witness -> !witness.isComplete())
-                    .forEach(witness -> wishes.put(
-                            witness.site(),
+                    .filter(contribution -> !contribution.isComplete())
+                    .forEach(contribution -> wishes.put(
+                            contribution.site(),
                             new Wish(
                                     plan.fingerprint(),
                                     id,
                                     sieves,
                                     records,
                                     watch,
-                                    inexact.getOrDefault(witness.site(), List.of()),
-                                    witness.caps() != null,
+                                    inexact.getOrDefault(contribution.site(), List.of()),
+                                    contribution.caps() != null,
                                     haste == Haste.MAKE_WAY,
                                     ahead)));
         }
         return wishes;
     }
 
-    public static long totalOf(SiteContribution witness, int measure) {
-        return witness.sheet() == null ? 0 : Math.max(0, witness.sheet().total(measure));
+    public static long totalOf(SiteContribution contribution, int measure) {
+        return contribution.siteTotals() == null
+                ? 0
+                : Math.max(0, contribution.siteTotals().total(measure));
     }
 
     /** A site that is pressed is left out: it has its orders, and no room for them. */
@@ -106,11 +109,11 @@ public final class Steering {
                 .filter(row -> groups.low()[0][row] < groups.high()[0][row])
                 .limit(MOST_REMINDERS)
                 .forEach(row -> {
-                    for (SiteContribution witness : evidence.witnesses(row)) {
-                        if (!witness.isPressed()
-                                && witness.sheet() instanceof SiteTotals sheet
-                                && !sheet.isExact(evidence.boardRow(row))) {
-                            bySite.computeIfAbsent(witness.site(), _ -> new ArrayList<>())
+                    for (SiteContribution contribution : evidence.contributions(row)) {
+                        if (!contribution.isPressed()
+                                && contribution.siteTotals() instanceof SiteTotals siteTotals
+                                && !siteTotals.isExact(evidence.windowRow(row))) {
+                            bySite.computeIfAbsent(contribution.site(), _ -> new ArrayList<>())
                                     .add(evidence.name(row));
                         }
                     }
@@ -141,7 +144,7 @@ public final class Steering {
         Fold fold = plan.view().measures().get(measure).fold();
         // In doubles, since the sites' totals together may pass the greatest long.
         double total = panel.stream()
-                .mapToDouble(witness -> totalOf(witness, measure))
+                .mapToDouble(contribution -> totalOf(contribution, measure))
                 .reduce(0, fold.isAdditive() ? Double::sum : Math::max);
         return new SendThreshold(measure, 0, Math.min(1, (float) caps / (float) Math.max(1, total)));
     }

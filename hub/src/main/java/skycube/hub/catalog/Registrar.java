@@ -329,12 +329,12 @@ public final class Registrar {
                 .collect(Collectors.toSet());
         var bytes = new TreeMap<String, Long>();
         links.sites().all().stream()
-                .filter(line ->
-                        plans.stream().anyMatch(plan -> plan.covers(line.site().place())))
-                .forEach(line -> bytes.put(
-                        line.site().name(),
+                .filter(receiver -> plans.stream()
+                        .anyMatch(plan -> plan.covers(receiver.site().place())))
+                .forEach(receiver -> bytes.put(
+                        receiver.site().name(),
                         reportedAs.stream()
-                                .mapToLong(id -> line.traffic().bytesPerMinute(id, polledAt.get()))
+                                .mapToLong(id -> receiver.traffic().bytesPerMinute(id, polledAt.get()))
                                 .sum()));
         long sharers = plans.stream()
                 .flatMap(plan -> answers.usersOf(plan.view().id()).stream())

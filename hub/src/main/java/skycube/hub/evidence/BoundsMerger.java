@@ -35,19 +35,19 @@ public final class BoundsMerger {
     private static final long SAFE_TOTAL = 1L << 50;
 
     private final Plan plan;
-    private final Keys boardKeys;
+    private final Keys windowKeys;
     private final List<List<SiteContribution>> panels;
     private final Joined joined;
 
     /** Reads the window's totals, which must not change meanwhile. Afterwards {@link #groups} no longer depends on it. */
-    public BoundsMerger(Plan plan, Keys boardKeys, List<SiteContribution> witnesses) {
+    public BoundsMerger(Plan plan, Keys windowKeys, List<SiteContribution> contributions) {
         this.plan = plan;
-        this.boardKeys = boardKeys.snapshot();
-        panels = panels(plan, witnesses);
+        this.windowKeys = windowKeys.snapshot();
+        panels = panels(plan, contributions);
         joined = Joined.of(
                 plan.groupBy(),
                 plan.view().keys(),
-                this.boardKeys,
+                this.windowKeys,
                 panels.isEmpty()
                         ? List.of(merge(NOWHERE, List.of()))
                         : panels.stream()
@@ -61,17 +61,17 @@ public final class BoundsMerger {
     }
 
     /** A row of the groups, as the window's keys number it. */
-    public int boardRow(int row) {
+    public int windowRow(int row) {
         return joined.sourceRow(row);
     }
 
     /** A row of the groups, as the sites name it. */
     public Name name(int row) {
-        return new Name(boardKeys.get(boardRow(row)));
+        return new Name(windowKeys.get(windowRow(row)));
     }
 
     /** The sites whose records make up that row. */
-    public List<SiteContribution> witnesses(int row) {
+    public List<SiteContribution> contributions(int row) {
         return panels.get(joined.panel(row));
     }
 
@@ -79,10 +79,12 @@ public final class BoundsMerger {
         return panels;
     }
 
-    public static List<List<SiteContribution>> panels(Plan plan, List<SiteContribution> witnesses) {
-        return List.copyOf(witnesses.stream()
+    public static List<List<SiteContribution>> panels(Plan plan, List<SiteContribution> contributions) {
+        return List.copyOf(contributions.stream()
                 .collect(Collectors.groupingBy(
-                        witness -> locationOf(plan, witness.place()), LinkedHashMap::new, Collectors.toList()))
+                        contribution -> locationOf(plan, contribution.place()),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
                 .values());
     }
 
@@ -121,8 +123,8 @@ public final class BoundsMerger {
             for (int measure = 0; measure < furthest.length; measure++) {
                 Fold fold = shape.folds().get(measure);
                 long cap = fold.identity();
-                for (SiteContribution witness : panel) {
-                    long[] caps = witness.caps();
+                for (SiteContribution contribution : panel) {
+                    long[] caps = contribution.caps();
                     cap = caps == null ? cap : fold.merge(cap, caps[measure]);
                 }
                 furthest[measure] = fold.furthest(furthest[measure], cap);
@@ -133,22 +135,24 @@ public final class BoundsMerger {
 
     private Intervals merge(Place place, List<SiteContribution> panel) {
         Shape shape = plan.view().shape();
-        List<SiteTotals> sheets = panel.stream()
-                .map(SiteContribution::sheet)
+        List<SiteTotals> allSiteTotals = panel.stream()
+                .map(SiteContribution::siteTotals)
                 .filter(Objects::nonNull)
                 .toList();
         long[][] known =
-                Intervals.empty(shape, shape.width() + plan.percentiles().size(), boardKeys.size());
-        sheets.forEach(sheet -> add(sheet.groups(), shape, known));
-        long[][] furthest =
-                sheets.stream().allMatch(sheet -> sheet.caps() == null) ? known : furthest(sheets, shape, known.length);
-        Intervals intervals = Intervals.between(place, shape, known, furthest, largeSums(sheets, shape, furthest));
-        Percentiles.bound(plan, sheets, boardKeys, intervals);
+                Intervals.empty(shape, shape.width() + plan.percentiles().size(), windowKeys.size());
+        allSiteTotals.forEach(siteTotals -> add(siteTotals.groups(), shape, known));
+        long[][] furthest = allSiteTotals.stream().allMatch(siteTotals -> siteTotals.caps() == null)
+                ? known
+                : furthest(allSiteTotals, shape, known.length);
+        Intervals intervals =
+                Intervals.between(place, shape, known, furthest, largeSums(allSiteTotals, shape, furthest));
+        Percentiles.bound(plan, allSiteTotals, windowKeys, intervals);
         return intervals;
     }
 
     /** Adds up again, in full, each sum whose high end has stopped at the greatest long. */
-    private static LargeSums largeSums(List<SiteTotals> sheets, Shape shape, long[][] furthest) {
+    private static LargeSums largeSums(List<SiteTotals> allSiteTotals, Shape shape, long[][] furthest) {
         var large = new LargeSums();
         for (int measure = 0; measure < shape.width(); measure++) {
             long[] column = furthest[measure];
@@ -156,9 +160,9 @@ public final class BoundsMerger {
                 if (column[group] == Fold.UNBOUNDED) {
                     BigInteger low = BigInteger.ZERO;
                     BigInteger high = BigInteger.ZERO;
-                    for (SiteTotals sheet : sheets) {
-                        low = low.add(sheet.leastSum(group, measure));
-                        high = high.add(sheet.greatestSum(group, measure));
+                    for (SiteTotals siteTotals : allSiteTotals) {
+                        low = low.add(siteTotals.leastSum(group, measure));
+                        high = high.add(siteTotals.greatestSum(group, measure));
                     }
                     large.put(measure, group, low, high);
                 }
@@ -167,46 +171,46 @@ public final class BoundsMerger {
         return large;
     }
 
-    private long[][] furthest(List<SiteTotals> sheets, Shape shape, int slots) {
-        long[][] furthest = Intervals.empty(shape, slots, boardKeys.size());
+    private long[][] furthest(List<SiteTotals> allSiteTotals, Shape shape, int slots) {
+        long[][] furthest = Intervals.empty(shape, slots, windowKeys.size());
         for (int measure = 0; measure < shape.width(); measure++) {
             int which = measure;
             Fold fold = shape.folds().get(measure);
-            if (fold.isAdditive() && sheets.stream().allMatch(sheet -> isSafeToAdd(sheet, which))) {
-                addUp(sheets, measure, furthest[measure]);
+            if (fold.isAdditive() && allSiteTotals.stream().allMatch(siteTotals -> isSafeToAdd(siteTotals, which))) {
+                addUp(allSiteTotals, measure, furthest[measure]);
             } else {
-                sheets.forEach(sheet -> mergeIn(sheet, which, fold, furthest[which]));
+                allSiteTotals.forEach(siteTotals -> mergeIn(siteTotals, which, fold, furthest[which]));
             }
         }
         return furthest;
     }
 
-    private static boolean isSafeToAdd(SiteTotals sheet, int measure) {
-        return sheet.total(measure) < SAFE_TOTAL
-                && !(sheet.caps() instanceof long[] caps && caps[measure] >= SAFE_TOTAL);
+    private static boolean isSafeToAdd(SiteTotals siteTotals, int measure) {
+        return siteTotals.total(measure) < SAFE_TOTAL
+                && !(siteTotals.caps() instanceof long[] caps && caps[measure] >= SAFE_TOTAL);
     }
 
     /** Gives every row all the caps, less those of the sites that have sent it: one pass, however many sites withhold. */
-    private static void addUp(List<SiteTotals> sheets, int measure, long[] column) {
-        ToLongFunction<SiteTotals> capOf = sheet -> sheet.caps() instanceof long[] caps ? caps[measure] : 0;
-        Arrays.fill(column, sheets.stream().mapToLong(capOf).sum());
-        for (SiteTotals sheet : sheets) {
-            long cap = capOf.applyAsLong(sheet);
-            Tally groups = sheet.groups();
+    private static void addUp(List<SiteTotals> allSiteTotals, int measure, long[] column) {
+        ToLongFunction<SiteTotals> capOf = siteTotals -> siteTotals.caps() instanceof long[] caps ? caps[measure] : 0;
+        Arrays.fill(column, allSiteTotals.stream().mapToLong(capOf).sum());
+        for (SiteTotals siteTotals : allSiteTotals) {
+            long cap = capOf.applyAsLong(siteTotals);
+            Tally groups = siteTotals.groups();
             for (int row = 0; row < groups.size(); row++) {
-                column[(int) groups.number(row)] += sheet.furthest(row, measure) - cap;
+                column[(int) groups.number(row)] += siteTotals.furthest(row, measure) - cap;
             }
         }
     }
 
-    private static void mergeIn(SiteTotals sheet, int measure, Fold fold, long[] column) {
+    private static void mergeIn(SiteTotals siteTotals, int measure, Fold fold, long[] column) {
         var named = new BitSet();
-        for (int row = 0; row < sheet.groups().size(); row++) {
-            int group = (int) sheet.groups().number(row);
-            column[group] = fold.merge(column[group], sheet.furthest(row, measure));
+        for (int row = 0; row < siteTotals.groups().size(); row++) {
+            int group = (int) siteTotals.groups().number(row);
+            column[group] = fold.merge(column[group], siteTotals.furthest(row, measure));
             named.set(group);
         }
-        if (sheet.caps() instanceof long[] caps) {
+        if (siteTotals.caps() instanceof long[] caps) {
             Intervals.widen(column, fold, caps[measure], named);
         }
     }

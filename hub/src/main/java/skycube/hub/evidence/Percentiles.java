@@ -24,7 +24,7 @@ import skycube.sql.Plan;
  */
 public final class Percentiles {
     private final int distribution;
-    private final List<SiteTotals> sheets;
+    private final List<SiteTotals> allSiteTotals;
     private final Keys keys;
     /** All sites' buckets, by group: those of group {@code g} lie from {@code starts[g]} to {@code starts[g + 1]}. */
     private final int[] starts;
@@ -39,20 +39,20 @@ public final class Percentiles {
     private int firstBucket;
     private int lastBucket = -1;
 
-    private Percentiles(int distribution, List<SiteTotals> sheets, Keys keys) {
+    private Percentiles(int distribution, List<SiteTotals> allSiteTotals, Keys keys) {
         this.distribution = distribution;
-        this.sheets = sheets;
+        this.allSiteTotals = allSiteTotals;
         this.keys = keys;
         starts = new int[keys.size() + 1];
-        for (SiteTotals sheet : sheets) {
-            Tally tally = sheet.histogram(distribution);
+        for (SiteTotals siteTotals : allSiteTotals) {
+            Tally tally = siteTotals.histogram(distribution);
             IntStream.range(0, tally.size()).forEach(row -> starts[SiteTotals.groupOf(tally.number(row))]++);
         }
         Arrays.setAll(starts, group -> starts[group] + (group == 0 ? 0 : starts[group - 1]));
         buckets = new short[starts[keys.size()]];
         counts = new long[buckets.length];
-        for (SiteTotals sheet : sheets) {
-            Tally tally = sheet.histogram(distribution);
+        for (SiteTotals siteTotals : allSiteTotals) {
+            Tally tally = siteTotals.histogram(distribution);
             for (int row = 0; row < tally.size(); row++) {
                 int at = --starts[SiteTotals.groupOf(tally.number(row))];
                 buckets[at] = (short) SiteTotals.bucketOf(tally.number(row));
@@ -62,13 +62,13 @@ public final class Percentiles {
     }
 
     /** Fills the percentiles' slots, given the measures'. */
-    static void bound(Plan plan, List<SiteTotals> sheets, Keys keys, Intervals intervals) {
+    static void bound(Plan plan, List<SiteTotals> allSiteTotals, Keys keys, Intervals intervals) {
         int firstSlot = plan.view().measures().size();
         for (int slot = firstSlot; slot < intervals.high().length; slot++) {
             intervals.high()[slot] = new long[keys.size()];
         }
         for (int distribution = 0; distribution < plan.view().distributions().size(); distribution++) {
-            var values = new Percentiles(distribution, sheets, keys);
+            var values = new Percentiles(distribution, allSiteTotals, keys);
             for (int group = 0; group < keys.size(); group++) {
                 values.take(group);
                 for (int i = 0; i < plan.percentiles().size(); i++) {
@@ -86,13 +86,13 @@ public final class Percentiles {
     }
 
     /** The finest pieces in which a site has sent one bucket of one group. */
-    public static List<Piece> pieces(SiteTotals sheet, int distribution, int group, Name name, int bucket) {
-        Tally tally = sheet.histogram(distribution);
+    public static List<Piece> pieces(SiteTotals siteTotals, int distribution, int group, Name name, int bucket) {
+        Tally tally = siteTotals.histogram(distribution);
         int row = tally.find(SiteTotals.cellOf(group, bucket));
         var pieces = new ArrayList<Piece>();
         if (row != Keys.ABSENT) {
             expand(
-                    sheet,
+                    siteTotals,
                     new Range(distribution, name, Buckets.low(bucket), Buckets.high(bucket)),
                     tally.known(row, 0),
                     pieces);
@@ -100,15 +100,15 @@ public final class Percentiles {
         return pieces;
     }
 
-    private static void expand(SiteTotals sheet, Range range, long count, List<Piece> pieces) {
-        Split split = range.low() == range.high() ? null : sheet.split(range);
+    private static void expand(SiteTotals siteTotals, Range range, long count, List<Piece> pieces) {
+        Split split = range.low() == range.high() ? null : siteTotals.split(range);
         if (split == null || split.pieces().stream().mapToLong(Piece::count).sum() != count) {
             pieces.add(new Piece(range.low(), range.high(), count));
             return;
         }
         for (Piece piece : split.pieces()) {
             expand(
-                    sheet,
+                    siteTotals,
                     new Range(range.distribution(), range.group(), piece.low(), piece.high()),
                     piece.count(),
                     pieces);
@@ -138,13 +138,13 @@ public final class Percentiles {
         for (; histogram[bucket] < left; bucket++) {
             left -= histogram[bucket];
         }
-        if (sheets.stream().noneMatch(SiteTotals::isComplete)) {
+        if (allSiteTotals.stream().noneMatch(SiteTotals::isComplete)) {
             return end.applyAsLong(new Piece(Buckets.low(bucket), Buckets.high(bucket), 0));
         }
         var name = new Name(keys.get(group));
         var pieces = new ArrayList<Piece>();
-        for (SiteTotals sheet : sheets) {
-            pieces.addAll(pieces(sheet, distribution, group, name, bucket));
+        for (SiteTotals siteTotals : allSiteTotals) {
+            pieces.addAll(pieces(siteTotals, distribution, group, name, bucket));
         }
         pieces.sort(Comparator.comparingLong(end));
         int piece = 0;

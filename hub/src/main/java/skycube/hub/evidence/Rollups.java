@@ -30,49 +30,51 @@ public final class Rollups {
     private final Keys parents = new Keys();
     private final int[] parentOfGroup;
 
-    private Rollups(Shape shape, Coarsener coarsener, Keys boardKeys, List<Coarse> named) {
+    private Rollups(Shape shape, Coarsener coarsener, Keys windowKeys, List<Coarse> named) {
         this.shape = shape;
         named.forEach(coarse -> IntStream.range(0, coarse.cells().size())
                 .forEach(row -> parents.add(coarse.cells().keys(), row)));
-        parentOfGroup = new int[boardKeys.size()];
+        parentOfGroup = new int[windowKeys.size()];
         for (int group = 0; group < parentOfGroup.length; group++) {
-            Key parent = coarsener.of(boardKeys, group);
+            Key parent = coarsener.of(windowKeys, group);
             parentOfGroup[group] = parents.find(parent.bytes(), 0, parent.length());
         }
     }
 
     /** The groups of {@code rolledUp}, or empty if no site has sent coarse totals. */
     public static Optional<Groups> of(
-            Schema schema, Plan plan, Plan rolledUp, Keys boardKeys, List<SiteContribution> witnesses) {
-        List<Coarse> named = witnesses.stream()
-                .filter(witness -> witness.caps() != null)
-                .flatMap(witness -> coarseOf(witness).stream())
+            Schema schema, Plan plan, Plan rolledUp, Keys windowKeys, List<SiteContribution> contributions) {
+        List<Coarse> named = contributions.stream()
+                .filter(contribution -> contribution.caps() != null)
+                .flatMap(contribution -> coarseOf(contribution).stream())
                 .toList();
         if (named.isEmpty()) {
             return Optional.empty();
         }
         var coarsener = new Coarsener(schema, plan.view().keys());
-        var rollups = new Rollups(plan.view().shape(), coarsener, boardKeys, named);
-        List<Intervals> panels = BoundsMerger.panels(plan, witnesses).stream()
+        var rollups = new Rollups(plan.view().shape(), coarsener, windowKeys, named);
+        List<Intervals> panels = BoundsMerger.panels(plan, contributions).stream()
                 .map(panel -> rollups.merge(panel, plan.percentiles().size()))
                 .toList();
         return Optional.of(Joined.of(rolledUp.groupBy(), coarsener.columns(), rollups.parents, panels, null)
                 .groups());
     }
 
-    public static Optional<Coarse> coarseOf(SiteContribution witness) {
-        return Optional.ofNullable(witness.sheet()).map(SiteTotals::withheld).map(Withheld::coarse);
+    public static Optional<Coarse> coarseOf(SiteContribution contribution) {
+        return Optional.ofNullable(contribution.siteTotals())
+                .map(SiteTotals::withheld)
+                .map(Withheld::coarse);
     }
 
     private Intervals merge(List<SiteContribution> panel, int percentiles) {
-        List<SiteTotals> sheets = panel.stream()
-                .map(SiteContribution::sheet)
+        List<SiteTotals> allSiteTotals = panel.stream()
+                .map(SiteContribution::siteTotals)
                 .filter(Objects::nonNull)
                 .toList();
-        Totals known = totalsOf(sheets);
+        Totals known = totalsOf(allSiteTotals);
         var furthest = new Totals(shape.folds());
         IntStream.range(0, known.size()).forEach(parent -> furthest.merge(furthest.ensure(parent), known, parent));
-        sheets.stream()
+        allSiteTotals.stream()
                 .map(SiteTotals::withheld)
                 .filter(Objects::nonNull)
                 .forEach(withheld -> widen(furthest, withheld));
@@ -83,15 +85,15 @@ public final class Rollups {
     }
 
     /** By parent, what the sites have delivered and what they say that they withhold. */
-    private Totals totalsOf(List<SiteTotals> sheets) {
+    private Totals totalsOf(List<SiteTotals> allSiteTotals) {
         var totals = new Totals(shape.folds());
         IntStream.range(0, parents.size()).forEach(totals::ensure);
-        for (SiteTotals sheet : sheets) {
-            Tally delivered = sheet.groups();
+        for (SiteTotals siteTotals : allSiteTotals) {
+            Tally delivered = siteTotals.groups();
             for (int row = 0; row < delivered.size(); row++) {
                 add(totals, parentOfGroup[(int) delivered.number(row)], delivered.own(), row);
             }
-            Coarse coarse = sheet.withheld() instanceof Withheld withheld ? withheld.coarse() : null;
+            Coarse coarse = siteTotals.withheld() instanceof Withheld withheld ? withheld.coarse() : null;
             for (int row = 0; coarse != null && row < coarse.cells().size(); row++) {
                 add(totals, parents.find(coarse.cells().keys().get(row)), coarse.cells(), row);
             }

@@ -333,10 +333,10 @@ public final class FleetKeeper {
 
     /** An operator who accepted a loss at the site need not accept it again here. */
     private void acceptDeclaredLosses(Now now) {
-        for (SiteReceiver line : links.sites().active()) {
-            String site = line.site().name();
-            if (line.fork().filter(KnownLog.Fork::isDeclared).isPresent()
-                    && !hasManyRecentLosses(line.site(), now)
+        for (SiteReceiver receiver : links.sites().active()) {
+            String site = receiver.site().name();
+            if (receiver.fork().filter(KnownLog.Fork::isDeclared).isPresent()
+                    && !hasManyRecentLosses(receiver.site(), now)
                     && acceptingLoss.add(site)) {
                 var _ = acceptLoss(site, now).thenRun(() -> acceptingLoss.remove(site));
             }
@@ -351,8 +351,8 @@ public final class FleetKeeper {
     private boolean hasHeardSites(boolean isPatient, Now now) {
         List<SiteReceiver> inService = links.sites().inService(now);
         return inService.stream()
-                        .allMatch(line ->
-                                links.catalogs().hasCatalogOf(line.site().name()))
+                        .allMatch(receiver ->
+                                links.catalogs().hasCatalogOf(receiver.site().name()))
                 || (!isPatient && links.catalogs().hasAnySitesCatalog());
     }
 

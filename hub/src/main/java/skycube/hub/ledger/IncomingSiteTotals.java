@@ -43,9 +43,9 @@ public final class IncomingSiteTotals {
             takeKeys(rest.toArray());
         }
         if (isLast) {
-            var sheet = new SiteTotals(requireNonNull(shape), window);
-            sheet.read(new ByteReader(rest.toArray()));
-            if (keys.size() != groups || sheet.groups().size() != groups) {
+            var siteTotals = new SiteTotals(requireNonNull(shape), window);
+            siteTotals.read(new ByteReader(rest.toArray()));
+            if (keys.size() != groups || siteTotals.groups().size() != groups) {
                 throw new CorruptException(
                         "expected a site's totals of " + groups + " groups, found " + keys.size() + " keys");
             }
@@ -53,24 +53,24 @@ public final class IncomingSiteTotals {
     }
 
     /** Writes its lesson and adds its keys to the window's, unless it is about records that have yet to come to those totals. */
-    boolean writeLesson(SiteTotals sheet, Shape boardShape, Keys boardKeys, ByteWriter out) {
-        if (records > sheet.total(0) || !boardShape.equals(shape)) {
+    boolean writeLesson(SiteTotals siteTotals, Shape windowShape, Keys windowKeys, ByteWriter out) {
+        if (records > siteTotals.total(0) || !windowShape.equals(shape)) {
             return false;
         }
         out.varint(groups);
         for (int row = 0; row < groups; row++) {
-            out.varint(boardKeys.add(keys, row));
+            out.varint(windowKeys.add(keys, row));
         }
         out.raw(rest.toArray(), 0, rest.size());
         return true;
     }
 
     /** @param blank to read the other hub's totals into */
-    static void replayLesson(ByteReader in, SiteTotals sheet, SiteTotals blank, Keys boardKeys) {
+    static void replayLesson(ByteReader in, SiteTotals siteTotals, SiteTotals blank, Keys windowKeys) {
         int[] groupOfRow = new int[in.count()];
-        Arrays.setAll(groupOfRow, _ -> in.below(boardKeys.size()));
+        Arrays.setAll(groupOfRow, _ -> in.below(windowKeys.size()));
         blank.read(in);
-        sheet.learnFrom(blank, groupOfRow);
+        siteTotals.learnFrom(blank, groupOfRow);
     }
 
     private void takeKeys(byte[] bytes) {

@@ -18,29 +18,29 @@ import skycube.wire.Plain;
 public final class OutgoingSiteTotals {
     private final Keys keys;
     private final int[] keyRows;
-    private final ByteReader sheetBytes;
+    private final ByteReader siteTotalsBytes;
     private ByteWriter part = new ByteWriter();
     private int sentKeys;
 
-    OutgoingSiteTotals(SiteTotals sheet, Shape shape, Keys boardKeys) {
-        keys = boardKeys.snapshot();
-        keyRows = IntStream.range(0, sheet.groups().size())
-                .map(row -> (int) sheet.groups().number(row))
+    OutgoingSiteTotals(SiteTotals siteTotals, Shape shape, Keys windowKeys) {
+        keys = windowKeys.snapshot();
+        keyRows = IntStream.range(0, siteTotals.groups().size())
+                .map(row -> (int) siteTotals.groups().number(row))
                 .toArray();
-        Plain.write(shape, part.varint(sheet.total(0)));
+        Plain.write(shape, part.varint(siteTotals.total(0)));
         part.varint(keyRows.length);
         var whole = new ByteWriter();
-        sheet.write(whole);
-        sheetBytes = new ByteReader(whole.toArray());
+        siteTotals.write(whole);
+        siteTotalsBytes = new ByteReader(whole.toArray());
     }
 
     public boolean isSent() {
-        return sheetBytes.remaining() == 0;
+        return siteTotalsBytes.remaining() == 0;
     }
 
     /** About what it holds that has yet to be sent. */
     public long heapBytes() {
-        return (long) Integer.BYTES * keyRows.length + sheetBytes.remaining();
+        return (long) Integer.BYTES * keyRows.length + siteTotalsBytes.remaining();
     }
 
     /** The next of its bytes: about so many, or the rest. */
@@ -48,8 +48,8 @@ public final class OutgoingSiteTotals {
         while (sentKeys < keyRows.length && part.size() < bytes) {
             part.bytes(keys.get(keyRows[sentKeys++]));
         }
-        int length = Math.clamp(bytes - part.size(), 0, sheetBytes.remaining());
-        byte[] next = part.raw(sheetBytes.raw(length), 0, length).toArray();
+        int length = Math.clamp(bytes - part.size(), 0, siteTotalsBytes.remaining());
+        byte[] next = part.raw(siteTotalsBytes.raw(length), 0, length).toArray();
         part = new ByteWriter();
         return next;
     }

@@ -47,15 +47,15 @@ final class Posting {
         }
     }
 
-    static void replay(ByteReader in, SiteTotals sheet, Shape shape, Keys keys) {
-        sheet.begin(Chain.read(in), in.varint(), in.flag(), in.flag() ? Plain.readStatus(shape, in) : null);
+    static void replay(ByteReader in, SiteTotals siteTotals, Shape shape, Keys keys) {
+        siteTotals.begin(Chain.read(in), in.varint(), in.flag(), in.flag() ? Plain.readStatus(shape, in) : null);
         for (int blocks = in.count(); blocks > 0; blocks--) {
             for (int left = in.count(); left > 0; left--) {
-                sheet.addGroup(in.below(keys.size()), in);
+                siteTotals.addGroup(in.below(keys.size()), in);
             }
             for (int distribution = 0; distribution < shape.distributions(); distribution++) {
                 for (int left = in.count(); left > 0; left--) {
-                    sheet.addBucket(distribution, in.varint(), in.varint());
+                    siteTotals.addBucket(distribution, in.varint(), in.varint());
                 }
             }
         }
@@ -79,11 +79,11 @@ final class Posting {
         return isWritten;
     }
 
-    /** @param sheet with the earlier pieces, and nothing else of this update */
-    void writeNextPiece(SiteTotals sheet, ByteWriter out) {
+    /** @param siteTotals with the earlier pieces, and nothing else of this update */
+    void writeNextPiece(SiteTotals siteTotals, ByteWriter out) {
         Status status = pieces == 0 ? update.status() : null;
         update.chain().write(out);
-        out.varint(update.frame()).flag(pieces == 0 && voidsCaps(sheet)).flag(status != null);
+        out.varint(update.frame()).flag(pieces == 0 && voidsCaps(siteTotals)).flag(status != null);
         if (status != null) {
             Plain.write(status, out);
         }
@@ -113,10 +113,10 @@ final class Posting {
      * A report about the very same records voids nothing, wherever in the log it is. Going by the position alone, two
      * hubs with the same frames would differ if only one had heard that nothing was new, or had learned from a copy.
      */
-    private boolean voidsCaps(SiteTotals sheet) {
+    private boolean voidsCaps(SiteTotals siteTotals) {
         boolean isRepeat = update.status() instanceof Status status
                 && recordsIn(update.blocks(), status)
-                        == (status.fresh() ? sheet.total(0) : withheldRecords(sheet.withheld()));
+                        == (status.fresh() ? siteTotals.total(0) : withheldRecords(siteTotals.withheld()));
         return update.advances() && !isRepeat;
     }
 

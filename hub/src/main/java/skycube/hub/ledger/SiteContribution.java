@@ -9,14 +9,14 @@ import skycube.wire.Report.Withheld;
  * One site's part in one window's answer.
  *
  * @param cutAt an open window had no other records at this time, by this hub's elapsed time
- * @param sheet null if the site has no records there
+ * @param siteTotals null if the site has no records there
  */
 public record SiteContribution(
         Place place,
         long through,
         long cutAt,
         boolean slowed,
-        @Nullable SiteTotals sheet) {
+        @Nullable SiteTotals siteTotals) {
     /** The site's part up to position 0, which is before every record. */
     public static SiteContribution atStartOfLog(Place place) {
         return new SiteContribution(place, 0, Now.LONG_AGO, false, null);
@@ -27,17 +27,17 @@ public record SiteContribution(
     }
 
     public boolean isComplete() {
-        return sheet != null && sheet.isComplete();
+        return siteTotals != null && siteTotals.isComplete();
     }
 
     /** Whether the link, rather than the hub's wish, is why it withholds. */
     public boolean isPressed() {
-        Withheld withheld = sheet == null ? null : sheet.withheld();
+        Withheld withheld = siteTotals == null ? null : siteTotals.withheld();
         return withheld != null && withheld.pressed();
     }
 
     public Tail tail() {
-        return sheet == null ? Tail.NONE : sheet.tail();
+        return siteTotals == null ? Tail.NONE : siteTotals.tail();
     }
 
     /** Whether its totals in memory and its tail together have every record of the sealed window. */
@@ -46,6 +46,6 @@ public record SiteContribution(
     }
 
     public long @Nullable [] caps() {
-        return sheet == null ? null : sheet.caps();
+        return siteTotals == null ? null : siteTotals.caps();
     }
 }

@@ -49,7 +49,7 @@ final class SiteQuota {
     private final Map<String, Usage> usages = new ConcurrentHashMap<>();
     private final Store store;
     private final AtomicLong mostFreeBytes = new AtomicLong();
-    private final AtomicLong bookmarkBytes = new AtomicLong();
+    private final AtomicLong coverageMarkBytes = new AtomicLong();
 
     SiteQuota(long heapBytes, Store store) {
         this.store = store;
@@ -60,20 +60,20 @@ final class SiteQuota {
         usages.merge(site, more, Usage::plus);
     }
 
-    void addBookmarks(String site, long heapBytes) {
+    void addCoverageMarks(String site, long heapBytes) {
         add(site, new Usage(0, heapBytes));
-        bookmarkBytes.addAndGet(heapBytes);
+        coverageMarkBytes.addAndGet(heapBytes);
     }
 
     /** Of all sites. */
-    long bookmarkBytes() {
-        return bookmarkBytes.get();
+    long coverageMarkBytes() {
+        return coverageMarkBytes.get();
     }
 
     /** Forgets all usage, so that it can be counted anew. */
     void clear() {
         usages.clear();
-        bookmarkBytes.set(0);
+        coverageMarkBytes.set(0);
     }
 
     Optional<String> excessOf(String site) {

@@ -31,7 +31,7 @@ import skycube.wire.Report.Status;
  */
 final class ViewReportApplier {
     /** Windows in which a site's totals are larger are rewritten one after the other. */
-    private static final long SMALL_SHEET_BYTES = 1 << 20;
+    private static final long SMALL_SITE_TOTALS_BYTES = 1 << 20;
 
     /** What all views' parts of one commit share. */
     record Shared(
@@ -56,7 +56,7 @@ final class ViewReportApplier {
     private final Set<Span> pressed = new HashSet<>();
     private final List<WindowId> grown = new ArrayList<>();
 
-    /** @param bookmarks the view's, by site */
+    /** @param coverageMarks the view's, by site */
     ViewReportApplier(long view, SortedMap<String, CoverageTracker> coverageTracker, Shared shared) {
         this.view = view;
         this.coverageTracker = coverageTracker;
@@ -100,7 +100,7 @@ final class ViewReportApplier {
             byWindow.computeIfAbsent(window, _ -> new ArrayList<>(1)).add(new Pending(update, report.shape(), changed));
         });
         long grownFrom = marks.advance(arrival.chain(), report, arrival.cutAt().applyAsLong(report.position()));
-        shared.quota.addBookmarks(arrival.site(), marks.heapBytes() - marksBytes);
+        shared.quota.addCoverageMarks(arrival.site(), marks.heapBytes() - marksBytes);
         if (grownFrom != Long.MAX_VALUE || !statuses.isEmpty()) {
             movedSites.add(arrival.site());
         }
@@ -129,59 +129,59 @@ final class ViewReportApplier {
      * sites are asked again, since none must count as empty because its totals were dropped.
      */
     private void apply(WindowId id, List<Pending> pending) {
-        WindowTotals board = shared.windowCache.findOrAdd(id, pending.getFirst().shape, shared.changes);
+        WindowTotals windowTotals = shared.windowCache.findOrAdd(id, pending.getFirst().shape, shared.changes);
         var updates = new ArrayList<Update>();
         for (Pending next : pending) {
-            if (!board.shape().equals(next.shape)) {
+            if (!windowTotals.shape().equals(next.shape)) {
                 updates.clear();
                 shared.windowCache.discardAsLost(id, shared.changes);
-                board = shared.windowCache.findOrAdd(id, next.shape, shared.changes);
+                windowTotals = shared.windowCache.findOrAdd(id, next.shape, shared.changes);
             }
-            if (!board.onlyLengthensTail(next.update)) {
+            if (!windowTotals.onlyLengthensTail(next.update)) {
                 next.changed.add(id.window());
             }
             updates.add(next.update);
         }
-        applyAndCharge(board, updates);
-        if (board.isPressed()) {
+        applyAndCharge(windowTotals, updates);
+        if (windowTotals.isPressed()) {
             pressed.add(id.window());
         }
-        if (shared.budget.isWorthLimiting(board)) {
+        if (shared.budget.isWorthLimiting(windowTotals)) {
             grown.add(id);
         }
-        shared.windowCache.onChanged(board);
+        shared.windowCache.onChanged(windowTotals);
     }
 
     /**
      * A failure leaves the totals half changed, so the sites must send the window again. A failing disk stops the hub
      * instead: nothing of these frames has taken effect there, so the next start finds the window as it was shown.
      */
-    private void applyAndCharge(WindowTotals board, List<Update> updates) {
-        long bytesBefore = board.diskBytes();
+    private void applyAndCharge(WindowTotals windowTotals, List<Update> updates) {
+        long bytesBefore = windowTotals.diskBytes();
         Optional<Long> tailBytes =
-                shared.workerPool.attempt(board.id().window(), () -> applyAndRewrite(board, updates));
+                shared.workerPool.attempt(windowTotals.id().window(), () -> applyAndRewrite(windowTotals, updates));
         if (tailBytes.isEmpty()) {
-            shared.windowCache.discardAsLost(board.id(), shared.changes);
+            shared.windowCache.discardAsLost(windowTotals.id(), shared.changes);
         }
-        WindowTotalsCharge charge = shared.windowCache.chargeOf(board.id());
+        WindowTotalsCharge charge = shared.windowCache.chargeOf(windowTotals.id());
         shared.quota.add(charge.site(), Usage.NONE.minus(charge.usage()));
         charge.onApplied(
                 Collections.max(updates, Comparator.comparingLong(Update::bytes))
                         .site(),
                 bytesBefore,
-                board.diskBytes(),
+                windowTotals.diskBytes(),
                 tailBytes.orElse(0L),
-                board.objectBytes() > shared.heapBytes / 8 ? 2 * board.objectBytes() : 0);
+                windowTotals.objectBytes() > shared.heapBytes / 8 ? 2 * windowTotals.objectBytes() : 0);
         shared.quota.add(charge.site(), charge.usage());
     }
 
-    private long applyAndRewrite(WindowTotals board, List<Update> updates) {
-        long tailBytes =
-                board.apply(updates, shared.budget.full().contains(board.id()), shared.workerPool, shared.changes);
-        board.rewriteIfLong(SMALL_SHEET_BYTES, shared.changes);
-        if (board.isLong()) {
+    private long applyAndRewrite(WindowTotals windowTotals, List<Update> updates) {
+        long tailBytes = windowTotals.apply(
+                updates, shared.budget.full().contains(windowTotals.id()), shared.workerPool, shared.changes);
+        windowTotals.rewriteIfLong(SMALL_SITE_TOTALS_BYTES, shared.changes);
+        if (windowTotals.isLong()) {
             synchronized (shared) {
-                board.rewriteIfLong(shared.heapBytes / 16, shared.changes);
+                windowTotals.rewriteIfLong(shared.heapBytes / 16, shared.changes);
             }
         }
         return tailBytes;

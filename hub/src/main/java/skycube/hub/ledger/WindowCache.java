@@ -42,20 +42,20 @@ final class WindowCache {
         @Nullable
         Shape shape;
 
-        volatile @Nullable WindowTotals board;
+        volatile @Nullable WindowTotals windowTotals;
         /** What the window's totals took when they last changed. */
         volatile long heapBytes;
         /** Whether totals were thrown away, so that a site without totals may still have records. */
         boolean wasCleared;
         /** Whether a failure threw them away, while answers still rested on them. */
-        boolean hasLostFacts;
+        boolean hasLostTotals;
 
         long usedAt;
         final WindowTotalsCharge charge = new WindowTotalsCharge();
     }
 
     /** A slot as it was at one moment, while other threads go on using it. */
-    private record Use(Slot slot, WindowTotals board, long at) {}
+    private record Use(Slot slot, WindowTotals windowTotals, long at) {}
 
     private final Store store;
     private final WorkerPool workerPool;
@@ -81,7 +81,7 @@ final class WindowCache {
             Slot slot = slots.computeIfAbsent(WindowId.ofKey(key), _ -> new Slot());
             slot.wasCleared = in.flag();
             slot.shape = in.flag() ? shapes.computeIfAbsent(Plain.readShape(in), shape -> shape) : null;
-            slot.hasLostFacts = in.remaining() > 0 && in.flag();
+            slot.hasLostTotals = in.remaining() > 0 && in.flag();
             slot.usedAt = now;
         });
         // Every site will be waiting by the time that these are first needed.
@@ -89,7 +89,7 @@ final class WindowCache {
                 .filter(id -> id.window().end() > start.wall() - IDLE_MILLIS)
                 .iterator();
         for (long loaded = 0; recent.hasNext() && loaded < roomBytes(); ) {
-            loaded += find(recent.next()) instanceof WindowTotals board ? board.heapBytes() : 0;
+            loaded += find(recent.next()) instanceof WindowTotals windowTotals ? windowTotals.heapBytes() : 0;
         }
     }
 
@@ -99,30 +99,30 @@ final class WindowCache {
         if (slot == null) {
             return null;
         }
-        WindowTotals board;
+        WindowTotals windowTotals;
         synchronized (slot) {
             if (slot.shape == null) {
                 return null;
             }
             slot.usedAt = now;
-            if (slot.board instanceof WindowTotals inMemory) {
+            if (slot.windowTotals instanceof WindowTotals inMemory) {
                 return inMemory;
             }
-            board = load(id, slot.shape);
-            slot.board = board;
+            windowTotals = load(id, slot.shape);
+            slot.windowTotals = windowTotals;
             slot.heapBytes = 0;
         }
-        if (board != null) {
-            onChanged(board);
+        if (windowTotals != null) {
+            onChanged(windowTotals);
         }
-        return board;
+        return windowTotals;
     }
 
     /** Counts what the window now takes of the heap. */
-    void onChanged(WindowTotals board) {
-        if (slots.get(board.id()) instanceof Slot slot) {
-            long growth = board.heapBytes() - slot.heapBytes;
-            slot.heapBytes = board.heapBytes();
+    void onChanged(WindowTotals windowTotals) {
+        if (slots.get(windowTotals.id()) instanceof Slot slot) {
+            long growth = windowTotals.heapBytes() - slot.heapBytes;
+            slot.heapBytes = windowTotals.heapBytes();
             trimIfDue(growth);
         }
     }
@@ -135,27 +135,27 @@ final class WindowCache {
     }
 
     WindowTotals findOrAdd(WindowId id, Shape shape, Consumer<Store.Change> changes) {
-        if (find(id) instanceof WindowTotals board) {
-            return board;
+        if (find(id) instanceof WindowTotals windowTotals) {
+            return windowTotals;
         }
         Slot slot = slots.computeIfAbsent(id, _ -> new Slot());
         slot.shape = shape;
-        var board = new WindowTotals(id, shape);
-        slot.board = board;
+        var windowTotals = new WindowTotals(id, shape);
+        slot.windowTotals = windowTotals;
         slot.heapBytes = 0;
         slot.usedAt = now;
         changes.accept(index(id, slot));
-        return board;
+        return windowTotals;
     }
 
     /** Changes every window in turn, and leaves in memory only those that were there. */
     void forEach(Consumer<WindowTotals> change) {
         for (WindowId id : slots.keySet().stream().sorted().toList()) {
             boolean wasInMemory = isInMemory(id);
-            if (find(id) instanceof WindowTotals board) {
-                change.accept(board);
+            if (find(id) instanceof WindowTotals windowTotals) {
+                change.accept(windowTotals);
                 slots.computeIfPresent(id, (_, slot) -> {
-                    slot.board = wasInMemory ? board : null;
+                    slot.windowTotals = wasInMemory ? windowTotals : null;
                     return slot;
                 });
             }
@@ -176,12 +176,12 @@ final class WindowCache {
     }
 
     Optional<WindowTotals> ifInMemory(WindowId id) {
-        return Optional.ofNullable(slots.get(id)).map(slot -> slot.board);
+        return Optional.ofNullable(slots.get(id)).map(slot -> slot.windowTotals);
     }
 
     List<WindowTotals> inMemory() {
         return slots.values().stream()
-                .map(slot -> slot.board)
+                .map(slot -> slot.windowTotals)
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -190,8 +190,8 @@ final class WindowCache {
         return slots.get(id) instanceof Slot slot && slot.shape != null && slot.shape.distributions() > 0;
     }
 
-    boolean hasLostFacts(WindowId id) {
-        return slots.get(id) instanceof Slot slot && slot.hasLostFacts;
+    boolean hasLostTotals(WindowId id) {
+        return slots.get(id) instanceof Slot slot && slot.hasLostTotals;
     }
 
     boolean wasCleared(WindowId id) {
@@ -214,7 +214,7 @@ final class WindowCache {
     void discard(WindowId id, Optional<String> coveredBy, Consumer<Store.Change> changes) {
         Slot old = slots.remove(id);
         if (old != null && old.shape != null) {
-            deleteFacts(id, changes);
+            deleteTotals(id, changes);
         }
         if (coveredBy.isEmpty()) {
             changes.accept(new Store.Delete(id.key(INDEX).toArray()));
@@ -225,7 +225,7 @@ final class WindowCache {
         cleared.charge.assignTo(coveredBy.get());
         cleared.usedAt = now;
         slots.put(id, cleared);
-        if (old == null || old.shape != null || old.hasLostFacts) {
+        if (old == null || old.shape != null || old.hasLostTotals) {
             changes.accept(index(id, cleared));
         }
     }
@@ -234,10 +234,10 @@ final class WindowCache {
     void discardAsLost(WindowId id, Consumer<Store.Change> changes) {
         Slot slot = requireNonNull(slots.get(id));
         slot.shape = null;
-        slot.board = null;
+        slot.windowTotals = null;
         slot.wasCleared = true;
-        slot.hasLostFacts = true;
-        deleteFacts(id, changes);
+        slot.hasLostTotals = true;
+        deleteTotals(id, changes);
         changes.accept(index(id, slot));
     }
 
@@ -246,10 +246,10 @@ final class WindowCache {
         now = time.elapsed();
         long held = 0;
         for (Use use : latestUses()) {
-            held += use.board.memoryBytes();
+            held += use.windowTotals.memoryBytes();
             // A window that is still being reported to would only be read straight back, and large ones spill anyway.
             if (now - use.at > (held > memoryBytes ? 10_000 : IDLE_MILLIS)) {
-                use.slot.board = null;
+                use.slot.windowTotals = null;
             }
         }
     }
@@ -263,7 +263,7 @@ final class WindowCache {
             for (Use use : latestUses()) {
                 left -= use.slot.heapBytes;
                 if (left < 0) {
-                    use.slot.board = null;
+                    use.slot.windowTotals = null;
                 }
             }
         }
@@ -276,7 +276,9 @@ final class WindowCache {
     /** Of the windows in memory, the latest first. */
     private List<Use> latestUses() {
         return slots.values().stream()
-                .map(slot -> slot.board instanceof WindowTotals board ? new Use(slot, board, slot.usedAt) : null)
+                .map(slot -> slot.windowTotals instanceof WindowTotals windowTotals
+                        ? new Use(slot, windowTotals, slot.usedAt)
+                        : null)
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparingLong(use -> -use.at))
                 .toList();
@@ -287,10 +289,10 @@ final class WindowCache {
      * would meet too, and at each start. So it costs this window and not the store.
      */
     private @Nullable WindowTotals load(WindowId id, Shape shape) {
-        var board = new WindowTotals(id, shape);
+        var windowTotals = new WindowTotals(id, shape);
         try {
-            board.load(store);
-            return board;
+            windowTotals.load(store);
+            return windowTotals;
         } catch (UncheckedIOException | CorruptException ofDiskOrStore) {
             throw ofDiskOrStore;
         } catch (RuntimeException failure) {
@@ -302,7 +304,7 @@ final class WindowCache {
         }
     }
 
-    private static void deleteFacts(WindowId id, Consumer<Store.Change> changes) {
+    private static void deleteTotals(WindowId id, Consumer<Store.Change> changes) {
         changes.accept(new Store.Delete(id.key(Entries.TABLE).toArray()));
         changes.accept(new Store.Delete(id.key(Run.TABLE).toArray()));
     }
@@ -313,6 +315,6 @@ final class WindowCache {
             Plain.write(slot.shape, out);
         }
         return new Store.Put(
-                id.key(INDEX).toArray(), out.flag(slot.hasLostFacts).toArray());
+                id.key(INDEX).toArray(), out.flag(slot.hasLostTotals).toArray());
     }
 }

@@ -123,8 +123,8 @@ public final class WindowStore {
         }
         // The coverage marks go first: with a coverage mark, a window without the site's totals would count as empty
         // after a crash.
-        dropBookmarks(name);
-        windowCache.forEach(board -> removeSheet(board, name));
+        dropCoverageMarks(name);
+        windowCache.forEach(windowTotals -> removeSiteTotals(windowTotals, name));
         recountQuota();
         store.write(know(name, KnownLog.after(site.losses().getLast())));
         store.sync();
@@ -132,7 +132,7 @@ public final class WindowStore {
     }
 
     /** How many series the site's coverage marks of that view have. Each report of the view goes through them. */
-    public int bookmarkedSeries(String site, long view) {
+    public int markedSeries(String site, long view) {
         return marksOf(view).get(site) instanceof CoverageTracker marks ? marks.size() : 0;
     }
 
@@ -146,7 +146,7 @@ public final class WindowStore {
     }
 
     /** The site's present chain must be dropped too, since its next report would claim every window of its series. */
-    public void dropBookmarks(String site) {
+    public void dropCoverageMarks(String site) {
         coverageTracker.forEach((view, bySite) -> {
             if (bySite.remove(site) != null) {
                 store.write(List.of(new Store.Delete(CoverageTracker.keyOf(view, site))));
@@ -154,11 +154,11 @@ public final class WindowStore {
         });
     }
 
-    public @Nullable WindowTotals board(WindowId id) {
+    public @Nullable WindowTotals totalsOf(WindowId id) {
         return windowCache.find(id);
     }
 
-    /** Whether {@link #board} would return it without reading the disk. Those in use are. */
+    /** Whether {@link #totalsOf} would return it without reading the disk. Those in use are. */
     public boolean isInMemory(WindowId id) {
         return windowCache.isInMemory(id);
     }
@@ -167,24 +167,24 @@ public final class WindowStore {
     public boolean sharesKeys(WindowId id, Keys keys) {
         return windowCache
                 .ifInMemory(id)
-                .filter(board -> board.keys().lineage() == keys.lineage())
+                .filter(windowTotals -> windowTotals.keys().lineage() == keys.lineage())
                 .isPresent();
     }
 
     /** Whether some site holds back part of that window. */
     public boolean withholds(WindowId id) {
-        WindowTotals board = windowCache.find(id);
-        return board != null && board.withholds();
+        WindowTotals windowTotals = windowCache.find(id);
+        return windowTotals != null && windowTotals.withholds();
     }
 
     /** Empty if the site has said nothing of that window. */
-    public Optional<SiteContribution> witness(Place place, WindowId id, @Nullable WindowTotals board) {
-        SiteTotals sheet = board == null ? null : board.sheet(place.site());
-        if (sheet != null && sheet.isComplete()) {
-            return Optional.of(new SiteContribution(place, sheet.sealedAt(), Now.LONG_AGO, false, sheet));
+    public Optional<SiteContribution> contribution(Place place, WindowId id, @Nullable WindowTotals windowTotals) {
+        SiteTotals siteTotals = windowTotals == null ? null : windowTotals.siteTotals(place.site());
+        if (siteTotals != null && siteTotals.isComplete()) {
+            return Optional.of(new SiteContribution(place, siteTotals.sealedAt(), Now.LONG_AGO, false, siteTotals));
         }
         CoverageTracker marks = marksOf(id.view()).get(place.site());
-        if (marks == null || (sheet == null && windowCache.wasCleared(id))) {
+        if (marks == null || (siteTotals == null && windowCache.wasCleared(id))) {
             return Optional.empty();
         }
         OptionalLong through = marks.through(id.window());
@@ -195,7 +195,7 @@ public final class WindowStore {
                         through.getAsLong(),
                         marks.cutAt(id.window()),
                         marks.isSlowed(id.window(), seals.getOrDefault(place.site(), Long.MAX_VALUE)),
-                        sheet));
+                        siteTotals));
     }
 
     /** Whether that chain will report the window, up to its seal, without being asked. */
@@ -227,18 +227,18 @@ public final class WindowStore {
      * Whether a failure has cost that window totals which answers may have shown. It fills again as the sites repeat the
      * window, but only a final answer is sure not to regress from those.
      */
-    public boolean hasLostFacts(WindowId id) {
-        return windowCache.hasLostFacts(id);
+    public boolean hasLostTotals(WindowId id) {
+        return windowCache.hasLostTotals(id);
     }
 
     /** Those sites' groups with their {@link Tail}s. The result no longer depends on the window's totals. */
-    public SortedGroups sorted(WindowTotals board, List<SiteContribution> witnesses) {
-        return new SortedGroups(store, board, witnesses);
+    public SortedGroups sorted(WindowTotals windowTotals, List<SiteContribution> contributions) {
+        return new SortedGroups(store, windowTotals, contributions);
     }
 
     /** Room on disk to put that window's groups in another order. Sorts in the same space write over each other. */
-    public ExternalSort sortOf(WindowTotals board, int space, List<Fold> folds) {
-        return new ExternalSort(store, board.id(), space, folds);
+    public ExternalSort sortOf(WindowTotals windowTotals, int space, List<Fold> folds) {
+        return new ExternalSort(store, windowTotals.id(), space, folds);
     }
 
     /**
@@ -246,18 +246,20 @@ public final class WindowStore {
      * heap than an evaluation may, so that no reader can have seen them.
      */
     public Optional<OutgoingSiteTotals> copyOf(WindowId id, String site) {
-        return Optional.ofNullable(windowCache.find(id)).flatMap(board -> board.copyOf(site, heapBytes / 6));
+        return Optional.ofNullable(windowCache.find(id))
+                .flatMap(windowTotals -> windowTotals.copyOf(site, heapBytes / 6));
     }
 
     /** Syncs what it has learned. Empty if the copy is ahead of this hub's totals, and must be offered again later. */
     public Optional<News> learnFrom(WindowId id, String site, IncomingSiteTotals copy) {
         AtomicWrite changes = newWrite();
-        if (!(windowCache.find(id) instanceof WindowTotals board && board.learnFrom(site, copy, changes))) {
+        if (!(windowCache.find(id) instanceof WindowTotals windowTotals
+                && windowTotals.learnFrom(site, copy, changes))) {
             return Optional.empty();
         }
         changes.commit();
         store.sync();
-        windowCache.onChanged(board);
+        windowCache.onChanged(windowTotals);
         return Optional.of(new News(site, id.view(), Set.of(id.window()), false, Long.MAX_VALUE));
     }
 
@@ -286,10 +288,10 @@ public final class WindowStore {
                     .forEach(changes);
         }
         List<ViewReportApplier> views = List.copyOf(byView.values());
-        windowCache.leaveRoomFor(quota.bookmarkBytes()
+        windowCache.leaveRoomFor(quota.coverageMarkBytes()
                 + arrivals.stream().mapToLong(one -> one.frame().heapBytes()).sum());
         List<List<News>> news = workerPool.map(views, ViewReportApplier::apply);
-        windowCache.leaveRoomFor(quota.bookmarkBytes());
+        windowCache.leaveRoomFor(quota.coverageMarkBytes());
         budget.onGrown(views.stream().flatMap(view -> view.grown().stream()).toList(), copies);
         changes.commit();
         store.sync();
@@ -339,12 +341,12 @@ public final class WindowStore {
     }
 
     /** A window that only this site had goes too. */
-    private void removeSheet(WindowTotals board, String site) {
+    private void removeSiteTotals(WindowTotals windowTotals, String site) {
         AtomicWrite changes = newWrite();
-        board.remove(site, changes);
-        if (!board.hasSheets() && !windowCache.wasCleared(board.id())) {
-            budget.onDiscarded(board.id());
-            windowCache.discard(board.id(), Optional.empty(), changes);
+        windowTotals.remove(site, changes);
+        if (!windowTotals.hasSiteTotals() && !windowCache.wasCleared(windowTotals.id())) {
+            budget.onDiscarded(windowTotals.id());
+            windowCache.discard(windowTotals.id(), Optional.empty(), changes);
         }
         changes.commit();
     }
@@ -354,7 +356,7 @@ public final class WindowStore {
         windowCache.charges().forEach(charge -> quota.add(charge.site(), charge.usage()));
         coverageTracker
                 .values()
-                .forEach(bySite -> bySite.forEach((site, marks) -> quota.addBookmarks(site, marks.heapBytes())));
+                .forEach(bySite -> bySite.forEach((site, marks) -> quota.addCoverageMarks(site, marks.heapBytes())));
     }
 
     private void prune(long view, List<Series> needed, Consumer<Store.Change> changes) {

@@ -34,7 +34,7 @@ public final class WindowTotals {
         /** A {@link Posting}. */
         POSTING,
         /** A whole {@link SiteTotals}. These replace the entries so far, once they have grown long. */
-        SHEET,
+        SITE_TOTALS,
         /** A site's {@link Tail}, which has grown by a run. */
         TAIL,
         /** What an {@link IncomingSiteTotals} has taught. */
@@ -57,16 +57,16 @@ public final class WindowTotals {
     private final Shape shape;
     private final Keys keys = new Keys();
     private final Entries entries;
-    private final Map<String, SiteTotals> sheets = new TreeMap<>();
+    private final Map<String, SiteTotals> totalsBySite = new TreeMap<>();
 
     /** These are kept as the sites' totals change: thousands of windows are asked for them again and again. */
     private int pressed;
 
     private int withholding;
     private int open;
-    private long sheetBytes;
+    private long siteTotalsBytes;
     private long objectBytes;
-    private long sheetHeapBytes;
+    private long siteTotalsHeapBytes;
 
     WindowTotals(WindowId id, Shape shape) {
         this.id = id;
@@ -86,14 +86,14 @@ public final class WindowTotals {
         return keys;
     }
 
-    public @Nullable SiteTotals sheet(String site) {
-        return sheets.get(site);
+    public @Nullable SiteTotals siteTotals(String site) {
+        return totalsBySite.get(site);
     }
 
     /** Each group counts once for each site that has it. */
     public long groupsOfAllSites() {
-        return sheets.values().stream()
-                .mapToLong(sheet -> sheet.groups().size())
+        return totalsBySite.values().stream()
+                .mapToLong(siteTotals -> siteTotals.groups().size())
                 .sum();
     }
 
@@ -123,12 +123,12 @@ public final class WindowTotals {
     }
 
     long memoryBytes() {
-        return keys.memoryBytes() + sheetBytes;
+        return keys.memoryBytes() + siteTotalsBytes;
     }
 
     /** About what it takes of the heap at present. Its larger tables may have spilled. */
     long heapBytes() {
-        return EMPTY_BYTES + keys.heapBytes() + sheetHeapBytes;
+        return EMPTY_BYTES + keys.heapBytes() + siteTotalsHeapBytes;
     }
 
     /** The part of that which can never spill. */
@@ -141,8 +141,8 @@ public final class WindowTotals {
         return entries.bytes();
     }
 
-    boolean hasSheets() {
-        return !sheets.isEmpty();
+    boolean hasSiteTotals() {
+        return !totalsBySite.isEmpty();
     }
 
     void load(Store store) {
@@ -160,14 +160,14 @@ public final class WindowTotals {
         for (List<Update> wave : inWaves(updates)) {
             var recorded = new ArrayList<Update>();
             for (Update update : wave) {
-                SiteTotals sheet = sheets.get(update.site());
+                SiteTotals siteTotals = totalsBySite.get(update.site());
                 if (update.status() instanceof Status status && status.fresh()) {
                     recorded.add(update);
-                } else if (sheet == null || !sheet.follows(update.chain())) {
+                } else if (siteTotals == null || !siteTotals.follows(update.chain())) {
                     // Without the window's beginning in this chain, its increments would mean nothing.
                     continue;
-                } else if (sheet.tail().exists() || (overflows && beginsTail(sheet, update))) {
-                    tailBytes += extend(sheet.tail(), update, changes);
+                } else if (siteTotals.tail().exists() || (overflows && beginsTail(siteTotals, update))) {
+                    tailBytes += extend(siteTotals.tail(), update, changes);
                 } else {
                     recorded.add(update);
                 }
@@ -179,21 +179,21 @@ public final class WindowTotals {
 
     /** Whether its entries are far longer than the totals that they give. */
     boolean isLong() {
-        return entries.bytes() > 2 * (memoryBytes() + objectBytes) + 100_000L * sheets.size();
+        return entries.bytes() > 2 * (memoryBytes() + objectBytes) + 100_000L * totalsBySite.size();
     }
 
     /** Replaces the entries by the sites' totals, unless one site's are too large to write in one piece. */
-    void rewriteIfLong(long maxSheetBytes, Consumer<Store.Change> changes) {
-        if (isLong() && sheets.values().stream().allMatch(sheet -> sheet.fitsIn(maxSheetBytes))) {
+    void rewriteIfLong(long maxSiteTotalsBytes, Consumer<Store.Change> changes) {
+        if (isLong() && totalsBySite.values().stream().allMatch(siteTotals -> siteTotals.fitsIn(maxSiteTotalsBytes))) {
             rewrite(changes);
         }
     }
 
     /** Whether it goes into a tail that has begun, and does not end it. No answer can then change. */
     boolean onlyLengthensTail(Update update) {
-        return sheets.get(update.site()) instanceof SiteTotals sheet
-                && sheet.follows(update.chain())
-                && sheet.tail().exists()
+        return totalsBySite.get(update.site()) instanceof SiteTotals siteTotals
+                && siteTotals.follows(update.chain())
+                && siteTotals.tail().exists()
                 && update.status() instanceof Status status
                 && !status.fresh()
                 && status.withheld() != null;
@@ -208,7 +208,7 @@ public final class WindowTotals {
     }
 
     private List<Withheld> withheld() {
-        return sheets.values().stream()
+        return totalsBySite.values().stream()
                 .map(SiteTotals::withheld)
                 .filter(Objects::nonNull)
                 .toList();
@@ -216,15 +216,16 @@ public final class WindowTotals {
 
     /** Empty if the site has no totals here, or if they do not fit in that many bytes without their keys. */
     Optional<OutgoingSiteTotals> copyOf(String site, long mostBytes) {
-        return Optional.ofNullable(sheets.get(site))
-                .filter(sheet -> sheet.fitsIn(mostBytes))
-                .map(sheet -> new OutgoingSiteTotals(sheet, shape, keys));
+        return Optional.ofNullable(totalsBySite.get(site))
+                .filter(siteTotals -> siteTotals.fitsIn(mostBytes))
+                .map(siteTotals -> new OutgoingSiteTotals(siteTotals, shape, keys));
     }
 
     /** Returns false if the copy is about records that have yet to come here. */
     boolean learnFrom(String site, IncomingSiteTotals copy, Consumer<Store.Change> changes) {
         ByteWriter body = Kind.LESSON.body();
-        boolean learns = sheets.get(site) instanceof SiteTotals sheet && copy.writeLesson(sheet, shape, keys, body);
+        boolean learns = totalsBySite.get(site) instanceof SiteTotals siteTotals
+                && copy.writeLesson(siteTotals, shape, keys, body);
         if (learns) {
             enter(site, body, changes);
         }
@@ -233,8 +234,8 @@ public final class WindowTotals {
 
     /** Drops the site's totals. */
     void remove(String site, Consumer<Store.Change> changes) {
-        if (sheets.remove(site) instanceof SiteTotals sheet) {
-            count(sheet, -1);
+        if (totalsBySite.remove(site) instanceof SiteTotals siteTotals) {
+            count(siteTotals, -1);
             rewrite(changes);
             changes.accept(new Store.Delete(id.key(Run.TABLE).text(site).toArray()));
         }
@@ -255,10 +256,10 @@ public final class WindowTotals {
     }
 
     /** Large groups and replies go into the site's totals for as long as they can. A small group that is new here ends that. */
-    private boolean beginsTail(SiteTotals sheet, Update update) {
-        double small = Math.max(1, SMALL_SHARE * sheet.total(0));
-        return sheet.isComplete()
-                && sheet.caps() != null
+    private boolean beginsTail(SiteTotals siteTotals, Update update) {
+        double small = Math.max(1, SMALL_SHARE * siteTotals.total(0));
+        return siteTotals.isComplete()
+                && siteTotals.caps() != null
                 && update.blocks().stream()
                         .map(Partial::groups)
                         .anyMatch(groups -> IntStream.range(0, groups.size())
@@ -286,23 +287,23 @@ public final class WindowTotals {
         for (; !postings.isEmpty(); postings.removeIf(Posting::isWritten)) {
             entries.add(hands.map(postings, this::postNextPiece), changes);
         }
-        posted.forEach(sheet -> count(sheet, 1));
+        posted.forEach(siteTotals -> count(siteTotals, 1));
     }
 
     private Entry postNextPiece(Posting posting) {
-        SiteTotals sheet = requireNonNull(sheets.get(posting.site()));
+        SiteTotals siteTotals = requireNonNull(totalsBySite.get(posting.site()));
         ByteWriter body = Kind.POSTING.body();
-        posting.writeNextPiece(sheet, body);
+        posting.writeNextPiece(siteTotals, body);
         var entry = new Entry(posting.site(), body.toArray());
-        replayOn(sheet, new ByteReader(entry.body()));
+        replayOn(siteTotals, new ByteReader(entry.body()));
         return entry;
     }
 
     private void rewrite(Consumer<Store.Change> changes) {
         changes.accept(entries.clear());
-        sheets.forEach((site, sheet) -> {
-            ByteWriter body = Kind.SHEET.body();
-            sheet.write(body);
+        totalsBySite.forEach((site, siteTotals) -> {
+            ByteWriter body = Kind.SITE_TOTALS.body();
+            siteTotals.write(body);
             entries.add(List.of(new Entry(site, body.toArray())), changes);
         });
     }
@@ -314,37 +315,37 @@ public final class WindowTotals {
     }
 
     private void replay(String site, ByteReader body) {
-        SiteTotals sheet = takeOut(site);
-        replayOn(sheet, body);
-        count(sheet, 1);
+        SiteTotals siteTotals = takeOut(site);
+        replayOn(siteTotals, body);
+        count(siteTotals, 1);
     }
 
-    private void replayOn(SiteTotals sheet, ByteReader body) {
+    private void replayOn(SiteTotals siteTotals, ByteReader body) {
         switch (Kind.values()[body.below(Kind.values().length)]) {
-            case POSTING -> Posting.replay(body, sheet, shape, keys);
-            case SHEET -> sheet.read(body);
-            case TAIL -> sheet.readTail(body);
-            case LESSON -> IncomingSiteTotals.replayLesson(body, sheet, new SiteTotals(shape, id.window()), keys);
+            case POSTING -> Posting.replay(body, siteTotals, shape, keys);
+            case SITE_TOTALS -> siteTotals.read(body);
+            case TAIL -> siteTotals.readTail(body);
+            case LESSON -> IncomingSiteTotals.replayLesson(body, siteTotals, new SiteTotals(shape, id.window()), keys);
         }
     }
 
     /** A site's totals leave the window's accounts while they change, and are then counted in again. */
     private SiteTotals takeOut(String site) {
-        if (sheets.get(site) instanceof SiteTotals old) {
+        if (totalsBySite.get(site) instanceof SiteTotals old) {
             count(old, -1);
         }
-        return sheets.computeIfAbsent(site, _ -> new SiteTotals(shape, id.window()));
+        return totalsBySite.computeIfAbsent(site, _ -> new SiteTotals(shape, id.window()));
     }
 
-    private void count(SiteTotals sheet, int times) {
-        boolean isPressed = sheet.withheld() instanceof Withheld withheld
+    private void count(SiteTotals siteTotals, int times) {
+        boolean isPressed = siteTotals.withheld() instanceof Withheld withheld
                 && withheld.pressed()
-                && !sheet.tail().isWhole();
+                && !siteTotals.tail().isWhole();
         pressed += isPressed ? times : 0;
-        withholding += sheet.caps() != null ? times : 0;
-        open += sheet.isComplete() ? 0 : times;
-        sheetBytes += times * sheet.memoryBytes();
-        objectBytes += times * sheet.objectBytes();
-        sheetHeapBytes += times * sheet.heapBytes();
+        withholding += siteTotals.caps() != null ? times : 0;
+        open += siteTotals.isComplete() ? 0 : times;
+        siteTotalsBytes += times * siteTotals.memoryBytes();
+        objectBytes += times * siteTotals.objectBytes();
+        siteTotalsHeapBytes += times * siteTotals.heapBytes();
     }
 }

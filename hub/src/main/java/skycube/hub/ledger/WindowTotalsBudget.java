@@ -52,8 +52,9 @@ final class WindowTotalsBudget {
     }
 
     /** Whether withholding from it would save anything. Any thread may ask. */
-    boolean isWorthLimiting(WindowTotals board) {
-        return !full.contains(board.id()) && (hasManyGroups(board) || board.memoryBytes() > SMALL_BYTES);
+    boolean isWorthLimiting(WindowTotals windowTotals) {
+        return !full.contains(windowTotals.id())
+                && (hasManyGroups(windowTotals) || windowTotals.memoryBytes() > SMALL_BYTES);
     }
 
     /**
@@ -75,16 +76,18 @@ final class WindowTotalsBudget {
      * taken beyond all the room is not charged to the others, or it would fill every window until its tails have come.
      */
     private void limitGroups(List<WindowTotals> suspects, List<WindowTotals> all, ToIntFunction<WindowId> copies) {
-        long limit = capacity.boardKeys();
+        long limit = capacity.keysPerWindow();
         long held = all.stream()
                 .filter(this::hasManyGroups)
-                .mapToLong(board -> Math.min(board.keys().size(), limit) * copies.applyAsInt(board.id()))
+                .mapToLong(windowTotals ->
+                        Math.min(windowTotals.keys().size(), limit) * copies.applyAsInt(windowTotals.id()))
                 .sum();
-        for (WindowTotals board : suspects) {
-            long shared = board.isPressed() ? limit : CALM_FACTOR * limit;
-            long room = Math.min(limit, shared - Math.max(0, held - board.keys().size()));
-            if (hasManyGroups(board) && board.outgrows(room)) {
-                full.add(board.id());
+        for (WindowTotals windowTotals : suspects) {
+            long shared = windowTotals.isPressed() ? limit : CALM_FACTOR * limit;
+            long room = Math.min(
+                    limit, shared - Math.max(0, held - windowTotals.keys().size()));
+            if (hasManyGroups(windowTotals) && windowTotals.outgrows(room)) {
+                full.add(windowTotals.id());
             }
         }
     }
@@ -95,18 +98,19 @@ final class WindowTotalsBudget {
      */
     private void limitBytes(List<WindowTotals> suspects, List<WindowTotals> all) {
         long limit = Math.min(capacity.heapBytes() / 2, store.freeBytes() / DISK_DIVISOR);
-        Predicate<WindowTotals> counts = board -> board.isOpen() || board.memoryBytes() > limit / LARGE_DIVISOR;
+        Predicate<WindowTotals> counts =
+                windowTotals -> windowTotals.isOpen() || windowTotals.memoryBytes() > limit / LARGE_DIVISOR;
         LongSummaryStatistics held =
                 all.stream().filter(counts).mapToLong(WindowTotals::memoryBytes).summaryStatistics();
         if (held.getSum() > limit) {
             suspects.stream()
                     .filter(counts)
-                    .filter(board -> board.memoryBytes() > limit / held.getCount())
-                    .forEach(board -> full.add(board.id()));
+                    .filter(windowTotals -> windowTotals.memoryBytes() > limit / held.getCount())
+                    .forEach(windowTotals -> full.add(windowTotals.id()));
         }
     }
 
-    private boolean hasManyGroups(WindowTotals board) {
-        return board.keys().size() > capacity.boardKeys() / LARGE_DIVISOR;
+    private boolean hasManyGroups(WindowTotals windowTotals) {
+        return windowTotals.keys().size() > capacity.keysPerWindow() / LARGE_DIVISOR;
     }
 }

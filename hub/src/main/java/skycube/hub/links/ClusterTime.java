@@ -39,7 +39,7 @@ public final class ClusterTime {
     }
 
     private final Store store;
-    private final Collection<SiteReceiver> lines;
+    private final Collection<SiteReceiver> receivers;
     private long sealed;
     private long sealedAt;
     private long expiredBy;
@@ -47,10 +47,10 @@ public final class ClusterTime {
     private @Nullable Session toldOn;
     private long toldAt;
 
-    /** @param lines a live view of those of the sites that may be running */
-    ClusterTime(Store store, Collection<SiteReceiver> lines, Now start) {
+    /** @param receivers a live view of those of the sites that may be running */
+    ClusterTime(Store store, Collection<SiteReceiver> receivers, Now start) {
         this.store = store;
-        this.lines = lines;
+        this.receivers = receivers;
         if (store.get(KEY) instanceof byte[] stored) {
             var in = new ByteReader(stored);
             sealed = in.signed();
@@ -107,7 +107,7 @@ public final class ClusterTime {
         }
         long second = sorted.length > 1 ? sorted[sorted.length - 2] : Long.MIN_VALUE;
         long newest = sorted[sorted.length - 1];
-        return lines.size() == 1 || newest - 2 * TOLERANCE_MILLIS <= second
+        return receivers.size() == 1 || newest - 2 * TOLERANCE_MILLIS <= second
                 ? newest
                 : Math.max(second, Math.min(newest, now(now) + 2 * TOLERANCE_MILLIS));
     }
@@ -139,9 +139,9 @@ public final class ClusterTime {
 
     /** Moves {@link #sealed} on, and stores it ahead of whatever is deleted by it. */
     public void noteSeals(Now now) {
-        long[] seals = lines.stream()
-                .filter(line -> line.isSpeaking(now))
-                .mapToLong(line -> line.progress().sealedBefore())
+        long[] seals = receivers.stream()
+                .filter(receiver -> receiver.isSpeaking(now))
+                .mapToLong(receiver -> receiver.progress().sealedBefore())
                 .toArray();
         if (seals.length == 0) {
             return;
@@ -197,7 +197,9 @@ public final class ClusterTime {
 
     /** Whether just one of several sites has been heard, and it contradicts this machine's clock. */
     private boolean isOneAgainstThisClock(List<TimeOpinion> opinions, Now now) {
-        return lines.size() > 1 && opinions.size() == 1 && !opinions.getFirst().bearsOut(now.wall());
+        return receivers.size() > 1
+                && opinions.size() == 1
+                && !opinions.getFirst().bearsOut(now.wall());
     }
 
     private boolean peerAgreesWith(long time, Now now) {
@@ -217,12 +219,16 @@ public final class ClusterTime {
 
     /** Those of the sites that speak or, if fewer than two do, of all that have spoken. */
     private List<TimeOpinion> opinions(Now now) {
-        boolean twoSpeak =
-                lines.stream().filter(line -> line.isSpeaking(now)).limit(2).count() == 2;
-        return lines.stream()
-                .filter(line ->
-                        twoSpeak ? line.isSpeaking(now) : line.progress().sealedBefore() != Long.MIN_VALUE)
-                .map(line -> TimeOpinion.of(line, now))
+        boolean twoSpeak = receivers.stream()
+                        .filter(receiver -> receiver.isSpeaking(now))
+                        .limit(2)
+                        .count()
+                == 2;
+        return receivers.stream()
+                .filter(receiver -> twoSpeak
+                        ? receiver.isSpeaking(now)
+                        : receiver.progress().sealedBefore() != Long.MIN_VALUE)
+                .map(receiver -> TimeOpinion.of(receiver, now))
                 .toList();
     }
 

@@ -25,9 +25,9 @@ final class DecodeQueue {
         this.decoders = decoders;
     }
 
-    void addIfItHasFrames(SiteReceiver line) {
-        if (line.hasFrames() && !waiting.contains(line) && !inHand.contains(line)) {
-            waiting.add(line);
+    void addIfItHasFrames(SiteReceiver receiver) {
+        if (receiver.hasFrames() && !waiting.contains(receiver) && !inHand.contains(receiver)) {
+            waiting.add(receiver);
         }
     }
 
@@ -39,37 +39,38 @@ final class DecodeQueue {
     boolean hasWork() {
         return (!waiting.isEmpty() && (room() > 0 || waiting.stream().anyMatch(DecodeQueue::hasSmallBatch)))
                 || inHand.stream()
-                        .anyMatch(line ->
-                                !line.hasFrames() || line.decoding(decoders).isDone());
+                        .anyMatch(receiver -> !receiver.hasFrames()
+                                || receiver.decoding(decoders).isDone());
     }
 
-    /** Takes out the lines whose next batch is decoded. The caller adds them again once it has taken those frames. */
+    /** Takes out the receivers whose next batch is decoded. The caller adds them again once it has taken those frames. */
     List<SiteReceiver> takeDecoded() {
         beginSome();
-        List<SiteReceiver> decoded =
-                inHand.stream().filter(line -> line.decoding(decoders).isDone()).toList();
+        List<SiteReceiver> decoded = inHand.stream()
+                .filter(receiver -> receiver.decoding(decoders).isDone())
+                .toList();
         inHand.removeAll(decoded);
         return decoded;
     }
 
     private void beginSome() {
-        waiting.removeIf(line -> !line.hasFrames());
-        inHand.removeIf(line -> !line.hasFrames());
+        waiting.removeIf(receiver -> !receiver.hasFrames());
+        inHand.removeIf(receiver -> !receiver.hasFrames());
         long room = room();
         long begunBytes = 0;
-        for (var lines = waiting.iterator(); lines.hasNext() && begunBytes < BYTES_IN_TURN; ) {
-            SiteReceiver line = lines.next();
-            if (begunBytes < room || hasSmallBatch(line)) {
-                lines.remove();
-                inHand.add(line);
-                begunBytes += line.nextBatchBytes();
+        for (var receivers = waiting.iterator(); receivers.hasNext() && begunBytes < BYTES_IN_TURN; ) {
+            SiteReceiver receiver = receivers.next();
+            if (begunBytes < room || hasSmallBatch(receiver)) {
+                receivers.remove();
+                inHand.add(receiver);
+                begunBytes += receiver.nextBatchBytes();
             }
         }
     }
 
     /** It does not wait for large ones to leave room. Each site has only one in hand. */
-    private static boolean hasSmallBatch(SiteReceiver line) {
-        return line.hasFrames() && line.nextBatchBytes() <= FrameInbox.SMALL_BYTES;
+    private static boolean hasSmallBatch(SiteReceiver receiver) {
+        return receiver.hasFrames() && receiver.nextBatchBytes() <= FrameInbox.SMALL_BYTES;
     }
 
     private long room() {

@@ -33,19 +33,19 @@ final class FrameInbox {
     /** A site leaves far less unacknowledged. Each frame counts for a kilobyte more than its length. */
     private static final long MAX_BYTES = 32 << 20;
 
-    record Waiting(EncodedFrame facts, long since) {
+    record Waiting(EncodedFrame encoded, long since) {
         long bytes() {
-            return facts.frame().length + 1_000L;
+            return encoded.frame().length + 1_000L;
         }
 
         /** The frame was built at this time, or earlier by as long as it took to cross. */
         long builtBy() {
-            return since - 1_000L * facts.waitedSeconds();
+            return since - 1_000L * encoded.waitedSeconds();
         }
 
         /** It was built no earlier than this. One that overtook the hub's time on a new connection has met no queue. */
         long builtSince() {
-            return facts.builtSince() <= Now.LONG_AGO ? builtBy() : Math.min(facts.builtSince(), builtBy());
+            return encoded.builtSince() <= Now.LONG_AGO ? builtBy() : Math.min(encoded.builtSince(), builtBy());
         }
     }
 
@@ -79,7 +79,7 @@ final class FrameInbox {
 
     int nextBatchBytes() {
         return nextBatch().stream()
-                .mapToInt(frame -> frame.facts.frame().length)
+                .mapToInt(frame -> frame.encoded.frame().length)
                 .sum();
     }
 
@@ -114,7 +114,7 @@ final class FrameInbox {
         var batch = new ArrayList<Waiting>();
         long batchBytes = 0;
         for (Waiting frame : frames) {
-            batchBytes += frame.facts.frame().length;
+            batchBytes += frame.encoded.frame().length;
             if (!batch.isEmpty() && (batchBytes > SMALL_BYTES || batch.size() == MOST_IN_BATCH)) {
                 break;
             }
@@ -135,7 +135,7 @@ final class FrameInbox {
     private static List<Decoded> decode(Queue<Waiting> left, FrameCodec.Decoder decoder) {
         var batch = new ArrayList<Decoded>();
         for (long work = 0; work < BATCH_WORK_BYTES && left.poll() instanceof Waiting next; ) {
-            Frame frame = decoder.decode(next.facts.frame());
+            Frame frame = decoder.decode(next.encoded.frame());
             batch.add(new Decoded(next, frame));
             work += Math.min(BATCH_WORK_BYTES, FrameLimit.bytesOf(frame)) + frame.heapBytes();
         }

@@ -75,7 +75,7 @@ public final class FrameIntake {
                 && receiver.mayRelay(frame, now)) {
             peer.offer(new Relayed(site, frame.datedFor(relay)), frame.frame().length, now);
         }
-        receiver.onFacts(frame, isRelayed, windowStore.knownLog(site).position(), arrivedAt, now);
+        receiver.onFrame(frame, isRelayed, windowStore.knownLog(site).position(), arrivedAt, now);
         withFrames.addIfItHasFrames(receiver);
         return Optional.empty();
     }

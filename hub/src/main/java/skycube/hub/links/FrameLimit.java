@@ -16,20 +16,20 @@ import skycube.wire.Report;
 
 /**
  * Bounds the time and the disk that applying one frame takes, counted in bytes copied. The codec bounds only what a frame decodes to, but a block
- * is copied into each window that it names, and each window may need a new board. The window store holds only a part of that at a time.
+ * is copied into each window that it names, and each window may need new totals. The window store holds only a part of that at a time.
  * The limit is as much as the whole heap, if the disk has room for that. It is far above a sound site's frames.
  */
 final class FrameLimit {
     private static final long REPORT_BYTES = 1_000;
-    /** For its bookmarks and meters, and its part of the commit. */
+    /** For its coverage marks and meters, and its part of the commit. */
     private static final long VIEW_BYTES = 8_000;
 
-    private static final long BOARD_BYTES = 4_000;
+    private static final long WINDOW_BYTES = 4_000;
     private static final long HISTOGRAM_BYTES = 500;
     private static final long CELL_BYTES = 8;
     private static final long TOTAL_BYTES = 4;
 
-    /** Comparing a series with one of the site's bookmarks takes as long as copying this much. */
+    /** Comparing a series with one of the site's coverage marks takes as long as copying this much. */
     private static final long COMPARISON_BYTES = 20;
 
     /** Hundreds of queries can share a view, each with its own windows, and must not make its reports too costly to take. */
@@ -75,7 +75,7 @@ final class FrameLimit {
         return (freeBytes - Math.min(freeBytes / 2, MERGE_BYTES)) / DISK_DIVISOR;
     }
 
-    /** A report that names other series than the one before it may add as many bookmarks. */
+    /** A report that names other series than the one before it may add as many coverage marks. */
     private long comparisonsOf(String site, Frame frame) {
         var lastSeries = new HashMap<Long, List<Series>>();
         var addedSeries = new HashMap<Long, Long>();
@@ -84,7 +84,7 @@ final class FrameLimit {
             boolean isSame = report.series().equals(lastSeries.put(report.view(), report.series()));
             long added = addedSeries.merge(
                     report.view(), isSame ? 0L : report.series().size(), Long::sum);
-            comparisons += (windowStore.bookmarkedSeries(site, report.view()) + added)
+            comparisons += (windowStore.markedSeries(site, report.view()) + added)
                     * (Math.min(report.series().size(), MAX_COUNTED_SERIES) + 1);
         }
         return comparisons;
@@ -106,7 +106,7 @@ final class FrameLimit {
                 totalsBytesOf(report),
                 REPORT_BYTES
                         + windows
-                                * (BOARD_BYTES
+                                * (WINDOW_BYTES
                                         + HISTOGRAM_BYTES * report.shape().distributions()));
     }
 

@@ -48,12 +48,12 @@ final class FrameValidator {
     private FrameValidator() {}
 
     /** Checks all but the coded frame. */
-    static void check(EncodedFrame facts) {
-        Progress progress = facts.progress();
-        require(facts.chain().term() >= 0 && facts.number() >= 0, "a chain or number");
+    static void check(EncodedFrame encoded) {
+        Progress progress = encoded.progress();
+        require(encoded.chain().term() >= 0 && encoded.number() >= 0, "a chain or number");
         require(areInRange(progress.position(), progress.sealedBefore(), progress.clock()), "a position or time");
         require(areInRange(progress.kilobytesPerSecond(), progress.backlogKilobytes()), "a rate or backlog");
-        for (Epoch epoch : facts.origin().map(origin -> origin.log().epochs()).orElse(List.of())) {
+        for (Epoch epoch : encoded.origin().map(origin -> origin.log().epochs()).orElse(List.of())) {
             require(areInRange(epoch.afterPosition(), epoch.sealedBefore(), epoch.startMillis()), "an epoch");
         }
     }

@@ -36,18 +36,19 @@ final class LastHeard {
     }
 
     /** It does not sync, because the next frame's commit does. */
-    void save(Collection<SiteReceiver> lines, Now now) {
+    void save(Collection<SiteReceiver> receivers, Now now) {
         if (now.since(savedAt) < SAVE_MILLIS) {
             return;
         }
         long since = now.since(savedAt);
         savedAt = now.elapsed();
-        List<Store.Change> heard = lines.stream()
-                .filter(line -> line.isSpeaking(now) && line.recency().silentMillis(now) <= since)
-                .<Store.Change>map(line -> new Store.Put(
-                        key(line.site().name()),
+        List<Store.Change> heard = receivers.stream()
+                .filter(receiver ->
+                        receiver.isSpeaking(now) && receiver.recency().silentMillis(now) <= since)
+                .<Store.Change>map(receiver -> new Store.Put(
+                        key(receiver.site().name()),
                         new ByteWriter()
-                                .signed(now.wall() - line.recency().cutAgeMillis(now))
+                                .signed(now.wall() - receiver.recency().cutAgeMillis(now))
                                 .toArray()))
                 .toList();
         if (!heard.isEmpty()) {

@@ -73,13 +73,13 @@ final class LogExchange {
         }
         var logs = new ArrayList<LogHeard>();
         var positions = new ArrayList<PositionHeard>();
-        for (SiteReceiver line : isNewSession ? all : active) {
-            String site = line.site().name();
+        for (SiteReceiver receiver : isNewSession ? all : active) {
+            String site = receiver.site().name();
             KnownLog known = windowStore.knownLog(site);
             KnownLog last = told.put(site, known);
             if (last == null || !last.at(known.position()).equals(known)) {
                 logs.add(new LogHeard(site, known.history(), known.position(), known.lossEpoch()));
-            } else if (known.position() > last.position() && !line.isRelayed()) {
+            } else if (known.position() > last.position() && !receiver.isRelayed()) {
                 positions.add(new PositionHeard(site, known.position()));
             }
         }
@@ -130,12 +130,12 @@ final class LogExchange {
         return !changes.isEmpty();
     }
 
-    private void apply(SiteReceiver line, List<Store.Change> changes) {
-        String site = line.site().name();
+    private void apply(SiteReceiver receiver, List<Store.Change> changes) {
+        String site = receiver.site().name();
         KnownLog own = windowStore.knownLog(site);
-        PeerLog before = line.peerLog();
-        PeerLog next = before.updated(said.getOrDefault(site, KnownLog.NONE), own, line.site());
-        line.onPeerLog(next, own);
+        PeerLog before = receiver.peerLog();
+        PeerLog next = before.updated(said.getOrDefault(site, KnownLog.NONE), own, receiver.site());
+        receiver.onPeerLog(next, own);
         if (next.isUnresolved() && !before.isUnresolved()) {
             LOG.error(
                     "The hubs have counted different histories of the log of {}, so their final answers with that site"

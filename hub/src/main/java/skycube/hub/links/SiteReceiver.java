@@ -221,53 +221,54 @@ public final class SiteReceiver {
         return orders;
     }
 
-    boolean mayRelay(EncodedFrame facts, Now now) {
-        return facts.frame().length <= MAX_RELAYED_BYTES
-                && (facts.origin().isPresent() ? firstFrameRelays : relays).admits(now);
+    boolean mayRelay(EncodedFrame encoded, Now now) {
+        return encoded.frame().length <= MAX_RELAYED_BYTES
+                && (encoded.origin().isPresent() ? firstFrameRelays : relays).admits(now);
     }
 
     /**
-     * Returns why the frame's chain must not be followed, if its facts cannot be merged with those of the window store.
+     * Returns why the frame's chain must not be followed, if its totals cannot be merged with those of the window store.
      *
      * @param excess see {@link WindowStore#excessOf}
      */
-    Optional<String> refuse(EncodedFrame facts, Schema schema, KnownLog known, Optional<String> excess, Now now) {
-        if (facts.origin().isPresent()) {
-            Optional<Refusal> found = check.check(facts, schema, known, excess, now);
-            if (found.isPresent() && facts.chain().equals(chain)) {
+    Optional<String> refuse(EncodedFrame encoded, Schema schema, KnownLog known, Optional<String> excess, Now now) {
+        if (encoded.origin().isPresent()) {
+            Optional<Refusal> found = check.check(encoded, schema, known, excess, now);
+            if (found.isPresent() && encoded.chain().equals(chain)) {
                 dropChain(); // Another history of the log has given out the same term.
             }
             check.setRefusal(found);
         }
         return check.refusal()
-                .filter(last -> last.chain().equals(facts.chain()))
+                .filter(last -> last.chain().equals(encoded.chain()))
                 .map(Refusal::reason);
     }
 
     /** @param knownPosition the furthest that any chain of this site has reported; one before it is a deposed leader's */
-    void onFacts(EncodedFrame facts, boolean isRelayed, long knownPosition, long arrivedAt, Now now) {
-        int age = facts.chain().compareTo(chain);
+    void onFrame(EncodedFrame encoded, boolean isRelayed, long knownPosition, long arrivedAt, Now now) {
+        int age = encoded.chain().compareTo(chain);
         if ((age < 0 && now.since(appliedAt) < QUIET_MILLIS)
-                || (age != 0 && facts.number() == 0 && !newChains.admits(now))) {
+                || (age != 0 && encoded.number() == 0 && !newChains.admits(now))) {
             return;
         }
         relayed = isRelayed;
         recency.onHeard(now);
-        if (age != 0 && facts.number() == 0 && facts.progress().position() >= knownPosition) {
-            if (!chain.equals(Chain.NONE) && facts.chain().term() != chain.term()) {
+        if (age != 0 && encoded.number() == 0 && encoded.progress().position() >= knownPosition) {
+            if (!chain.equals(Chain.NONE) && encoded.chain().term() != chain.term()) {
                 leaderChangedAt = now.elapsed();
             }
-            begin(facts.chain());
-            firstFrame = new EncodedFrame(chain, 0, facts.role(), facts.progress(), facts.origin(), new byte[0]);
+            begin(encoded.chain());
+            firstFrame = new EncodedFrame(chain, 0, encoded.role(), encoded.progress(), encoded.origin(), new byte[0]);
             chainBeganAt = now.elapsed();
         }
-        if (!facts.chain().equals(chain) || decoder == null) {
-            replies.add(facts.number() == 0 || age == 0 ? new Lost(facts.chain()) : new Ack(facts.chain(), 0, true));
-        } else if (facts.number() == received && facts.frame().length > 0) {
-            lead(!isRelayed && facts.role() != Role.FOLLOW);
-            enqueue(new Waiting(facts, arrivedAt));
+        if (!encoded.chain().equals(chain) || decoder == null) {
+            replies.add(
+                    encoded.number() == 0 || age == 0 ? new Lost(encoded.chain()) : new Ack(encoded.chain(), 0, true));
+        } else if (encoded.number() == received && encoded.frame().length > 0) {
+            lead(!isRelayed && encoded.role() != Role.FOLLOW);
+            enqueue(new Waiting(encoded, arrivedAt));
         } else if (inbox.isEmpty()) {
-            replies.add(new Ack(chain, applied, facts.number() > received));
+            replies.add(new Ack(chain, applied, encoded.number() > received));
         }
     }
 
@@ -295,7 +296,7 @@ public final class SiteReceiver {
             List<Decoded> batch = inbox.takeDecoded().stream()
                     .map(one -> new Decoded(
                             one.of(),
-                            FrameValidator.check(one.frame(), one.of().facts().progress(), views)))
+                            FrameValidator.check(one.frame(), one.of().encoded().progress(), views)))
                     .toList();
             limit.check(
                     site.name(),
@@ -319,18 +320,18 @@ public final class SiteReceiver {
     }
 
     private WindowStore.Arrival take(Waiting next, Frame frame, Now now) {
-        EncodedFrame facts = next.facts();
+        EncodedFrame encoded = next.encoded();
         recency.onApplied(next);
-        traffic.onFrame(frame, progress(), facts.frame().length, now);
+        traffic.onFrame(frame, progress(), encoded.frame().length, now);
         appliedAt = now.elapsed();
         applied++;
         check.setRefusal(Optional.empty());
         return new WindowStore.Arrival(
                 site.name(),
                 chain,
-                facts.number(),
+                encoded.number(),
                 progress(),
-                facts.origin().map(Origin::log),
+                encoded.origin().map(Origin::log),
                 recency.cutTimes()::lastAt,
                 frame);
     }
@@ -342,7 +343,7 @@ public final class SiteReceiver {
     void acknowledge(Now now) {
         for (Waiting frame : unacknowledged.reversed()) {
             waitedMillis = now.since(frame.since());
-            replies.addFirst(new Ack(frame.facts().chain(), frame.facts().number() + 1, false, waitedMillis));
+            replies.addFirst(new Ack(frame.encoded().chain(), frame.encoded().number() + 1, false, waitedMillis));
         }
         unacknowledged = List.of();
     }

@@ -137,7 +137,7 @@ public final class SiteRecency {
         timeBeforeLastFrame = progress.sealedBefore() == Long.MIN_VALUE
                 ? Long.MAX_VALUE
                 : Math.max(progress.sealedBefore(), progress.clock()) + frame.builtBy() - progressBuiltBy;
-        progress = frame.facts().progress();
+        progress = frame.encoded().progress();
         progressBuiltBy = frame.builtBy();
         progressBuiltSince = frame.builtSince();
         hasFreshNews |= progressBuiltBy >= wokeAt - FRESH_MILLIS;

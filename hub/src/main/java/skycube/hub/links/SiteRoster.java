@@ -119,7 +119,7 @@ public final class SiteRoster {
     /** Forgets how far the site has reported, and makes it begin a new chain if it reports again. */
     public void forgetReports(String site) {
         get(site).dropChain();
-        windowStore.dropBookmarks(site);
+        windowStore.dropCoverageMarks(site);
     }
 
     /** Whether this hub has ever taken a frame of that site, so that an answer may have shown it. */

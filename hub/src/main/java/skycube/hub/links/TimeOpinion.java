@@ -21,12 +21,12 @@ record TimeOpinion(long sealed, long clock, long earlier, long doubt) {
     private static final long USUAL_SEAL_LAG_MILLIS = 10_000;
 
     /** The site must have reported. */
-    static TimeOpinion of(SiteReceiver line, Now now) {
+    static TimeOpinion of(SiteReceiver receiver, Now now) {
         return new TimeOpinion(
-                line.progress().sealedBefore() + line.recency().progressAge(now),
-                line.progress().clock() + line.recency().progressAge(now),
-                line.recency().earlierOpinionOfTime(now),
-                line.recency().progressDoubtMillis());
+                receiver.progress().sealedBefore() + receiver.recency().progressAge(now),
+                receiver.progress().clock() + receiver.recency().progressAge(now),
+                receiver.recency().earlierOpinionOfTime(now),
+                receiver.recency().progressDoubtMillis());
     }
 
     /** A leap ahead counts only once a second frame repeats it. */

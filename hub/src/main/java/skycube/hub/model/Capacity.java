@@ -3,29 +3,29 @@ package skycube.hub.model;
 /**
  * What a hub can take, whatever the links can carry.
  *
- * @param boardKeys how many groups one window of a view may have before the rest must lie on disk
+ * @param keysPerWindow how many groups one window of a view may have before the rest must lie on disk
  * @param backlogBytesPerSecond from all sites together
  * @param heapBytes what the windows' totals, and the answers that are made from them, have their shares of
  */
-public record Capacity(int boardKeys, long backlogBytesPerSecond, long heapBytes) {
+public record Capacity(int keysPerWindow, long backlogBytesPerSecond, long heapBytes) {
     /** A window of three sites' floods, which takes 600 MB; and new names at a rate that keeps a core and a half busy. */
     public static final Capacity USUAL = new Capacity(6_000_000, 2_000_000);
 
     /** With a heap of any size. */
-    public Capacity(int boardKeys, long backlogBytesPerSecond) {
-        this(boardKeys, backlogBytesPerSecond, Long.MAX_VALUE);
+    public Capacity(int keysPerWindow, long backlogBytesPerSecond) {
+        this(keysPerWindow, backlogBytesPerSecond, Long.MAX_VALUE);
     }
 
     /**
      * The pace for open windows, whose groups all stay in memory. A second's worth of new names, at 8 bytes each, is a
-     * sixteenth of {@link #boardKeys}, so a window grows little between being full and the sites' hearing of it.
+     * sixteenth of {@link #keysPerWindow}, so a window grows little between being full and the sites' hearing of it.
      */
     public long openBytesPerSecond() {
-        return Math.min(backlogBytesPerSecond, boardKeys / 2);
+        return Math.min(backlogBytesPerSecond, keysPerWindow / 2);
     }
 
     /** A group takes some 100 bytes in its window's totals, and several times that in the answers that are made from it. */
     public Capacity within(long heap) {
-        return new Capacity((int) Math.min(boardKeys, heap / 1_000), backlogBytesPerSecond, heap);
+        return new Capacity((int) Math.min(keysPerWindow, heap / 1_000), backlogBytesPerSecond, heap);
     }
 }

@@ -24,7 +24,7 @@ public interface Store {
         return false;
     }
 
-    /** The room that is left on its disk, to which large boards spill too. */
+    /** The room that is left on its disk, to which large windows spill too. */
     default long freeBytes() {
         return Long.MAX_VALUE;
     }

@@ -37,25 +37,26 @@ final class EvaluationBudgetTest {
             new SharedPlan(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
     private final WindowStore windowStore = new WindowStore(new MemoryStore(), WorkerPool.NONE, CAPACITY, NOW);
     private final EvaluationBudget budget = new EvaluationBudget(CAPACITY);
-    private final List<PendingAnswer> questions = IntStream.range(0, 80)
+    private final List<PendingAnswer> pendingAnswers = IntStream.range(0, 80)
             .mapToObj(n -> new Span(5_000L * n, 5_000L * (n + 1)))
-            .map(window -> sharedPlan.questions().computeIfAbsent(window, _ -> new PendingAnswer(sharedPlan, window)))
+            .map(window ->
+                    sharedPlan.pendingAnswers().computeIfAbsent(window, _ -> new PendingAnswer(sharedPlan, window)))
             .toList();
 
     @Test
     void onlyAFewOfThemAreEvaluatedAtOnce() {
-        long begun = questions.stream()
-                .filter(question -> budget.reserve(question, report(question)))
+        long begun = pendingAnswers.stream()
+                .filter(pending -> budget.reserve(pending, report(pending)))
                 .count();
 
         assertThat(begun).isBetween(1L, 5L);
     }
 
     @Test
-    void answersDoNotKeepTheNamesOfBoardsThatHaveLeftMemory() {
-        questions.forEach(this::show);
+    void answersDoNotKeepTheNamesOfWindowsThatHaveLeftMemory() {
+        pendingAnswers.forEach(this::show);
         budget.trim(List.of(sharedPlan), windowStore, NOW);
-        assertThat(shown()).as("while their boards have the same names").isEqualTo(questions.size());
+        assertThat(shown()).as("while their windows have the same names").isEqualTo(pendingAnswers.size());
 
         windowStore.tidy(_ -> true, _ -> List.of(), (_, _) -> false, 0, new Now(15_000, 0));
         budget.trim(List.of(sharedPlan), windowStore, NOW);
@@ -66,40 +67,40 @@ final class EvaluationBudgetTest {
     @Test
     void asksThatThereIsNoRoomForAreMadeAgainLater() {
         List<Name> names = Collections.nCopies(NAMES, new Name(new byte[NAME_BYTES]));
-        for (PendingAnswer question : questions) {
-            show(question);
-            var ask = new Ask(1, question.window(), false, List.of(), names, List.of());
-            question.want(Map.of("fra", ask), Haste.NONE, NOW);
+        for (PendingAnswer pending : pendingAnswers) {
+            show(pending);
+            var ask = new Ask(1, pending.window(), false, List.of(), names, List.of());
+            pending.want(Map.of("fra", ask), Haste.NONE, NOW);
         }
 
         budget.trim(List.of(sharedPlan), windowStore, NOW);
 
-        long asking = questions.stream()
+        long asking = pendingAnswers.stream()
                 .filter(one -> !one.wants().bySite().isEmpty())
                 .count();
         assertThat(asking * NAMES * NAME_BYTES).isBetween(1L, CAPACITY.heapBytes() / 4);
-        assertThat(questions).allMatch(one -> !one.wants().bySite().isEmpty() || one.isDue(new Now(5_000, 0)));
+        assertThat(pendingAnswers).allMatch(one -> !one.wants().bySite().isEmpty() || one.isDue(new Now(5_000, 0)));
     }
 
     private long shown() {
-        return questions.stream().filter(one -> one.current().isPresent()).count();
+        return pendingAnswers.stream().filter(one -> one.current().isPresent()).count();
     }
 
-    private WindowTotals report(PendingAnswer question) {
+    private WindowTotals report(PendingAnswer pending) {
         windowStore.commit(
-                List.of(SealedWindows.of(sharedPlan, question.window(), NAMES, "x".repeat(NAME_BYTES))), _ -> 1);
-        return windowStore.board(question.board());
+                List.of(SealedWindows.of(sharedPlan, pending.window(), NAMES, "x".repeat(NAME_BYTES))), _ -> 1);
+        return windowStore.totalsOf(pending.windowId());
     }
 
-    private void show(PendingAnswer question) {
-        WindowTotals board = report(question);
-        var witness = windowStore.witness(new Place("fra", "europe"), question.board(), board);
+    private void show(PendingAnswer pending) {
+        WindowTotals windowTotals = report(pending);
+        var contribution = windowStore.contribution(new Place("fra", "europe"), pending.windowId(), windowTotals);
         var roll = new Evaluation.Roll(
-                1, witness.stream().toList(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of());
-        question.onEvaluating();
-        Shown shown = Evaluation.gather(question, Schema.CDN, board, roll, false)
+                1, contribution.stream().toList(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of());
+        pending.onEvaluating();
+        Shown shown = Evaluation.gather(pending, Schema.CDN, windowTotals, roll, false)
                 .conclude()
                 .shown();
-        question.onEvaluated(shown, roll, Blur.NONE, false, 0, NOW);
+        pending.onEvaluated(shown, roll, Blur.NONE, false, 0, NOW);
     }
 }

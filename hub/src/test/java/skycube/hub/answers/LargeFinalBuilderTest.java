@@ -48,7 +48,7 @@ import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
-/** Final answers that are merged from a board and its tails, against a plain map of the records. */
+/** Final answers that are merged from a window's totals and tails, against a plain map of the records. */
 final class LargeFinalBuilderTest {
     private static final Plan PLAN = Plan.compile(
             Schema.CDN, "SELECT domain, count(*), sum(bytes), min(bytes), max(bytes) FROM requests GROUP BY domain");
@@ -66,8 +66,8 @@ final class LargeFinalBuilderTest {
     private final Finals finals = new Finals(store);
     private final SharedPlan sharedPlan =
             new SharedPlan(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
-    private final PendingAnswer question =
-            sharedPlan.questions().computeIfAbsent(WINDOW, window -> new PendingAnswer(sharedPlan, window));
+    private final PendingAnswer pending =
+            sharedPlan.pendingAnswers().computeIfAbsent(WINDOW, window -> new PendingAnswer(sharedPlan, window));
     private final List<PendingAnswer> finished = new ArrayList<>();
     private boolean isDisputed;
     private SteppedWorkerPool workerPool;
@@ -94,7 +94,7 @@ final class LargeFinalBuilderTest {
 
         assemble("fra", "gru", "syd");
 
-        assertThat(finished).containsExactly(question);
+        assertThat(finished).containsExactly(pending);
         assertAnswerIsOf(List.of(head, everyGroup, some, exactSite, otherHead, otherTail));
     }
 
@@ -113,7 +113,7 @@ final class LargeFinalBuilderTest {
                 "domain, region ORDER BY region DESC, sum(bytes)"
             })
     void anyPlanGivesFromTailsWhatItGivesFromMemory(String rest) {
-        PendingAnswer asked = questionOf(rest);
+        PendingAnswer asked = pendingOf(rest);
         Plan plan = asked.sharedPlan().plan();
         List<Hit> head = hits(10);
         List<Hit> tail = hits(67_000);
@@ -124,13 +124,14 @@ final class LargeFinalBuilderTest {
                 .toList();
         send("fra", OLD, head, tail, huge);
         send("gru", OLD, head, some, huge);
-        largeFinalBuilder.consider(asked, windowStore.board(asked.board()), roll("fra", "gru"));
+        largeFinalBuilder.consider(asked, windowStore.totalsOf(asked.windowId()), roll("fra", "gru"));
         workerPool.finish();
         Rows merged = finals.get(plan, WINDOW, List.of()).orElseThrow().rows();
 
         send("fra", NEW, Stream.of(head, tail, huge).flatMap(List::stream).toList());
         send("gru", NEW, Stream.of(head, some, huge).flatMap(List::stream).toList());
-        Rows whole = Evaluation.gather(asked, Schema.CDN, windowStore.board(asked.board()), roll("fra", "gru"), true)
+        Rows whole = Evaluation.gather(
+                        asked, Schema.CDN, windowStore.totalsOf(asked.windowId()), roll("fra", "gru"), true)
                 .conclude()
                 .result();
 
@@ -156,11 +157,11 @@ final class LargeFinalBuilderTest {
         send("fra", OLD, hits);
 
         Evaluation.Conclusion conclusion = Evaluation.gather(
-                        question, Schema.CDN, windowStore.board(question.board()), roll("fra"), true)
+                        pending, Schema.CDN, windowStore.totalsOf(pending.windowId()), roll("fra"), true)
                 .conclude();
         assertThat(conclusion.encoded()).isEmpty();
         assertThat(conclusion.awaitsStoring()).isTrue();
-        largeFinalBuilder.store(question, conclusion.result(), roll("fra"));
+        largeFinalBuilder.store(pending, conclusion.result(), roll("fra"));
         workerPool.finish();
 
         assertAnswerIsOf(List.of(hits));
@@ -168,7 +169,7 @@ final class LargeFinalBuilderTest {
     }
 
     @Test
-    void largeSumsAreExactOnTheBoardInTailsAndAcrossSites() {
+    void largeSumsAreExactOnTheWindowInTailsAndAcrossSites() {
         List<Hit> three = Collections.nCopies(3, new Hit("a", (1L << 62) + 1));
         List<Hit> tail = Stream.concat(three.stream(), hits(600).stream()).toList();
         send("fra", OLD, three, tail, three.subList(0, 1));
@@ -199,7 +200,7 @@ final class LargeFinalBuilderTest {
     }
 
     @Test
-    void aSiteThatStartsOverCountsNeitherItsOldSheetNorItsOldTailAgain() {
+    void aSiteThatStartsOverCountsNeitherItsOldSiteTotalsNorItsOldTailAgain() {
         List<Hit> first = hits(100);
         List<Hit> second = hits(900);
         List<Hit> third = hits(600);
@@ -243,16 +244,16 @@ final class LargeFinalBuilderTest {
     @ParameterizedTest(name = "after {0} steps")
     @ValueSource(ints = {1, 2})
     void aMergeThatSortsOnDiskIsRightAfterAKillAtAnyStepThatLeftItsRunsAndPartsBehind(int steps) {
-        PendingAnswer sorted = questionOf("domain ORDER BY sum(bytes) DESC");
+        PendingAnswer sorted = pendingOf("domain ORDER BY sum(bytes) DESC");
         send("fra", OLD, hits(10), longHits(2_500));
-        largeFinalBuilder.consider(sorted, windowStore.board(sorted.board()), roll("fra"));
+        largeFinalBuilder.consider(sorted, windowStore.totalsOf(sorted.windowId()), roll("fra"));
         IntStream.range(0, steps).forEach(_ -> workerPool.step());
         assertThat(finished).isEmpty();
         store.sync();
 
         start();
-        PendingAnswer anew = questionOf("domain ORDER BY sum(bytes) DESC");
-        largeFinalBuilder.consider(anew, windowStore.board(anew.board()), roll("fra"));
+        PendingAnswer anew = pendingOf("domain ORDER BY sum(bytes) DESC");
+        largeFinalBuilder.consider(anew, windowStore.totalsOf(anew.windowId()), roll("fra"));
         workerPool.finish();
 
         assertThat(finalRowsOf(anew))
@@ -262,12 +263,12 @@ final class LargeFinalBuilderTest {
     }
 
     @Test
-    void twoPlansOfOneBoardAreMergedSideBySideAndAThirdFollowsWithoutBeingEvaluatedAgain() {
-        PendingAnswer rising = questionOf("domain ORDER BY sum(bytes)");
-        PendingAnswer falling = questionOf("domain HAVING count(*) > 1 ORDER BY sum(bytes) DESC");
+    void twoPlansOfOneWindowAreMergedSideBySideAndAThirdFollowsWithoutBeingEvaluatedAgain() {
+        PendingAnswer rising = pendingOf("domain ORDER BY sum(bytes)");
+        PendingAnswer falling = pendingOf("domain HAVING count(*) > 1 ORDER BY sum(bytes) DESC");
         send("fra", OLD, hits(10), hits(600));
-        for (PendingAnswer each : List.of(rising, falling, question)) {
-            largeFinalBuilder.consider(each, windowStore.board(each.board()), roll("fra"));
+        for (PendingAnswer each : List.of(rising, falling, pending)) {
+            largeFinalBuilder.consider(each, windowStore.totalsOf(each.windowId()), roll("fra"));
         }
         assertThat(largeFinalBuilder.nextToMerge()).isEmpty();
 
@@ -277,7 +278,7 @@ final class LargeFinalBuilderTest {
         assertThat(finalRowsOf(falling))
                 .hasSize(10)
                 .isSortedAccordingTo(byColumn(2).reversed());
-        assertThat(largeFinalBuilder.nextToMerge()).contains(question);
+        assertThat(largeFinalBuilder.nextToMerge()).contains(pending);
     }
 
     @Test
@@ -311,7 +312,7 @@ final class LargeFinalBuilderTest {
         largeFinalBuilder.abandonAfter(Long.MIN_VALUE);
         finals.put(
                 WINDOW,
-                Evaluation.gather(question, Schema.CDN, windowStore.board(question.board()), roll("fra"), true)
+                Evaluation.gather(pending, Schema.CDN, windowStore.totalsOf(pending.windowId()), roll("fra"), true)
                         .conclude()
                         .encoded());
         workerPool.finish();
@@ -332,11 +333,11 @@ final class LargeFinalBuilderTest {
     }
 
     @Test
-    void aMergeStopsWhenItsQueryIsDeletedAndItsBoardIsThrownAway() {
+    void aMergeStopsWhenItsQueryIsDeletedAndItsWindowIsThrownAway() {
         send("fra", OLD, hits(10), hits(600));
         consider("fra");
 
-        sharedPlan.questions().clear();
+        sharedPlan.pendingAnswers().clear();
         windowStore.tidy(_ -> false, _ -> List.of(), (_, _) -> false, 0, new Now(WindowStore.LINGER_MILLIS, 0));
         workerPool.finish();
 
@@ -344,12 +345,12 @@ final class LargeFinalBuilderTest {
         assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
     }
 
-    private static PendingAnswer questionOf(String groupByAndRest) {
+    private static PendingAnswer pendingOf(String groupByAndRest) {
         Plan plan = Plan.compile(
                 Schema.CDN,
                 "SELECT domain, count(*), sum(bytes), min(bytes), max(bytes) FROM requests GROUP BY " + groupByAndRest);
         var other = new SharedPlan(plan, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
-        return other.questions().computeIfAbsent(WINDOW, window -> new PendingAnswer(other, window));
+        return other.pendingAnswers().computeIfAbsent(WINDOW, window -> new PendingAnswer(other, window));
     }
 
     private List<Row> finalRowsOf(PendingAnswer asked) {
@@ -363,7 +364,7 @@ final class LargeFinalBuilderTest {
         return Comparator.comparing(row -> (Long) ((Row.Exact) row.values().get(column)).value());
     }
 
-    /** Its boards are full from their first group on. */
+    /** Its windows are full from their first group on. */
     private void start() {
         workerPool = new SteppedWorkerPool();
         windowStore = new WindowStore(store, workerPool.workerPool(), new Capacity(0, 0), NOW);
@@ -401,7 +402,7 @@ final class LargeFinalBuilderTest {
                 .toList();
     }
 
-    /** A sealed window in several reports, of which the first goes on the board. */
+    /** A sealed window in several reports, of which the first goes into the totals in memory. */
     @SafeVarargs
     private void send(String site, Chain chain, List<Hit>... reports) {
         for (int report = 0; report < reports.length; report++) {
@@ -434,17 +435,17 @@ final class LargeFinalBuilderTest {
     }
 
     private Evaluation.Roll roll(String... sites) {
-        WindowTotals board = windowStore.board(question.board());
-        List<SiteContribution> witnesses = Stream.of(sites)
+        WindowTotals windowTotals = windowStore.totalsOf(pending.windowId());
+        List<SiteContribution> contributions = Stream.of(sites)
                 .map(site -> windowStore
-                        .witness(new Place(site, "europe"), question.board(), board)
+                        .contribution(new Place(site, "europe"), pending.windowId(), windowTotals)
                         .orElseThrow())
                 .toList();
-        return new Evaluation.Roll(1, witnesses, List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of());
+        return new Evaluation.Roll(1, contributions, List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of());
     }
 
     private void consider(String... sites) {
-        largeFinalBuilder.consider(question, windowStore.board(question.board()), roll(sites));
+        largeFinalBuilder.consider(pending, windowStore.totalsOf(pending.windowId()), roll(sites));
     }
 
     private void assemble(String... sites) {

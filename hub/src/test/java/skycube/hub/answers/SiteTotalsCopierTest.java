@@ -21,7 +21,7 @@ import skycube.wire.Message.SiteTotalsPart;
 import skycube.wire.Message.SiteTotalsWanted;
 import skycube.wire.Plain;
 
-/** A hub that missed frames can follow a reader's {@code after} in time only if the other hub gives it a copy of its sheet. */
+/** A hub that missed frames can follow a reader's {@code after} in time only if the other hub gives it a copy of that site's totals. */
 final class SiteTotalsCopierTest {
     private static final long HEAP_BYTES = 512 << 20;
     private static final Plan PLAN = Plan.compile(Schema.CDN, "SELECT path, count(*) FROM requests GROUP BY path");
@@ -29,28 +29,28 @@ final class SiteTotalsCopierTest {
 
     private final SharedPlan sharedPlan =
             new SharedPlan(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
-    private final WindowStore ours = newLedger();
-    private final WindowStore theirs = newLedger();
+    private final WindowStore ours = newWindowStore();
+    private final WindowStore theirs = newWindowStore();
     private final SiteTotalsSender sender = new SiteTotalsSender(theirs, HEAP_BYTES);
 
     @Test
-    void aSheetOfSomeMegabytesIsSent() {
+    void aCopyOfSomeMegabytesIsSent() {
         assertThatIsLearned(300);
     }
 
     @Test
-    void aSheetOfOverThirtyTwoMegabytesIsSentToo() {
+    void aCopyOfOverThirtyTwoMegabytesIsSentToo() {
         assertThatIsLearned(2_100);
     }
 
     @Test
-    void aSmallSheetDoesNotWaitForALargeOneThatWasWantedFirst() {
+    void aSmallCopyDoesNotWaitForALargeOneThatWasWantedFirst() {
         var later = new Span(60_000, 120_000);
         want(WINDOW, 300);
         want(later, 1);
 
         assertThat(Stream.generate(sender::nextPart).limit(2).filter(SiteTotalsPart::isLast))
-                .extracting(part -> part.sheet().window())
+                .extracting(part -> part.request().window())
                 .containsExactly(later);
     }
 
@@ -66,7 +66,7 @@ final class SiteTotalsCopierTest {
 
         var id = new WindowId(sharedPlan.view(WINDOW), WINDOW);
         assertThat(ours.learnFrom(id, "fra", copy)).as("the copy is made").isPresent();
-        assertThat(ours.board(id).sheet("fra").groups().size()).isEqualTo(2 * longPaths);
+        assertThat(ours.totalsOf(id).siteTotals("fra").groups().size()).isEqualTo(2 * longPaths);
     }
 
     private void want(Span window, int longPaths) {
@@ -75,7 +75,7 @@ final class SiteTotalsCopierTest {
         sender.beginNext();
     }
 
-    private static WindowStore newLedger() {
+    private static WindowStore newWindowStore() {
         return new WindowStore(new MemoryStore(), WorkerPool.NONE, Capacity.USUAL.within(HEAP_BYTES), new Now(0, 0));
     }
 }

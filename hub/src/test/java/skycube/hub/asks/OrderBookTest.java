@@ -47,10 +47,11 @@ final class OrderBookTest {
         List<Boolean> anew = IntStream.range(0, 6)
                 .mapToObj(round -> {
                     var watch = new Watch(List.of(new Name((round + "x".repeat(999)).getBytes(UTF_8))));
-                    var board = new WindowId(1, new Span(0, 5_000));
+                    var windowId = new WindowId(1, new Span(0, 5_000));
                     var now = new Now(round, 0);
                     book.steer(
-                            new Steering.Wish(1, board, List.of(), 1, watch, List.of(), true, false, List.of()), now);
+                            new Steering.Wish(1, windowId, List.of(), 1, watch, List.of(), true, false, List.of()),
+                            now);
                     Orders orders = book.take(new Chain(1, 0), 0, now).orElseThrow();
                     book.forgetIfOver(2_500);
                     return orders.steers().getFirst().anew();

@@ -60,18 +60,18 @@ final class StandingOrdersTest {
 
     private Optional<Steer> sift(int second, long start, List<SendThreshold> ahead) {
         var now = new Now(1_000L * second, 0);
-        var board = new WindowId(1, new Span(start, start + 60_000));
+        var windowId = new WindowId(1, new Span(start, start + 60_000));
         orders.add(
-                new Steering.Wish(7, board, List.of(USUAL), 1, new Watch(List.of()), List.of(), true, false, ahead),
+                new Steering.Wish(7, windowId, List.of(USUAL), 1, new Watch(List.of()), List.of(), true, false, ahead),
                 now);
         return orders.news(now);
     }
 
     private Optional<Steer> await(int second, long start, boolean awaited) {
         var now = new Now(1_000L * second, 0);
-        var board = new WindowId(1, new Span(start, start + 60_000));
+        var windowId = new WindowId(1, new Span(start, start + 60_000));
         orders.add(
-                new Steering.Wish(7, board, List.of(), 1, new Watch(List.of()), List.of(), true, awaited, List.of()),
+                new Steering.Wish(7, windowId, List.of(), 1, new Watch(List.of()), List.of(), true, awaited, List.of()),
                 now);
         return orders.news(now);
     }

@@ -34,7 +34,7 @@ final class LargeFrameTest {
 
     private final MemoryStore disk = new MemoryStore();
     private final List<List<Store.Change>> writes = new ArrayList<>();
-    private final WindowStore windowStore = ledgerOn(new Store() {
+    private final WindowStore windowStore = windowStoreOn(new Store() {
         @Override
         public byte[] get(byte[] key) {
             return disk.get(key);
@@ -60,19 +60,19 @@ final class LargeFrameTest {
         commit(windowStore, 300, names(LONG_NAMES, 16_000), true);
 
         assertThat(largestWriteBytes()).isLessThan(HEAP_BYTES / 16);
-        assertThat(records(ledgerOn(disk), 300)).containsOnly((long) LONG_NAMES);
+        assertThat(records(windowStoreOn(disk), 300)).containsOnly((long) LONG_NAMES);
     }
 
     @Test
-    void boardsThatOneFrameLoadsFromTheDiskDoNotAllStayInMemory() {
+    void windowsThatOneFrameLoadsFromTheDiskDoNotAllStayInMemory() {
         commit(windowStore, 300, names(LONG_NAMES, 16_000), true);
-        WindowStore restarted = ledgerOn(disk);
+        WindowStore restarted = windowStoreOn(disk);
 
         commit(restarted, 300, names(1, 0), false);
 
-        assertThat(heapBytesOfBoards(restarted, 300)).isLessThan(HEAP_BYTES * 6L / 10);
+        assertThat(heapBytesOfWindows(restarted, 300)).isLessThan(HEAP_BYTES * 6L / 10);
         assertThat(records(restarted, 300)).containsOnly(LONG_NAMES + 1L);
-        assertThat(heapBytesOfBoards(restarted, 300))
+        assertThat(heapBytesOfWindows(restarted, 300))
                 .as("nor those that readers load")
                 .isLessThan(HEAP_BYTES * 6L / 10);
     }
@@ -82,10 +82,10 @@ final class LargeFrameTest {
         commit(windowStore, 1, names(450_000, 20), true);
 
         assertThat(largestWriteBytes()).isLessThan(HEAP_BYTES / 16);
-        SiteTotals sheet = ledgerOn(disk).board(board(0)).sheet("fra");
-        assertThat(sheet.groups().size()).isEqualTo(450_000);
-        assertThat(sheet.total(0)).isEqualTo(450_000);
-        assertThat(sheet.sources()).hasSize(1);
+        SiteTotals siteTotals = windowStoreOn(disk).totalsOf(windowId(0)).siteTotals("fra");
+        assertThat(siteTotals.groups().size()).isEqualTo(450_000);
+        assertThat(siteTotals.total(0)).isEqualTo(450_000);
+        assertThat(siteTotals.sources()).hasSize(1);
     }
 
     @Test
@@ -98,14 +98,14 @@ final class LargeFrameTest {
         for (int done = before; done <= writes.size(); done++) {
             var crashed = new MemoryStore();
             writes.subList(0, done).forEach(crashed::write);
-            outcomes.add(records(ledgerOn(crashed), 30).stream().distinct().toList());
+            outcomes.add(records(windowStoreOn(crashed), 30).stream().distinct().toList());
             crashed.scan(new byte[] {'x'}, (_, _) -> outcomes.add(List.of()));
         }
 
         assertThat(outcomes).hasSizeGreaterThan(10).containsOnly(List.of(1L), List.of(LONG_NAMES + 1L));
     }
 
-    private static WindowStore ledgerOn(Store store) {
+    private static WindowStore windowStoreOn(Store store) {
         return new WindowStore(store, WorkerPool.NONE, Capacity.USUAL.within(HEAP_BYTES), START);
     }
 
@@ -118,20 +118,21 @@ final class LargeFrameTest {
                 .orElseThrow();
     }
 
-    private static long heapBytesOfBoards(WindowStore windowStore, int windows) {
+    private static long heapBytesOfWindows(WindowStore windowStore, int windows) {
         return IntStream.range(0, windows)
-                .filter(n -> windowStore.isInMemory(board(n)))
-                .mapToLong(n -> windowStore.board(board(n)).memoryBytes())
+                .filter(n -> windowStore.isInMemory(windowId(n)))
+                .mapToLong(n -> windowStore.totalsOf(windowId(n)).memoryBytes())
                 .sum();
     }
 
     private static List<Long> records(WindowStore windowStore, int windows) {
         return IntStream.range(0, windows)
-                .mapToObj(n -> windowStore.board(board(n)).sheet("fra").total(0))
+                .mapToObj(
+                        n -> windowStore.totalsOf(windowId(n)).siteTotals("fra").total(0))
                 .toList();
     }
 
-    private static WindowId board(int window) {
+    private static WindowId windowId(int window) {
         return new WindowId(1, new Span(5_000L * window, 5_000L * (window + 1)));
     }
 
@@ -144,8 +145,9 @@ final class LargeFrameTest {
     }
 
     private static void commit(WindowStore windowStore, int windowCount, Partial totals, boolean isFirst) {
-        List<Span> windows =
-                IntStream.range(0, windowCount).mapToObj(n -> board(n).window()).toList();
+        List<Span> windows = IntStream.range(0, windowCount)
+                .mapToObj(n -> windowId(n).window())
+                .toList();
         List<Report.Status> statuses = windows.stream()
                 .map(window -> new Report.Status(window, isFirst, Report.Status.OPEN, 0, null, List.of()))
                 .toList();

@@ -56,7 +56,7 @@ class SiteQuotaTest {
     }
 
     @Test
-    void aSiteIsRefusedWhileASmallDiskStillHasRoomToMergeItsFacts() {
+    void aSiteIsRefusedWhileASmallDiskStillHasRoomToMergeItsTotals() {
         long room = 200 << 20;
         store.setFreeBytes(room);
         for (int round = 1; windowStore.excessOf("thief").isEmpty(); round++) {
@@ -86,8 +86,8 @@ class SiteQuotaTest {
                         .mapToObj(n -> status(5_000 * round + n, List.of()))
                         .toList()));
 
-        assertThat(boardsInMemory(windowStore)).isLessThan(20_000);
-        assertThat(boardsInMemory(new WindowStore(store, WorkerPool.NONE, CAPACITY, START)))
+        assertThat(windowsInMemory(windowStore)).isLessThan(20_000);
+        assertThat(windowsInMemory(new WindowStore(store, WorkerPool.NONE, CAPACITY, START)))
                 .isLessThan(20_000);
 
         var loss = new FleetSite.DataLoss(0, 0, LogHistory.EMPTY.with(new LogHistory.Epoch(7, 0, 0, 0, true)));
@@ -133,7 +133,7 @@ class SiteQuotaTest {
         }
     }
 
-    private static long boardsInMemory(WindowStore windowStore) {
+    private static long windowsInMemory(WindowStore windowStore) {
         return IntStream.range(0, 100_000)
                 .filter(n -> windowStore.isInMemory(new WindowId(0, window(n))))
                 .count();

@@ -29,48 +29,48 @@ final class SiteTotalsTest {
 
     @Test
     void startingOverAtEqualCoverageKeepsBothBoundsAlsoOnDisk() {
-        SiteTotals sheet = withheld();
-        sheet.begin(new Chain(2, 0), 0, false, status(true, Fold.UNBOUNDED, 10));
+        SiteTotals siteTotals = withheld();
+        siteTotals.begin(new Chain(2, 0), 0, false, status(true, Fold.UNBOUNDED, 10));
         var out = new ByteWriter();
-        sheet.write(out);
+        siteTotals.write(out);
         var reread = new SiteTotals(SHAPE, WINDOW);
         reread.read(new ByteReader(out.toArray()));
 
-        assertHasTheBounds(sheet);
+        assertHasTheBounds(siteTotals);
         assertHasTheBounds(reread);
     }
 
     @Test
     void aCopyAboutTheSameRecordsBringsBothBounds() {
-        var sheet = new SiteTotals(SHAPE, WINDOW);
-        sheet.begin(new Chain(2, 0), 0, true, status(true, Fold.UNBOUNDED, 10));
+        var siteTotals = new SiteTotals(SHAPE, WINDOW);
+        siteTotals.begin(new Chain(2, 0), 0, true, status(true, Fold.UNBOUNDED, 10));
 
-        sheet.learnFrom(withheld(), new int[] {GROUP});
+        siteTotals.learnFrom(withheld(), new int[] {GROUP});
 
-        assertHasTheBounds(sheet);
+        assertHasTheBounds(siteTotals);
     }
 
     @Test
     void anOldChainIsNotOutdoneByASmallerLargeSum() {
-        SiteTotals sheet = withheld();
-        sheet.begin(new Chain(2, 0), 0, true, status(true, 5, 1));
-        sheet.addGroup(GROUP, totals(SUM.subtract(BigInteger.ONE)));
+        SiteTotals siteTotals = withheld();
+        siteTotals.begin(new Chain(2, 0), 0, true, status(true, 5, 1));
+        siteTotals.addGroup(GROUP, totals(SUM.subtract(BigInteger.ONE)));
 
-        assertThat(sheet.outdoneSources()).isZero();
+        assertThat(siteTotals.outdoneSources()).isZero();
     }
 
-    private static void assertHasTheBounds(SiteTotals sheet) {
-        assertThat(sheet.leastSum(GROUP, 1)).isEqualTo(SUM);
-        assertThat(sheet.greatestSum(GROUP, 1)).isEqualTo(SUM.add(BigInteger.valueOf(5)));
+    private static void assertHasTheBounds(SiteTotals siteTotals) {
+        assertThat(siteTotals.leastSum(GROUP, 1)).isEqualTo(SUM);
+        assertThat(siteTotals.greatestSum(GROUP, 1)).isEqualTo(SUM.add(BigInteger.valueOf(5)));
     }
 
     /** Nine records have come, and a tenth of up to 5 is withheld. */
     private static SiteTotals withheld() {
-        var sheet = new SiteTotals(SHAPE, WINDOW);
-        sheet.begin(new Chain(1, 0), 0, true, status(true, 5, 1));
-        sheet.addGroup(GROUP, totals(SUM));
-        sheet.begin(new Chain(1, 0), 1, true, status(false, 5, 1));
-        return sheet;
+        var siteTotals = new SiteTotals(SHAPE, WINDOW);
+        siteTotals.begin(new Chain(1, 0), 0, true, status(true, 5, 1));
+        siteTotals.addGroup(GROUP, totals(SUM));
+        siteTotals.begin(new Chain(1, 0), 1, true, status(false, 5, 1));
+        return siteTotals;
     }
 
     private static Status status(boolean fresh, long cap, long records) {

@@ -21,7 +21,7 @@ import skycube.wire.Frame;
 import skycube.wire.Message;
 import skycube.wire.Report;
 
-/** No board here comes near the limit on groups. */
+/** No window here comes near the limit on groups. */
 final class WindowTotalsBudgetTest {
     private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
     private static final long HEAP_BYTES = 32 << 20;
@@ -33,7 +33,7 @@ final class WindowTotalsBudgetTest {
             new WindowStore(store, WorkerPool.NONE, new Capacity(6_000_000, 0, HEAP_BYTES), new Now(0, 0));
 
     @Test
-    void aBoardThatFitsIsNotFull() {
+    void aWindowThatFitsIsNotFull() {
         report(FLOODED, 1, 10_000, 20);
 
         assertThat(windowStore.full()).isEmpty();
@@ -44,18 +44,18 @@ final class WindowTotalsBudgetTest {
         report(FLOODED, 30, 10_000, 20);
         report(CALM, 1, 4_000, 20);
 
-        assertThat(windowStore.full()).hasSize(30).allMatch(board -> board.view() == FLOODED);
+        assertThat(windowStore.full()).hasSize(30).allMatch(windowId -> windowId.view() == FLOODED);
     }
 
     @Test
-    void fewGroupsWithLongKeysFillABoard() {
+    void fewGroupsWithLongKeysFillAWindow() {
         report(FLOODED, 1, 1_200, 16_000);
 
         assertThat(windowStore.full()).hasSize(1);
     }
 
     @Test
-    void aBoardIsFullBeforeItsSpillCouldFillTheDisk() {
+    void aWindowIsFullBeforeItsSpillCouldFillTheDisk() {
         store.setFreeBytes(2 << 20);
 
         report(FLOODED, 1, 10_000, 20);

@@ -30,7 +30,7 @@ final class WindowTotalsTest {
     private static final Chain NEW = new Chain(2, 0);
 
     private final MemoryStore disk = new MemoryStore();
-    private final WindowTotals board = new WindowTotals(ID, SHAPE);
+    private final WindowTotals windowTotals = new WindowTotals(ID, SHAPE);
     private final WindowTotals theirs = new WindowTotals(ID, SHAPE);
 
     @Test
@@ -38,15 +38,16 @@ final class WindowTotalsTest {
         report(OLD, true, true, 5, Map.of("a", 100L, "b", 40L));
         report(NEW, true, false, 60, Map.of("a", 102L));
 
-        assertThat(known(board, "a")).isEqualTo(102);
-        assertThat(known(board, "b")).isEqualTo(40);
-        assertThat(board.sheet("fra").caps()).containsExactly(5);
+        assertThat(known(windowTotals, "a")).isEqualTo(102);
+        assertThat(known(windowTotals, "b")).isEqualTo(40);
+        assertThat(windowTotals.siteTotals("fra").caps()).containsExactly(5);
 
         report(NEW, false, true, 7, Map.of("b", 44L));
 
-        assertThat(known(board, "b")).isEqualTo(44);
-        assertThat(board.sheet("fra").caps()).containsExactly(7);
-        assertThat(board.sheet("fra").isExact(row(board, "a"))).isFalse();
+        assertThat(known(windowTotals, "b")).isEqualTo(44);
+        assertThat(windowTotals.siteTotals("fra").caps()).containsExactly(7);
+        assertThat(windowTotals.siteTotals("fra").isExact(row(windowTotals, "a")))
+                .isFalse();
     }
 
     @Test
@@ -54,7 +55,7 @@ final class WindowTotalsTest {
         report(OLD, true, true, 5, Map.of("a", 100L, "b", 40L));
         report(NEW, true, true, 60, Map.of("a", 102L));
 
-        assertThat(known(board, "b")).isEqualTo(40);
+        assertThat(known(windowTotals, "b")).isEqualTo(40);
         assertThat(furthest("b")).isEqualTo(60);
     }
 
@@ -72,7 +73,7 @@ final class WindowTotalsTest {
         report(OLD, true, true, 0, Map.of("a", 100L, "b", 4L, "c", 6L));
         report(NEW, true, true, 6, 10, Map.of("a", 100L));
 
-        assertThat(board.sheet("fra").caps()).isNull();
+        assertThat(windowTotals.siteTotals("fra").caps()).isNull();
         assertThat(furthest("b")).isEqualTo(4);
     }
 
@@ -81,24 +82,24 @@ final class WindowTotalsTest {
         report(OLD, true, true, 0, Map.of("a", 100L, "b", 4L, "c", 6L));
         report(NEW, true, true, 6, 10, Map.of("a", 101L));
 
-        assertThat(board.sheet("fra").caps()).containsExactly(6);
+        assertThat(windowTotals.siteTotals("fra").caps()).containsExactly(6);
     }
 
     @Test
     void anOldChainIsOutdoneOnlyWhenNoBoundRestsOnIt() {
         report(OLD, true, true, 5, Map.of("a", 100L, "b", 40L));
         report(NEW, true, false, 60, Map.of("a", 100L, "b", 40L));
-        assertThat(board.sheet("fra").outdoneSources())
+        assertThat(windowTotals.siteTotals("fra").outdoneSources())
                 .as("its cap still holds")
                 .isZero();
 
         report(new Chain(3, 0), true, true, 60, Map.of("a", 102L));
-        assertThat(board.sheet("fra").outdoneSources())
+        assertThat(windowTotals.siteTotals("fra").outdoneSources())
                 .as("b is known from it alone")
                 .isZero();
 
         report(new Chain(3, 0), false, false, 7, Map.of("b", 44L));
-        assertThat(board.sheet("fra").outdoneSources()).isEqualTo(2);
+        assertThat(windowTotals.siteTotals("fra").outdoneSources()).isEqualTo(2);
     }
 
     @Test
@@ -108,16 +109,19 @@ final class WindowTotalsTest {
 
         learn();
 
-        assertThat(Stream.of("a", "b").map(key -> known(board, key))).containsExactly(102L, 40L);
+        assertThat(Stream.of("a", "b").map(key -> known(windowTotals, key))).containsExactly(102L, 40L);
         assertThat(furthest("b")).isEqualTo(60);
-        assertThat(board.sheet("fra").sources()).extracting(Source::chain).containsExactly(OLD, NEW);
+        assertThat(windowTotals.siteTotals("fra").sources())
+                .extracting(Source::chain)
+                .containsExactly(OLD, NEW);
 
         report(NEW, false, false, 7, 556, Map.of("b", 44L));
         var reread = new WindowTotals(ID, SHAPE);
         reread.load(disk);
 
         assertThat(known(reread, "b")).isEqualTo(44);
-        assertThat(reread.sheet("fra").sources()).isEqualTo(board.sheet("fra").sources());
+        assertThat(reread.siteTotals("fra").sources())
+                .isEqualTo(windowTotals.siteTotals("fra").sources());
     }
 
     @Test
@@ -130,7 +134,7 @@ final class WindowTotalsTest {
         report(NEW, false, true, 40, 50, Map.of());
 
         assertThat(Stream.of("b", "c").map(this::furthest)).containsExactly(40L, 5L);
-        assertThat(board.sheet("fra").caps()).containsExactly(5);
+        assertThat(windowTotals.siteTotals("fra").caps()).containsExactly(5);
 
         report(NEW, false, true, 41, 51, Map.of());
 
@@ -142,9 +146,9 @@ final class WindowTotalsTest {
         beginAtTheOtherHub(0, 0, Map.of("a", 101L));
         report(OLD, true, true, 0, Map.of("a", 100L));
 
-        assertThat(board.learnFrom("fra", received(copyOfTheirs(), 30), this::write))
+        assertThat(windowTotals.learnFrom("fra", received(copyOfTheirs(), 30), this::write))
                 .isFalse();
-        assertThat(known(board, "a")).isEqualTo(100);
+        assertThat(known(windowTotals, "a")).isEqualTo(100);
     }
 
     @Test
@@ -166,12 +170,12 @@ final class WindowTotalsTest {
         report(NEW, true, true, 60, Map.of());
 
         for (int partBytes = 12; partBytes < 300; partBytes++) {
-            assertThat(board.learnFrom("fra", received(copyOfTheirs(), partBytes), this::write))
+            assertThat(windowTotals.learnFrom("fra", received(copyOfTheirs(), partBytes), this::write))
                     .isTrue();
         }
 
-        assertThat(board.keys().size()).isEqualTo(3);
-        assertThat(Stream.of("a".repeat(200), "b".repeat(15), "c").map(key -> known(board, key)))
+        assertThat(windowTotals.keys().size()).isEqualTo(3);
+        assertThat(Stream.of("a".repeat(200), "b".repeat(15), "c").map(key -> known(windowTotals, key)))
                 .containsExactly(60L, 30L, 10L);
     }
 
@@ -180,8 +184,8 @@ final class WindowTotalsTest {
         report(OLD, true, true, 5, Map.of("a", 100L));
         report(NEW, false, true, 0, Map.of("a", 3L));
 
-        assertThat(known(board, "a")).isEqualTo(100);
-        assertThat(board.sheet("fra").caps()).containsExactly(5);
+        assertThat(known(windowTotals, "a")).isEqualTo(100);
+        assertThat(windowTotals.siteTotals("fra").caps()).containsExactly(5);
     }
 
     @Test
@@ -195,31 +199,34 @@ final class WindowTotalsTest {
 
         assertThat(disk.size()).isLessThan(10_000);
         assertThat(Stream.of("a", "b", "c").map(key -> known(reread, key))).containsExactly(1_000_000L, 10L, 20_000L);
-        assertThat(Stream.of("a", "b", "c").map(key -> reread.sheet("fra").isExact(row(reread, key))))
+        assertThat(Stream.of("a", "b", "c").map(key -> reread.siteTotals("fra").isExact(row(reread, key))))
                 .containsExactly(true, false, true);
-        assertThat(reread.sheet("fra").sources()).isEqualTo(board.sheet("fra").sources());
-        assertThat(reread.sheet("fra").total(0)).isEqualTo(board.sheet("fra").total(0));
+        assertThat(reread.siteTotals("fra").sources())
+                .isEqualTo(windowTotals.siteTotals("fra").sources());
+        assertThat(reread.siteTotals("fra").total(0))
+                .isEqualTo(windowTotals.siteTotals("fra").total(0));
     }
 
     @Test
-    void aCrowdOfPressedSitesFillsABoardLongBeforeItsGroupsHaveCome() {
+    void aCrowdOfPressedSitesFillsAWindowLongBeforeItsGroupsHaveCome() {
         IntStream.range(0, 8).forEach(this::reportPressed);
-        assertThat(board.outgrows(100)).isFalse();
+        assertThat(windowTotals.outgrows(100)).isFalse();
 
         IntStream.range(8, 16).forEach(this::reportPressed);
-        assertThat(board.outgrows(100)).isTrue();
+        assertThat(windowTotals.outgrows(100)).isTrue();
     }
 
     @Test
-    void aSheetDoesNotClaimTheFramesOfATailThatWasDropped() {
+    void aSitesTotalsDoNotClaimTheFramesOfATailThatWasDropped() {
         reportSealed(1, true);
         reportSealed(2, false);
         reportSealed(3, true);
 
-        assertThat(board.sheet("fra").sources()).containsExactly(new Source(OLD, 1, 1), new Source(OLD, 3, 3));
+        assertThat(windowTotals.siteTotals("fra").sources())
+                .containsExactly(new Source(OLD, 1, 1), new Source(OLD, 3, 3));
     }
 
-    /** A small group that is new, to a board that is full. */
+    /** A small group that is new, to a window that is full. */
     private void reportSealed(long frame, boolean fresh) {
         Partial block = Partial.empty(SHAPE);
         block.groups().set(block.groups().row(new Key().text("name" + frame)), 0, 1);
@@ -245,8 +252,8 @@ final class WindowTotalsTest {
     }
 
     private void apply(Update update, boolean overflows) {
-        board.apply(List.of(update), overflows, WorkerPool.NONE, this::write);
-        board.rewriteIfLong(Long.MAX_VALUE, this::write);
+        windowTotals.apply(List.of(update), overflows, WorkerPool.NONE, this::write);
+        windowTotals.rewriteIfLong(Long.MAX_VALUE, this::write);
     }
 
     private void write(Store.Change change) {
@@ -258,7 +265,7 @@ final class WindowTotalsTest {
     }
 
     private void learn() {
-        assertThat(board.learnFrom("fra", received(copyOfTheirs(), 30), this::write))
+        assertThat(windowTotals.learnFrom("fra", received(copyOfTheirs(), 30), this::write))
                 .isTrue();
     }
 
@@ -267,12 +274,12 @@ final class WindowTotalsTest {
     }
 
     private static IncomingSiteTotals received(byte[] copy, int partBytes) {
-        var sheet = new IncomingSiteTotals(ID.window());
+        var siteTotals = new IncomingSiteTotals(ID.window());
         for (int from = 0; from < copy.length; from += partBytes) {
             int to = Math.min(copy.length, from + partBytes);
-            sheet.add(Arrays.copyOfRange(copy, from, to), to == copy.length);
+            siteTotals.add(Arrays.copyOfRange(copy, from, to), to == copy.length);
         }
-        return sheet;
+        return siteTotals;
     }
 
     private static Update update(
@@ -285,16 +292,16 @@ final class WindowTotalsTest {
     }
 
     private long furthest(String key) {
-        SiteTotals sheet = board.sheet("fra");
-        return sheet.furthest(sheet.groups().find(row(board, key)), 0);
+        SiteTotals siteTotals = windowTotals.siteTotals("fra");
+        return siteTotals.furthest(siteTotals.groups().find(row(windowTotals, key)), 0);
     }
 
-    private static int row(WindowTotals board, String key) {
-        return board.keys().find(new Key().text(key).toArray());
+    private static int row(WindowTotals windowTotals, String key) {
+        return windowTotals.keys().find(new Key().text(key).toArray());
     }
 
-    private static long known(WindowTotals board, String key) {
-        Tally groups = board.sheet("fra").groups();
-        return groups.known(groups.find(row(board, key)), 0);
+    private static long known(WindowTotals windowTotals, String key) {
+        Tally groups = windowTotals.siteTotals("fra").groups();
+        return groups.known(groups.find(row(windowTotals, key)), 0);
     }
 }

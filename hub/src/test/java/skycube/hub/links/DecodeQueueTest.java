@@ -58,15 +58,15 @@ final class DecodeQueueTest {
 
     @Test
     void aFrameOfAChainThatHasEndedMeanwhileDoesNotPassForTheNewChainsFirst() {
-        SiteReceiver line = lineWithFrame("fra");
+        SiteReceiver receiver = lineWithFrame("fra");
         assertThat(queue.takeDecoded()).isEmpty();
-        sendFirstFrame(line, new Chain(2, 0), EMPTY_FRAME);
+        sendFirstFrame(receiver, new Chain(2, 0), EMPTY_FRAME);
 
         tasks.getFirst().run();
         assertThat(queue.takeDecoded()).isEmpty();
 
         tasks.getLast().run();
-        assertThat(queue.takeDecoded()).containsExactly(line);
+        assertThat(queue.takeDecoded()).containsExactly(receiver);
     }
 
     private SiteReceiver lineWithFrame(String site) {
@@ -76,19 +76,19 @@ final class DecodeQueueTest {
     private SiteReceiver lineWithFrame(String site, byte[] frame) {
         var layout =
                 new Layout(Schema.CDN, List.of("east"), List.of(new Layout.Site(new Place(site, "europe"), "east")));
-        var line = new SiteReceiver(
+        var receiver = new SiteReceiver(
                 Fleet.draft(layout, 1).site(site).orElseThrow(), PeerLog.NONE, FrameCodec.STANDARD, 0, NOW);
-        sendFirstFrame(line, new Chain(1, 0), frame);
-        return line;
+        sendFirstFrame(receiver, new Chain(1, 0), frame);
+        return receiver;
     }
 
-    private void sendFirstFrame(SiteReceiver line, Chain chain, byte[] frame) {
-        line.onFacts(
+    private void sendFirstFrame(SiteReceiver receiver, Chain chain, byte[] frame) {
+        receiver.onFrame(
                 new EncodedFrame(chain, 0, Role.LEAD, new Progress(0, 0, 0, 0, 0, 0), Optional.empty(), frame),
                 false,
                 0,
                 0,
                 NOW);
-        queue.addIfItHasFrames(line);
+        queue.addIfItHasFrames(receiver);
     }
 }

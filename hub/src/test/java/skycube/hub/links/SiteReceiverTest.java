@@ -22,16 +22,16 @@ import skycube.wire.Message;
 class SiteReceiverTest {
     private static final Now NOW = new Now(0, 0);
 
-    private final SiteReceiver line = new SiteReceiver(
+    private final SiteReceiver receiver = new SiteReceiver(
             FleetSite.of(new Layout.Site(new Place("fra", "eu"), "east")), PeerLog.NONE, FrameCodec.STANDARD, 0, NOW);
 
     @Test
     void framesThatComeFasterThanTheyAreAppliedEndTheChain() {
         byte[] frame = new byte[1 << 20];
-        IntStream.range(0, 40).forEach(number -> line.onFacts(facts(0, number, frame), false, 0, 0, NOW));
+        IntStream.range(0, 40).forEach(number -> receiver.onFrame(encoded(0, number, frame), false, 0, 0, NOW));
 
-        assertThat(line.hasFrames()).isFalse();
-        assertThat(line.takeReplies(NOW)).contains(new Message.Lost(new Chain(1, 0)));
+        assertThat(receiver.hasFrames()).isFalse();
+        assertThat(receiver.takeReplies(NOW)).contains(new Message.Lost(new Chain(1, 0)));
     }
 
     @Test
@@ -39,14 +39,15 @@ class SiteReceiverTest {
         FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();
         var later = new Now(3_000, 0);
         IntStream.range(0, 3)
-                .forEach(number -> line.onFacts(facts(0, number, encoder.finish()), false, 0, 1_000L * number, later));
+                .forEach(number ->
+                        receiver.onFrame(encoded(0, number, encoder.finish()), false, 0, 1_000L * number, later));
         var limit = new FrameLimit(1 << 30, new WindowStore(new MemoryStore(), WorkerPool.NONE, Capacity.USUAL, NOW));
 
-        assertThat(line.decoding(Runnable::run)).isDone();
-        assertThat(line.takeDecoded(new NoViews(), limit, later)).hasSize(3);
+        assertThat(receiver.decoding(Runnable::run)).isDone();
+        assertThat(receiver.takeDecoded(new NoViews(), limit, later)).hasSize(3);
 
-        line.acknowledge(later);
-        assertThat(line.takeReplies(later))
+        receiver.acknowledge(later);
+        assertThat(receiver.takeReplies(later))
                 .containsExactly(
                         new Message.Ack(new Chain(1, 0), 1, false, 3_000),
                         new Message.Ack(new Chain(1, 0), 2, false, 2_000),
@@ -55,38 +56,38 @@ class SiteReceiverTest {
 
     @Test
     void chainsBeginOnlySoFast() {
-        IntStream.range(0, 1_000).forEach(chain -> line.onFacts(facts(chain, 0, new byte[1]), false, 0, 0, NOW));
-        assertThat(line.chain().serial()).isLessThan(200);
+        IntStream.range(0, 1_000).forEach(chain -> receiver.onFrame(encoded(chain, 0, new byte[1]), false, 0, 0, NOW));
+        assertThat(receiver.chain().serial()).isLessThan(200);
 
-        line.onFacts(facts(1_000, 0, new byte[1]), false, 0, 0, new Now(1_000, 0));
-        assertThat(line.chain().serial()).isEqualTo(1_000);
+        receiver.onFrame(encoded(1_000, 0, new byte[1]), false, 0, 0, new Now(1_000, 0));
+        assertThat(receiver.chain().serial()).isEqualTo(1_000);
     }
 
     @Test
     void newChainsDoNotPutSeveralFramesOfOneSiteInWorkAtOnce() {
         var tasks = new ArrayList<Runnable>();
         for (int chain = 0; chain < 10; chain++) {
-            line.onFacts(facts(chain, 0, new byte[10]), false, 0, 0, NOW);
-            var _ = line.decoding(tasks::add);
+            receiver.onFrame(encoded(chain, 0, new byte[10]), false, 0, 0, NOW);
+            var _ = receiver.decoding(tasks::add);
         }
         assertThat(tasks).hasSize(1);
 
         while (!tasks.isEmpty()) {
             tasks.removeFirst().run();
         }
-        assertThat(line.decoding(tasks::add)).isDone();
+        assertThat(receiver.decoding(tasks::add)).isDone();
     }
 
     @Test
     void neitherAHugeFrameNorEndlessProbesAreRelayed() {
-        assertThat(line.mayRelay(facts(0, 1, new byte[5 << 20]), NOW)).isFalse();
+        assertThat(receiver.mayRelay(encoded(0, 1, new byte[5 << 20]), NOW)).isFalse();
         assertThat(IntStream.range(0, 100_000)
-                        .filter(_ -> line.mayRelay(facts(0, 1, new byte[0]), NOW))
+                        .filter(_ -> receiver.mayRelay(encoded(0, 1, new byte[0]), NOW))
                         .count())
                 .isBetween(100L, 5_000L);
     }
 
-    private static Message.EncodedFrame facts(long chain, long number, byte[] frame) {
+    private static Message.EncodedFrame encoded(long chain, long number, byte[] frame) {
         return new Message.EncodedFrame(
                 new Chain(1, chain),
                 number,
