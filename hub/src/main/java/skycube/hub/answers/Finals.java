@@ -13,6 +13,7 @@ import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Answer.Coverage;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.sql.BlockedRows;
 import skycube.sql.Plan;
 import skycube.sql.Row;
@@ -32,7 +33,7 @@ import skycube.sql.Row;
 final class Finals {
     static final long HOUR_MILLIS = 3_600_000;
 
-    private static final char TABLE = 'f';
+    private static final StoreTable TABLE = StoreTable.FINALS;
     private static final int NOTE = -1;
     private static final int GIVEN_UP = -2;
 
@@ -112,7 +113,7 @@ final class Finals {
     }
 
     void deleteAll() {
-        store.write(List.of(new Store.Delete(new byte[] {TABLE})));
+        store.write(List.of(new Store.Delete(TABLE.prefix())));
     }
 
     /** The parts of a whole answer, with the heading last. */
@@ -197,7 +198,7 @@ final class Finals {
 
     /** The keys of all answers whose windows end in that hour begin with this. */
     static ByteWriter prefixOf(long hour) {
-        return new ByteWriter().oneByte(TABLE).fixed(hour);
+        return TABLE.key().fixed(hour);
     }
 
     private static long hourOf(Span window) {

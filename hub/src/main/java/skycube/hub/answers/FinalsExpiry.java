@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 
 /**
  * Decides when stored finals are deleted. They expire by the hour of their window's end. Each hour that has any is
@@ -27,8 +28,8 @@ import skycube.hub.model.Store;
  * </pre>
  */
 final class FinalsExpiry {
-    private static final char HOURS = 'h';
-    private static final char HOLDS = 'k';
+    private static final StoreTable HOURS = StoreTable.FINAL_HOURS;
+    private static final StoreTable HOLDS = StoreTable.FINAL_HOLDS;
     /** Deleting a range of keys is costly for the store, so one call does at most this many of each kind. */
     private static final int DELETIONS_AT_ONCE = 24;
 
@@ -45,8 +46,8 @@ final class FinalsExpiry {
 
     FinalsExpiry(Store store) {
         this.store = store;
-        store.scan(new byte[] {HOURS}, (key, _) -> hours.add(afterTable(key).fixed()));
-        store.scan(new byte[] {HOLDS}, (key, value) -> {
+        store.scan(HOURS.prefix(), (key, _) -> hours.add(afterTable(key).fixed()));
+        store.scan(HOLDS.prefix(), (key, value) -> {
             ByteReader in = afterTable(key);
             remember(new Hold(in.fixed(), in.fixed(), new ByteReader(value).signed()));
         });
@@ -161,10 +162,10 @@ final class FinalsExpiry {
     }
 
     private static byte[] hourKey(long hour) {
-        return new ByteWriter().oneByte(HOURS).fixed(hour).toArray();
+        return HOURS.key().fixed(hour).toArray();
     }
 
     private static byte[] holdKey(Hold hold) {
-        return new ByteWriter().oneByte(HOLDS).fixed(hold.hour).fixed(hold.plan).toArray();
+        return HOLDS.key().fixed(hold.hour).fixed(hold.plan).toArray();
     }
 }

@@ -34,7 +34,7 @@ import skycube.wire.Session;
  */
 final class FinalsRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(FinalsRecovery.class);
-    private static final byte[] KEY = {'R'};
+    private static final byte[] KEY = StoreTable.FINALS_RECOVERY.prefix();
     private static final byte[] LOST_KEY = StoreTable.LOST_FINALS.prefix();
 
     /** Each is one read of the store, so they take some milliseconds of a turn together. */
