@@ -74,7 +74,9 @@ enum Bug implements Seams {
                                 real.withoutFleet()
                                         .filter(one -> one.entry() instanceof Definition query && !query.deleted())
                                         .forEach(everLive::add);
-                                return Catalog.EMPTY.with(everLive);
+                                return Catalog.EMPTY
+                                        .with(everLive)
+                                        .with(real.signedFleet().stream().toList());
                             })));
         }
     },
