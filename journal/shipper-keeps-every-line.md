@@ -31,6 +31,9 @@ of text, also ends the decompression from the start at each flush. That took 18 
 **What failed.** At first a JSON record under `--format nginx` was a bad line. `RandomOperationsTest`, which changes the format between starts, then found lines unsent in 14 of 30 seeds: such lines had always
 been saved, so one shipper can follow both kinds of log. They are records again, and a new variant of that test uses a format that nothing fits.
 
+A run of `RandomSlipsTest` with ten times its seeds then doubled 6 lines in 1 of 800 cases. That seed failed in 25 of 150 repeats, and in none on the code before this change, so the change looked guilty. The cause was
+older, and depends on the machine's speed: after a lost state, an older file in an `olddir` passed for a successor if it was changed in the same millisecond as the log. A test that sets the two times equal fails on both. Their lines now decide.
+
 **The leak.** Lines that did not fit went to the site as they were, and so to `/v1/rejected` with addresses and query strings. Sending only the reason was not enough: Caddy's JSON has a `ts`, and passes for a record. So the site shows no text from a shipper.
 
 **Cost.** The checkpoint holds a batch twice, as lines and as records. A batch with a bad line takes two more writes of it.

@@ -156,4 +156,21 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
                 rotated(404),
                 written.stream().filter(line -> line.endsWith(wanted)).toList());
     }
+
+    /** The time of change alone would take the older file for a successor of the one that is found. */
+    @Test
+    void anOlderFileInANewPlaceIsSkippedThoughItWasChangedInTheSameMillisecondAsTheLog() throws Exception {
+        serve(inOldFolder("access.log.1"), 0, 1);
+        written.clear();
+        serve(log, 1, 1);
+        Files.setLastModifiedTime(inOldFolder("access.log.1"), Files.getLastModifiedTime(log));
+        ship();
+        serve(log, 2, 1);
+        Files.move(log, inOldFolder("access.log.2"));
+        serve(log, 3, 1);
+
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
 }

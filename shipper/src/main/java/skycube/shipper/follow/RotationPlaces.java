@@ -18,7 +18,10 @@ import skycube.shipper.progress.ProgressTable;
 import skycube.shipper.progress.ServerRepeats;
 import skycube.shipper.progress.TimeSpan;
 
-/** Learns where a log's rotated files go, and sorts out the files there that are no successors of the one that was found. */
+/**
+ * Learns where a log's rotated files go, and sorts out the files there that are no successors of the one that was
+ * found.
+ */
 public final class RotationPlaces {
     public static final int MAX_PER_LOG = 8;
 
@@ -98,7 +101,8 @@ public final class RotationPlaces {
         long untilMillis =
                 Math.min(place.sinceMillis(), table.unfinishedSince(found.file().log()));
         for (Hit hit : unreadIn(found, place)) {
-            if (hit.modifiedMillis() < untilMillis || isPastByItsLines(hit, foundMillis)) {
+            boolean isTied = hit.modifiedMillis() == untilMillis && untilMillis == place.sinceMillis();
+            if (hit.modifiedMillis() < untilMillis || isPastByItsLines(hit, foundMillis, isTied)) {
                 hit.read(file -> {
                     unsent.skip(file);
                     return file;
@@ -143,12 +147,17 @@ public final class RotationPlaces {
         return unread;
     }
 
-    private boolean isPastByItsLines(Hit hit, Optional<Long> foundMillis) throws IOException {
-        boolean beginsEarlier = TimeSpan.of(firstMillisOf(hit), foundMillis)
-                .filter(gap -> gap.firstMillis() < gap.lastMillis() - ServerRepeats.FLUSH_MILLIS)
+    /** @param isTied whether the two files were changed in the same millisecond, so that only their lines tell the older */
+    private boolean isPastByItsLines(Hit hit, Optional<Long> foundMillis, boolean isTied) throws IOException {
+        return beginsBefore(hit, foundMillis, ServerRepeats.FLUSH_MILLIS)
+                ? !decideToSend(hit, "was changed lately, but its lines may be from before its log was followed")
+                : isTied && beginsBefore(hit, foundMillis, 0);
+    }
+
+    private boolean beginsBefore(Hit hit, Optional<Long> millis, long marginMillis) throws IOException {
+        return TimeSpan.of(firstMillisOf(hit), millis)
+                .filter(gap -> gap.firstMillis() < gap.lastMillis() - marginMillis)
                 .isPresent();
-        return beginsEarlier
-                && !decideToSend(hit, "was changed lately, but its lines may be from before its log was followed");
     }
 
     private boolean decideToSend(Hit hit, String doubt) {
