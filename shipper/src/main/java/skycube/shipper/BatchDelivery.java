@@ -11,7 +11,10 @@ import skycube.shipper.refusal.WhenUnsure;
 import skycube.shipper.state.PendingBatch;
 import skycube.shipper.state.ShipperCheckpoint;
 
-/** Sees the pending batch to a site that judges it. Only the site that may have saved a batch can recognise it, so it goes to another only if it is unsent. */
+/**
+ * Sees the pending batch to a site that judges it. Only the site that may have saved a batch can recognise it, so it
+ * goes to another only if it is unsent.
+ */
 record BatchDelivery(
         ShipperCheckpoint checkpoint, Courier courier, SiteMarks marks, ReadAhead readAhead, WhenUnsure whenUnsure) {
     /**

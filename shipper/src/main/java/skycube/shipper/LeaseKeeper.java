@@ -18,8 +18,9 @@ import skycube.shipper.refusal.Refusal;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
- * Keeps the shipper's lease, by which the site makes no window final before the shipper has sent that window's lines. It claims a time
- * only once the lines before it are done with. So a batch carries the time that its predecessor reached.
+ * Keeps the shipper's lease, by which the site makes no window final before the shipper has sent that window's lines.
+ * It claims a time only once the lines before it are done with. So a batch carries the time that its predecessor
+ * reached.
  */
 final class LeaseKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(LeaseKeeper.class);
@@ -37,7 +38,10 @@ final class LeaseKeeper {
     private final ReadAhead readAhead;
     private final Set<String> warnings = new HashSet<>();
 
-    /** The site keeps the greatest time that it was told, and holds its seal where it stands for a new lease with a time that is unknown. */
+    /**
+     * The site keeps the greatest time that it was told, and holds its seal where it stands for a new lease with a time
+     * that is unknown.
+     */
     private volatile long sentThroughMillis = Reading.UNKNOWN;
 
     private long toldMillis = Reading.UNKNOWN;
@@ -50,7 +54,10 @@ final class LeaseKeeper {
         this.readAhead = readAhead;
     }
 
-    /** Takes the lease if one is wanted, and gives back one that an earlier start took at another site or that is no longer wanted. */
+    /**
+     * Takes the lease if one is wanted, and gives back one that an earlier start took at another site or that is no
+     * longer wanted.
+     */
     void begin() throws IOException, InterruptedException {
         List<URI> former = checkpoint.leaseNodes();
         boolean staysAtSite = former.isEmpty() || !Collections.disjoint(former, options.nodes());
@@ -152,7 +159,8 @@ final class LeaseKeeper {
     private void checkEnded(Courier.Reply reply, List<URI> nodes) {
         if (reply.status() != 200 && reply.status() != 404) {
             LOG.warn(
-                    "The lease at {} could not be given back ({}). If `skycube lease list` shows {}, end it with `skycube lease end`",
+                    "The lease at {} could not be given back ({}). If `skycube lease"
+                            + " list` shows {}, end it with `skycube lease end`",
                     nodes,
                     reply.detail(),
                     checkpoint.producer());

@@ -12,7 +12,10 @@ import org.slf4j.LoggerFactory;
 import skycube.shipper.follow.LogFollower;
 import skycube.shipper.state.ShipperCheckpoint;
 
-/** Logs are rotated and deleted also while the site is away, so the shipper reads on whenever it must wait, into its {@link Backlog}. */
+/**
+ * Logs are rotated and deleted also while the site is away, so the shipper reads on whenever it must wait, into its
+ * {@link Backlog}.
+ */
 final class ReadAhead {
     private static final Logger LOG = LoggerFactory.getLogger(ReadAhead.class);
 
@@ -67,9 +70,9 @@ final class ReadAhead {
         boolean isBehind = false;
         if (isFull) {
             if (!wasFull) {
-                LOG.error(
-                        "--state has no room for more unsent lines. Later ones wait in their files. Those that are deleted are kept open,"
-                                + " and take room on their disk. Stopping the shipper would lose their lines");
+                LOG.error("--state has no room for more unsent lines. Later ones wait in their"
+                        + " files. Those that are deleted are kept open,"
+                        + " and take room on their disk. Stopping the shipper would lose their lines");
             }
             logs.holdUnread();
         } else {

@@ -89,9 +89,10 @@ public final class Shipper implements Closeable {
                 isDone = shipBatch(once);
             }
             checkpoint.save();
-            return isDone
-                    ? finish()
-                    : once ? List.of("the shipper was stopped before it had sent all lines") : List.of();
+            if (isDone) {
+                return finish();
+            }
+            return once ? List.of("the shipper was stopped before it had sent all lines") : List.of();
         } catch (Refusal refusal) {
             ShipperCheckpoint stored = ShipperCheckpoint.load(options.state()).orElseThrow();
             if (once || !stored.hasMadeBatch()) { // Nobody may come back for this shipper.
@@ -151,9 +152,8 @@ public final class Shipper implements Closeable {
             rejected.sendAgain();
         }
         if (checkpoint.backlog().isEmpty()) {
-            checkpoint
-                    .standings()
-                    .forgetFailures(); // Any lines that made a log fail have been taken away by an operator.
+            // Nothing is left to send again, so an operator has taken away any lines that made a log fail.
+            checkpoint.standings().forgetFailures();
         }
     }
 
@@ -164,11 +164,8 @@ public final class Shipper implements Closeable {
             rejected.deleteExpired(Instant.now());
         }
         if (rejected.isFull(limits.maxRejectedBytes())) {
-            waitBecause(
-                    new Refusal(
-                            rejected.folder()
-                                    + " has no room for more lines that do not count. Mend their cause and start again, or move its files away"),
-                    once);
+            String why = "%s has no room for more lines that do not count.".formatted(rejected.folder());
+            waitBecause(new Refusal(why + " Mend their cause and start again, or move its files away"), once);
             return false;
         }
         if (!checkpoint.backlog().isEmpty()) {
@@ -216,12 +213,8 @@ public final class Shipper implements Closeable {
                     if (isForGood) {
                         lease.giveBack();
                     }
-                    waitBecause(
-                            new Refusal(
-                                    Refusal.By.SITE,
-                                    detail
-                                            + ". The lines wait in --state and in their files, for this site or another --to"),
-                            once);
+                    String why = detail + ". The lines wait in --state and in their files, for this or another --to";
+                    waitBecause(new Refusal(Refusal.By.SITE, why), once);
                 }
             }
         } while (checkpoint.hasBatch() && !isStopping);

@@ -6,6 +6,9 @@
  * recognises, and reads on from there. Lines that are read while the site is away reach its disk in the same way, and
  * wait there: see {@link skycube.shipper.state.Backlog}.
  *
+ * <p>A line that does not count is never given up: see {@link skycube.shipper.accounting.LineAccounts}. The site's
+ * finals wait for the lines that are yet to come: see {@link skycube.shipper.LeaseKeeper}.
+ *
  * <p>How far a file was taken is tied to its text, and not to its name or inode: see {@link
  * skycube.shipper.progress.FileProgress}. So renaming, copying, compressing and moving need no rules of their own.
  */

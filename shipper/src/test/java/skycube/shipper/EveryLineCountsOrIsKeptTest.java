@@ -26,7 +26,10 @@ import skycube.shipper.format.NginxFormat;
 import skycube.shipper.state.RejectedLines;
 import skycube.shipper.state.ShipperCheckpoint;
 
-/** A line is done with when it counts, or when it is bad among good ones and kept. Otherwise the shipper says why, and keeps it. */
+/**
+ * A line is done with when it counts, or when it is bad among good ones and kept. Otherwise the shipper says why, and
+ * keeps it.
+ */
 class EveryLineCountsOrIsKeptTest extends ShippingFixture {
     private static final String LAYOUT = "$msec $host $request_uri $status $bytes_sent $request_time";
 

@@ -22,7 +22,10 @@ import skycube.shipper.delivery.SiteMarks;
 import skycube.shipper.format.Json;
 import skycube.shipper.format.LineFormat;
 
-/** Keeps the contract's rules of sequences, receipts and leases, and can end the shipper just before or just after it saves a batch. */
+/**
+ * Keeps the contract's rules of sequences, receipts and leases, and can end the shipper just before or just after it
+ * saves a batch.
+ */
 final class FakeSite implements Courier.Destination {
     static final class Crash extends RuntimeException {}
 

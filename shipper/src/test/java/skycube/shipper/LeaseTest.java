@@ -23,7 +23,10 @@ import skycube.shipper.files.Compression;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.state.ShipperCheckpoint;
 
-/** The shipper never claims a time before which it has a line that does not count yet, and does claim the present when it has none. */
+/**
+ * The shipper never claims a time before which it has a line that does not count yet, and does claim the present when
+ * it has none.
+ */
 class LeaseTest extends TimedLogFixture {
     private static final int FIRST_SECOND = 1_799_000_000;
 

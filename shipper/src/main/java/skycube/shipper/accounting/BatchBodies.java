@@ -25,8 +25,9 @@ import skycube.shipper.state.LogStandings;
 import skycube.shipper.state.PendingBatch;
 
 /**
- * Makes the body of a batch, with one line for each line of the logs, so that a receipt's numbers lead back to them. A line that does not
- * fit the format stays on this machine. The site gets the reason in its place, which it rejects, counts and shows.
+ * Makes the body of a batch, with one line for each line of the logs, so that a receipt's numbers lead back to them. A
+ * line that does not fit the format stays on this machine. The site gets the reason in its place, which it rejects,
+ * counts and shows.
  */
 public final class BatchBodies {
     private static final Logger LOG = LoggerFactory.getLogger(BatchBodies.class);
@@ -108,11 +109,12 @@ public final class BatchBodies {
             return false;
         }
         if (oldLines == OldLines.REFUSE) {
-            throw new Refusal(
-                    ("%s is new to this shipper, and has lines that are over an hour old, such as one of %s. The site would count them in"
-                                    + " the present window, or reject them if they are over 7 days old. Start with --old-lines=skip to leave them out,"
-                                    + " or with --old-lines=send. If that time is wrong, mend the format")
-                            .formatted(log, Instant.ofEpochMilli(time.get())));
+            throw new Refusal(("%s is new to this shipper, and has lines that are over an hour old,"
+                            + " such as one of %s. The site would count them in"
+                            + " the present window, or reject them if they are over 7 days old."
+                            + " Start with --old-lines=skip to leave them out,"
+                            + " or with --old-lines=send. If that time is wrong, mend the format")
+                    .formatted(log, Instant.ofEpochMilli(time.get())));
         }
         if (logsWithSkippedLines.add(log)) {
             LOG.warn(

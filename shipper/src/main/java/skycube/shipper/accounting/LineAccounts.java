@@ -18,9 +18,10 @@ import skycube.shipper.state.RejectedLines;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
- * The one rule for lines. The shipper is done with a line when it is saved and counts, or when it is bad among good ones and is kept in
- * {@link RejectedLines}. A bad line is always kept. While a log's newest lines are bad, the log is <em>failing</em>, and the shipper is not done
- * with them: it says why, its lease stands still, {@code --once} fails, and the next start sends them again.
+ * The one rule for lines. The shipper is done with a line when it is saved and counts, or when it is bad among good
+ * ones and is kept in {@link RejectedLines}. A bad line is always kept. While a log's newest lines are bad, the log is
+ * <em>failing</em>, and the shipper is not done with them: it says why, its lease stands still, {@code --once} fails,
+ * and the next start sends them again.
  */
 public final class LineAccounts {
     private static final Logger LOG = LoggerFactory.getLogger(LineAccounts.class);

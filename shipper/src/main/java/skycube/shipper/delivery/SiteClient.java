@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 import skycube.shipper.refusal.Refusal;
 
 /**
- * Posts batches to one node of a site over HTTP. A paused node cannot be told from a slow way. So a call returns in time for
- * the next node to be tried, but leaves one request under way, or a batch that needs longer would be cut off for ever.
+ * Posts batches to one node of a site over HTTP. A paused node cannot be told from a slow way. So a call returns in
+ * time for the next node to be tried, but leaves one request under way, or a batch that needs longer would be cut off
+ * for ever.
  */
 public final class SiteClient implements Courier.Destination {
     /** With the courier's longest pause, under the 10 s in which a producer must try another node to stay punctual. */
@@ -45,7 +46,10 @@ public final class SiteClient implements Courier.Destination {
     private final URI url;
     private final String token;
     private final long usualTimeoutMillis;
-    /** Twice what the last request took to end, so that a way that is known to be slow does not carry each batch several times. */
+    /**
+     * Twice what the last request took to end, so that a way that is known to be slow does not carry each batch several
+     * times.
+     */
     private long patienceMillis;
 
     private @Nullable Attempt oldest;

@@ -29,7 +29,10 @@ public final class SiteMarks {
 
     private final Courier courier;
 
-    /** It doubles while all are answered, and otherwise halves. On a thin way, too many handshakes at once would all time out. */
+    /**
+     * It doubles while all are answered, and otherwise halves. On a thin way, too many handshakes at once would all
+     * time out.
+     */
     private int together = 4;
 
     public SiteMarks(Courier courier) {

@@ -128,7 +128,10 @@ public final class FolderSearch {
         return name.startsWith(logName) && RotatedNames.logsOf(name).contains(logName);
     }
 
-    /** Whether logrotate's {@code extension} may have given that name to a rotated file. A neighbouring log can have it too. */
+    /**
+     * Whether logrotate's {@code extension} may have given that name to a rotated file. A neighbouring log can have it
+     * too.
+     */
     public static boolean isRotatedNameWithExtension(Path logFile, Path file) {
         String logName = LogFinder.nameOf(logFile);
         int dot = logName.lastIndexOf('.');

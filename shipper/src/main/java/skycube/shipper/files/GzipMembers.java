@@ -150,7 +150,10 @@ final class GzipMembers extends InputStream {
         checked = new ByteArrayInputStream(text.length == 0 && !raw.isAtEnd() ? new byte[] {'\n'} : text);
     }
 
-    /** What the member's own bytes give, less the zeros that a power cut leaves. It is nothing if they are garbled and not just cut short. */
+    /**
+     * What the member's own bytes give, less the zeros that a power cut leaves. It is nothing if they are garbled and
+     * not just cut short.
+     */
     private byte[] salvage(long end) throws IOException {
         byte[] bytes = file.read(memberStart, (int) Math.min(end - memberStart, MAX_CHECKED_BYTES));
         int length = bytes.length;

@@ -144,7 +144,10 @@ public final class LogFile implements Closeable {
                 .getAsLong();
     }
 
-    /** Only the innermost layer is read in steps. If it starts over at each change, steps might never reach the end of a log that grows. */
+    /**
+     * Only the innermost layer is read in steps. If it starts over at each change, steps might never reach the end of a
+     * log that grows.
+     */
     private Content decompressed(Content bytes, int layersLeft) throws IOException {
         Optional<Compression> format = Compression.of(bytes.read(0, Compression.MAGIC_BYTES));
         if (format.isEmpty()) {

@@ -19,7 +19,10 @@ import skycube.shipper.format.Lines;
 import skycube.shipper.progress.FileProgress;
 import skycube.shipper.progress.ProgressTable;
 
-/** The shipper's reading half. It changes the checkpoint's progress and whereabouts, and leaves saving them to its caller. */
+/**
+ * The shipper's reading half. It changes the checkpoint's progress and whereabouts, and leaves saving them to its
+ * caller.
+ */
 public final class LogFollower implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
     /** A listing can miss a file in the midst of a rotation, so its absence is reported only if it lasts. */

@@ -15,7 +15,10 @@ import skycube.shipper.progress.FileProgress;
 import skycube.shipper.progress.ProgressTable;
 import skycube.shipper.progress.TimeSpan;
 
-/** Reports the signs of lines that are in no file that the shipper can find. It cannot save those, so it says so and ships on. */
+/**
+ * Reports the signs of lines that are in no file that the shipper can find. It cannot save those, so it says so and
+ * ships on.
+ */
 final class MissingLines {
     private static final Logger LOG = LoggerFactory.getLogger(MissingLines.class);
 
@@ -93,7 +96,8 @@ final class MissingLines {
         long usualMillis = busyMillis / Math.max(1, before.estimatedLines() + after.estimatedLines());
         if (later.firstMillis() - earlier.lastMillis() > Math.max(MIN_GAP_MILLIS, UNUSUAL_INTERVALS * usualMillis)) {
             LOG.warn(
-                    "The files of {} have a gap from {} to {}. Unless its server was idle then, a file came and went while the shipper was stopped,"
+                    "The files of {} have a gap from {} to {}. Unless its server was idle then,"
+                            + " a file came and went while the shipper was stopped,"
                             + " and its lines are not saved. If you have that file, add it to the arguments",
                     after.log(),
                     Instant.ofEpochMilli(earlier.lastMillis()),

@@ -27,7 +27,10 @@ final class MovedFiles {
         this.places = places;
     }
 
-    /** Returns whether there are more files to follow. It warns of lines that are gone, and searches for a text only once. */
+    /**
+     * Returns whether there are more files to follow. It warns of lines that are gone, and searches for a text only
+     * once.
+     */
     boolean locate(FileProgress text) throws IOException {
         LastRead last = text.lastRead().orElseThrow();
         boolean isFound = find(text);

@@ -16,7 +16,10 @@ import skycube.shipper.progress.LastRead;
 import skycube.shipper.progress.ProgressTable;
 import skycube.shipper.progress.TimeSpan;
 
-/** Tells the time of the oldest line that is still to be read, which is how far the shipper may say that it has got. It errs on the early side. */
+/**
+ * Tells the time of the oldest line that is still to be read, which is how far the shipper may say that it has got. It
+ * errs on the early side.
+ */
 final class OldestUnread {
     private static final int PEEKED_BYTES = 16 << 10;
 

@@ -36,7 +36,8 @@ final class UnreadableEnds {
             problems.put(
                     file,
                     path
-                            + " ends without a line feed, so its last line may be unfinished and was not sent. If it is whole, add one. Lines must end with LF or CRLF");
+                            + " ends without a line feed, so its last line may be unfinished and was not"
+                            + " sent. If it is whole, add one. Lines must end with LF or CRLF");
         } else if (hasRest) {
             report(file, "ends without a line feed, so its last line may be unfinished and was not sent");
         }

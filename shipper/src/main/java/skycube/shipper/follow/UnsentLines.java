@@ -30,7 +30,8 @@ final class UnsentLines {
     private static final int LOOKS_IN_DOUBT = 5;
 
     static final String CHOICES = "Move the file away, or start once with --when-unsure=send, which sends what"
-            + " is in doubt and may save lines twice, or with --when-unsure=skip, which sends only what is added to it later";
+            + " is in doubt and may save lines twice, or with"
+            + " --when-unsure=skip, which sends only what is added to it later";
 
     sealed interface Outcome {}
 

@@ -1,6 +1,9 @@
 package skycube.shipper.format;
 
-/** A line that a pattern may read only so often. A client's header full of spaces could otherwise keep a match busy for hours. */
+/**
+ * A line that a pattern may read only so often. A client's header full of spaces could otherwise keep a match busy for
+ * hours.
+ */
 final class BoundedText implements CharSequence {
     static final class TooManyReads extends RuntimeException {}
 

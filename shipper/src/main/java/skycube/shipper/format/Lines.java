@@ -6,7 +6,10 @@ import java.util.stream.Stream;
 
 /** Finds the bounds of lines in bytes. A line includes its line feed. */
 public final class Lines {
-    /** The most that one batch holds. Escaping can make a line six times as long, and a site takes 16 MiB. A longer line goes alone. */
+    /**
+     * The most that one batch holds. Escaping can make a line six times as long, and a site takes 16 MiB. A longer line
+     * goes alone.
+     */
     public static final int BATCH_BYTES = 2 << 20;
 
     /** What a site takes in one body. */
@@ -16,7 +19,10 @@ public final class Lines {
 
     private Lines() {}
 
-    /** The whole lines among the bytes. A line that fills a whole batch is cut there, so that it cannot block the rest forever. */
+    /**
+     * The whole lines among the bytes. A line that fills a whole batch is cut there, so that it cannot block the rest
+     * forever.
+     */
     public static byte[] whole(byte[] bytes) {
         int length = wholeLength(bytes);
         return length == 0 && bytes.length == BATCH_BYTES ? bytes : Arrays.copyOf(bytes, length);

@@ -67,7 +67,10 @@ public final class NginxFormat implements LineFormat {
         return description;
     }
 
-    /** One shipper may follow logs of records beside nginx's. If nginx writes JSON itself, though, such a line is a layout that has changed. */
+    /**
+     * One shipper may follow logs of records beside nginx's. If nginx writes JSON itself, though, such a line is a
+     * layout that has changed.
+     */
     private ParsedLine withoutMatch(String line, byte[] text) {
         return !writesJson && JSON.parseText(text) instanceof ParsedLine.Request record
                 ? record

@@ -3,7 +3,10 @@ package skycube.shipper.format;
 import java.util.Map;
 import java.util.Optional;
 
-/** What nginx can write for each of its variables, as a regular expression. The narrower a shape, the fewer lines are ambiguous. */
+/**
+ * What nginx can write for each of its variables, as a regular expression. The narrower a shape, the fewer lines are
+ * ambiguous.
+ */
 final class NginxShapes {
     /** @param isOpen whether it ends in a run of almost any characters, which can be matched lazily or greedily */
     record Shape(String regex, boolean isOpen) {

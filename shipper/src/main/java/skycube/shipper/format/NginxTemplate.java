@@ -107,7 +107,10 @@ final class NginxTemplate {
             return first.start(group) == last.start(group) && first.end(group) == last.end(group);
         }
 
-        /** What nginx had before it escaped it. Bytes that are not UTF-8 become U+FFFD, so that the request still counts. */
+        /**
+         * What nginx had before it escaped it. Bytes that are not UTF-8 become U+FFFD, so that the request still
+         * counts.
+         */
         String of(String variable) {
             String value = first.group(variables.indexOf(variable) + 1);
             if (value.indexOf('\\') >= 0) {

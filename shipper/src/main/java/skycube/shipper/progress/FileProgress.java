@@ -32,7 +32,10 @@ public final class FileProgress {
 
     static final int MAX_HEADER_LINES = 256;
     static final int OPENING_BYTES = 512;
-    /** A few equal lines prove little in a log that repeats its records, so its sample has every line of this many bytes. */
+    /**
+     * A few equal lines prove little in a log that repeats its records, so its sample has every line of this many
+     * bytes.
+     */
     static final int REPETITIVE_OPENING_BYTES = 8 << 10;
 
     private static final long NO_RECORD = Long.MAX_VALUE;

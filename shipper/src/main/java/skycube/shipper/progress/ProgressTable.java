@@ -79,7 +79,10 @@ public final class ProgressTable {
         }
     }
 
-    /** Of the texts that begin with the file's first record, the one that was read least far. The file's reader keeps its place. */
+    /**
+     * Of the texts that begin with the file's first record, the one that was read least far. The file's reader keeps
+     * its place.
+     */
     public Optional<FileProgress> withFirstRecordOf(LogFile file) throws IOException {
         Content content = file.content();
         var texts = new ArrayList<FileProgress>();

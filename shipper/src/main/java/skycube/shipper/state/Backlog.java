@@ -107,7 +107,10 @@ public final class Backlog {
         moveToEnd(range.end(), unwanted.negate());
     }
 
-    /** Moves the wanted lines before that offset to the end, and drops the others. It copies, so that a crash leaves the old range as it was. */
+    /**
+     * Moves the wanted lines before that offset to the end, and drops the others. It copies, so that a crash leaves the
+     * old range as it was.
+     */
     void moveToEnd(long until, Predicate<LogLines> wanted) throws IOException {
         while (range.start() < until) {
             Entry entry = entryAt(range.start());

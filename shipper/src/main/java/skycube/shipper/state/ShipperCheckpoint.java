@@ -148,7 +148,10 @@ public final class ShipperCheckpoint {
         return marksToAsk;
     }
 
-    /** Notes the format and the nodes by which lines go from now on, and returns whether they differ from the last start's. */
+    /**
+     * Notes the format and the nodes by which lines go from now on, and returns whether they differ from the last
+     * start's.
+     */
     public boolean changeRoute(String next) {
         boolean isChanged = !route.equals(next);
         route = next;

@@ -1,2 +1,5 @@
-/** What the shipper keeps in {@code --state}: the checkpoint, and the lines that have left their logs and are not saved yet. */
+/**
+ * What the shipper keeps in {@code --state}: the checkpoint, and the lines that have left their logs and are not saved
+ * yet.
+ */
 package skycube.shipper.state;
