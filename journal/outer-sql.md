@@ -1,0 +1,45 @@
+# SQL above the sites' dialect
+
+## The problem
+
+Of 44 questions from CDN operators' manuals and dashboards, 0.1.0 answered 7. It had no CASE, `round`, subquery, window function or distinct count.
+Growing the hand-written dialect to cover them means writing DuckDB again. Handing the whole query to DuckDB over the partials answers them, but ships every group and loses
+every bound, and those are what the product is for.
+
+## The decision
+
+A cutter on DuckDB's own syntax tree writes *parts* in the dialect and *outer SQL* over their rows. The dialect's compiler is always tried first, so stored queries keep their
+views and fingerprints. With times, more keys, percentiles and log lines in the dialect, all 44 are answered, the 24 standing ones also as finals.
+
+| option | outcome |
+| --- | --- |
+| Calcite as the planner | An earlier trial answered 39 of 44, two of its 84 queries silently wrong, and still needed DuckDB for the meaning. Not built |
+| cut, but fold nothing | Answers all 44. A top list sends every key. Not built |
+| cut and fold (chosen) | Five top lists and thresholds over 20,000 keys cost 57,723 bytes in the plain spelling and 55,219 with CASE, `countif`, `round`, a cast, WITH and a subquery; one run each, two sites |
+
+Folding rests on four rules, each of which replaced a list of cases.
+
+- **Pieces.** An expression over a record is split into tests and simple values. That one step turns CASE, COALESCE, `countif`, boolean casts and casts that can fail into FILTERs.
+- **Monotone values.** A comparison of a value that only rises with one column is a range of that column. DuckDB finds the range's end by a search of at most five queries, so
+  its casts of texts, dates and zones are not copied here.
+- **Alignment.** HAVING and LIMIT move into the part if its groups are the query's, one to one. That also holds through `floor(epoch(ts) / 60) * 60` and a join on a unique column.
+- **Ask the compiler.** A value is folded if `Plan.compile` takes its text. The cutter has no second list of what the dialect has.
+
+`round`, casts and choices became terms of the dialect, and not rules of the outer SQL. ORDER BY and HAVING over a rounded value need its bounds inside the plan, or ties after rounding would be wrong.
+
+## Standing queries
+
+| choice | why | what it costs |
+| --- | --- | --- |
+| One catalog entry holds the cut, and its parts are derived | Hidden entries for parts could be half stored, half deleted, or lose their name apart | The outer text goes to the sites too |
+| The outer SQL runs when an answer is read, and its finals are only cached | A final then rests on its parts' finals by construction, and storage, copying and voting know nothing new | The parts' finals are kept. A later DuckDB could change a last digit, so store the results before DuckDB is upgraded |
+| Parts at different positions give an answer that claims no value | Holding back the last matching answer would break the 15 s whenever a costly part is sent less often | Such an answer is useless until the parts meet; a reader waits up to a second for that |
+| Lookups travel in the catalog, in pieces of 30 KiB, behind all queries | It is the only store that is on two machines with one hub down, and is regained from the sites | Every site stores every lookup. Sending one to the other hub and three sites would do, if sites never evaluate joins |
+
+## What went wrong
+
+- **The JDBC driver's streamed results end silently if a later row fails.** A query whose error came after 400,000 rows gave those rows and success. Results are materialized instead, under the kernel's limit.
+- **`epoch(ts)::BIGINT` was taken for one-to-one with `ts`,** so HAVING and LIMIT were applied to milliseconds. Some 2,400 random queries had passed; reading the rule again found it. Random queries find only what their grammar can say.
+- **DuckDB's meaning includes its optimizer.** `CAST(bytes AS INTEGER) < 1000` does not fail for large values, because the cast moves to the constant. The cutter does the same.
+- **`try()` around a correlated column** binds, and then fails when it is planned. Only what reads the record alone is wrapped.
+- DuckDB's limit on memory misses `repeat()`. The child sets `RLIMIT_DATA` on itself, and `RLIMIT_NOFILE` to 0, after it has loaded its classes and time zones.
