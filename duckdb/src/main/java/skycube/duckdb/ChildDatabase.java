@@ -53,7 +53,7 @@ final class ChildDatabase {
         try {
             switch (in.readByte()) {
                 case Protocol.EXECUTE -> execute(Protocol.readText(in));
-                case Protocol.QUERY -> query(Protocol.readText(in), out);
+                case Protocol.QUERY -> query(Protocol.readText(in), in.readLong(), out);
                 case Protocol.APPEND -> append(Protocol.readText(in), in);
                 default -> throw new IOException("the request is of an unknown kind");
             }
@@ -71,7 +71,7 @@ final class ChildDatabase {
         }
     }
 
-    void query(String sql, DataOutputStream out) throws SQLException, IOException {
+    void query(String sql, long maxRowBytes, DataOutputStream out) throws SQLException, IOException {
         try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
             List<TypedColumn> columns = columnsOf(result);
@@ -79,7 +79,10 @@ final class ChildDatabase {
             var row = new ByteArrayOutputStream();
             for (long bytes = 0; result.next(); row.reset()) {
                 encodeRow(result, columns.size(), new DataOutputStream(row));
-                bytes += row.size();
+                bytes += row.size() + Long.BYTES;
+                if (row.size() > maxRowBytes) {
+                    throw new DuckDbException(TOO_LARGE, "a row takes more than " + (maxRowBytes >> 20) + " MiB");
+                }
                 if (bytes > maxResultBytes) {
                     throw new DuckDbException(
                             TOO_LARGE, "the result takes more than " + (maxResultBytes >> 20) + " MiB");

@@ -61,7 +61,7 @@ final class ChildMain {
 
     /** Once the process is confined, it can read no time zones, and no class that lies outside an open jar. */
     private static void loadAllThatIsNeeded(ChildDatabase database) throws SQLException, IOException {
-        database.query(EVERY_KIND_OF_VALUE, new DataOutputStream(OutputStream.nullOutputStream()));
+        database.query(EVERY_KIND_OF_VALUE, Long.MAX_VALUE, new DataOutputStream(OutputStream.nullOutputStream()));
         for (Class<?> type : List.of(
                 Protocol.class, DuckDbException.class, JdbcValues.class, ChildDatabase.class, JsonValue.class)) {
             var _ = type.getNestMembers();

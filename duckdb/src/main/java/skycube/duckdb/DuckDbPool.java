@@ -26,7 +26,12 @@ public final class DuckDbPool implements AutoCloseable {
         private static final long SLACK_BYTES = 320 << 20;
 
         public static Limits of(int children) {
-            return new Limits(children, 512 << 20, 64 << 20);
+            return new Limits(children, 512 << 20, resultBytes(64 << 20));
+        }
+
+        /** Results lie on this process's heap, and all children may give one at once. */
+        public static long resultBytes(long wanted) {
+            return Math.min(wanted, Runtime.getRuntime().maxMemory() / 32);
         }
 
         /** What the kernel allows one child. */

@@ -69,11 +69,17 @@ public final class DuckDbSession implements AutoCloseable {
 
     /** @param sql one SELECT. The child is reused, so a caller must never pass a user's text that could be anything else */
     public ResultTable query(String sql) {
+        return query(sql, Long.MAX_VALUE);
+    }
+
+    /** As {@link #query(String)}, for a caller that must render whole rows. */
+    public ResultTable query(String sql, long maxRowBytes) {
         return exchange(() -> {
             send(Protocol.QUERY, sql);
+            child.out.writeLong(maxRowBytes);
             child.out.flush();
             awaitReply();
-            return ResultTable.read(Protocol.readColumns(child.in), child.in);
+            return new ResultTable(Protocol.readColumns(child.in), child.in);
         });
     }
 

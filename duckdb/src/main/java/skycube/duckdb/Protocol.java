@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The bytes between a parent and its child, in the formats of {@link DataOutput}. Both ends are of one build.
  *
  * <pre>
- * request  EXECUTE or QUERY, a text; or APPEND, a table's name, its columns, rows, END
+ * request  EXECUTE, a text; QUERY, a text and the most bytes of a row; or APPEND, a table's name, its columns, rows, END
  * reply    END; or for a query its columns, rows, END. FAILED can stand in the place of anything but a value
  * columns  COLUMNS, their number, and each one's name and type
  * row      ROW, and a value for each column: a tag and its content

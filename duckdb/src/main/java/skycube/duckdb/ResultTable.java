@@ -10,6 +10,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -20,34 +21,36 @@ import org.jspecify.annotations.Nullable;
  * JsonValue}. Times and dates are milliseconds since the epoch. Decimals are doubles, and what is not finite is null.
  */
 public final class ResultTable extends AbstractList<List<@Nullable Object>> {
-    private final List<TypedColumn> columns;
-    private final byte[] bytes;
-    /** Where each row starts, and then where the last one ends. */
-    private final int[] starts;
+    /** Rows are kept in blocks of about this size, so that a large result never needs a second copy of itself. */
+    private static final int BLOCK_BYTES = 64 << 10;
 
-    private ResultTable(List<TypedColumn> columns, byte[] bytes, int[] starts) {
-        this.columns = columns;
-        this.bytes = bytes;
-        this.starts = starts;
-    }
+    private final List<TypedColumn> columns;
+    private final List<byte[]> blocks = new ArrayList<>();
+    /** For each row, its block in the high half, and where it starts there in the low half. */
+    private long[] places = new long[16];
+
+    private int count;
 
     /** Reads a reply's rows, and its end. */
-    static ResultTable read(List<TypedColumn> columns, DataInputStream in) throws IOException {
-        var bytes = new ByteArrayOutputStream();
-        var out = new DataOutputStream(bytes);
-        int[] starts = new int[16];
-        int count = 0;
+    ResultTable(List<TypedColumn> columns, DataInputStream in) throws IOException {
+        this.columns = columns;
+        var block = new ByteArrayOutputStream();
+        var out = new DataOutputStream(block);
         for (int kind = in.readByte(); kind != Protocol.END; kind = in.readByte()) {
             if (kind == Protocol.FAILED) {
                 throw Protocol.readFailure(in);
             }
+            places = count < places.length ? places : Arrays.copyOf(places, count + count / 2);
+            places[count++] = (long) blocks.size() << Integer.SIZE | block.size();
             for (int column = 0; column < columns.size(); column++) {
                 Protocol.writeValue(Protocol.readValue(in), out);
             }
-            starts = ++count < starts.length ? starts : Arrays.copyOf(starts, 2 * count);
-            starts[count] = bytes.size();
+            if (block.size() >= BLOCK_BYTES) {
+                blocks.add(block.toByteArray());
+                block.reset();
+            }
         }
-        return new ResultTable(columns, bytes.toByteArray(), Arrays.copyOf(starts, count + 1));
+        blocks.add(block.toByteArray());
     }
 
     public List<TypedColumn> columns() {
@@ -56,12 +59,13 @@ public final class ResultTable extends AbstractList<List<@Nullable Object>> {
 
     @Override
     public int size() {
-        return starts.length - 1;
+        return count;
     }
 
     @Override
     public List<@Nullable Object> get(int row) {
-        var in = new DataInputStream(new ByteArrayInputStream(bytes, starts[row], bytesOf(row)));
+        var in = new DataInputStream(
+                new ByteArrayInputStream(blockOf(row), (int) places[Objects.checkIndex(row, count)], bytesOf(row)));
         var values = new ArrayList<@Nullable Object>(columns.size());
         try {
             while (values.size() < columns.size()) {
@@ -74,17 +78,22 @@ public final class ResultTable extends AbstractList<List<@Nullable Object>> {
     }
 
     public int bytesOf(int row) {
-        return starts[row + 1] - starts[row];
+        boolean isLastOfBlock = row + 1 == count || (int) places[row + 1] == 0;
+        return (isLastOfBlock ? blockOf(row).length : (int) places[row + 1]) - (int) places[row];
     }
 
     /** It is equal for results with equal rows. */
     public long checksum() {
         var crc = new CRC32C();
-        crc.update(bytes);
+        blocks.forEach(crc::update);
         return crc.getValue();
     }
 
     public long memoryBytes() {
-        return bytes.length + (long) Integer.BYTES * starts.length;
+        return blocks.stream().mapToLong(block -> block.length).sum() + (long) Long.BYTES * places.length;
+    }
+
+    private byte[] blockOf(int row) {
+        return blocks.get((int) (places[row] >>> Integer.SIZE));
     }
 }

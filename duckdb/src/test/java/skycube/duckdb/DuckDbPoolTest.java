@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +50,22 @@ class DuckDbPoolTest {
                     .containsExactly(new JsonValue("[{\"a\":1.5,\"t\":86400000}]"), null, null);
         }
         assertThat(failure("FROM answers.\"a b\"")).hasMessageContaining("does not exist");
+    }
+
+    @Test
+    void aResultOfManyBlocksHasEachRowInItsPlace() throws Exception {
+        try (var session = open()) {
+            ResultTable result = session.query("SELECT range, repeat('x', range % 50) FROM range(15000)");
+
+            assertThat(result)
+                    .isEqualTo(LongStream.range(0, 15_000)
+                            .mapToObj(n -> List.of(n, "x".repeat((int) n % 50)))
+                            .toList());
+            assertThat(catchThrowableOfType(
+                                    DuckDbException.class, () -> session.query("SELECT repeat('x', 2000)", 1_000))
+                            .kind())
+                    .isEqualTo(TOO_LARGE);
+        }
     }
 
     @Test

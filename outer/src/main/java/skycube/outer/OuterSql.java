@@ -34,6 +34,9 @@ public record OuterSql(Cut cut, List<Plan> plans) {
     /** It stands between the parts' revisions in that of the whole, and in none of theirs. */
     public static final String BETWEEN_REVISIONS = ".";
 
+    /** A page is rendered a row at a time at least, and as JSON a row can be six times as long. */
+    private static final long MAX_ROW_BYTES = 1 << 20;
+
     public static boolean coverOnePosition(List<Answer> parts) {
         return new JointCoverage(parts).isShared();
     }
@@ -97,7 +100,7 @@ public record OuterSql(Cut cut, List<Plan> plans) {
             session.load(new Table("", Cut.tableOfPart(part), Cut.columnsOfPart(plans.get(part)), values));
         }
         try {
-            return session.query(cut.outer());
+            return session.query(cut.outer(), MAX_ROW_BYTES);
         } catch (DuckDbException e) {
             throw e.kind() == DuckDbException.Kind.INVALID
                     ? new SqlException(

@@ -91,6 +91,28 @@ class RefusalsTest {
     }
 
     @Test
+    void aLargeValueThatIsUsedOftenIsRefusedBeforeItIsCopied() {
+        String steps = IntStream.range(0, 12)
+                .mapToObj(i -> ", t%d AS (SELECT x || x AS x FROM t%d)".formatted(i + 1, i))
+                .collect(joining());
+        String sql = "WITH t0 AS (SELECT path AS x FROM requests)" + steps + " SELECT " + "max(x), ".repeat(3_000)
+                + "1 FROM t12";
+
+        assertThatThrownBy(() -> Oracle.cut(sql))
+                .isInstanceOf(SqlException.class)
+                .hasMessageContaining("too large");
+    }
+
+    @Test
+    void aListOfThousandsOfValuesIsServed() throws Exception {
+        String values = IntStream.range(0, 5_000).mapToObj(n -> "'d" + n + "'").collect(joining(","));
+        String sql = "SELECT upper(site), countif(status = 200) FROM requests WHERE domain IN ('a.com'," + values
+                + ") GROUP BY site";
+
+        new Oracle(100, 1).check(sql, sql);
+    }
+
+    @Test
     void aQueryThatWantsAllMemoryCostsNoOther() throws Exception {
         var oracle = new Oracle(10, 1);
 

@@ -120,7 +120,7 @@ final class AnswerText {
     /** Only a fraction is ever rounded. Zeros in place of a whole number's digits would pass for its value. */
     private static String text(JsonNode value, RoundingMode rounding) {
         if (!value.isFloatingPointNumber()) {
-            return value.asText();
+            return value.isContainerNode() ? value.toString() : value.asText();
         }
         var number = BigDecimal.valueOf(value.asDouble());
         int wholeDigits = number.precision() - number.scale();

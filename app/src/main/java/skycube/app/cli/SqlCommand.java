@@ -2,6 +2,7 @@ package skycube.app.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,6 +17,8 @@ import skycube.app.topology.Times;
         name = "sql",
         description = "Answer one query over a span of the past. Exits with 4 if the answer is not final.")
 public final class SqlCommand implements Subcommand, Callable<Integer> {
+    private static final Pattern MAY_SET_BEGINNING = Pattern.compile("(?i)\\b(ts|answers)\\b");
+
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
 
@@ -32,9 +35,8 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
             names = "--from",
             paramLabel = "TIME",
             converter = Moment.class,
-            defaultValue = "-5m",
-            description = Moment.FORMS + " (default: -5m).")
-    private long from;
+            description = Moment.FORMS + " (default: what WHERE says of ts, or else -5m).")
+    private @Nullable Long from;
 
     @Option(
             names = "--to",
@@ -62,17 +64,36 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() {
         Client nodes = site == null ? cluster.hubs() : cluster.site(site);
-        var request =
-                Json.object().put("sql", sql).put("from", from).put("to", to).put("timeout", timeout);
+
         JsonNode answer;
         try (var _ = new ProgressTicker(terminal, () -> "Waiting for the sites")) {
-            answer = SqlErrors.pointingInto(
-                    sql,
-                    () -> nodes.send("POST", "/v1/sql?limit=" + limit + rows.parameters(), request, silenceMillis())
-                            .json());
+            answer = SqlErrors.pointingInto(sql, () -> ask(nodes));
         }
         terminal.printAnswer(answer);
         return answer.get("final").asBoolean() ? 0 : Failure.NOT_FINAL;
+    }
+
+    /** A text that names no time cannot set its own beginning, so the node is not asked whether it does. */
+    private JsonNode ask(Client nodes) {
+        try {
+            if (from != null || MAY_SET_BEGINNING.matcher(sql).find()) {
+                return send(nodes, from);
+            }
+        } catch (Client.Refusal refusal) {
+            if (!String.valueOf(refusal.getMessage()).contains("needs a beginning")) {
+                throw refusal;
+            }
+        }
+        return send(nodes, new Moment().convert("-5m"));
+    }
+
+    private JsonNode send(Client nodes, @Nullable Long start) {
+        var request = Json.object().put("sql", sql).put("to", to).put("timeout", timeout);
+        if (start != null) {
+            request.put("from", start);
+        }
+        return nodes.send("POST", "/v1/sql?limit=" + limit + rows.parameters(), request, silenceMillis())
+                .json();
     }
 
     private int silenceMillis() {

@@ -6,12 +6,12 @@ import java.util.Map;
 import skycube.cube.Schema;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.TypedColumn;
+import skycube.outer.Lookups;
 import skycube.outer.OneTimeSql;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
 import skycube.outer.hub.AnswersTable;
 import skycube.outer.hub.HubPartSource;
-import skycube.outer.hub.Lookups;
 import skycube.outer.hub.StandingSql;
 
 /** The SQL above the hub, put together. No child process is started until a query needs one. */
@@ -24,7 +24,7 @@ record HubSql(HubCaller hubCaller, OneTimeSql oneTime, StandingSql standing, Loo
     static HubSql of(Schema schema, HubCaller hubCaller) {
         var questions = new DuckDbPool(DuckDbPool.Limits.of(CHILDREN_FOR_QUESTIONS));
         var answers = new DuckDbPool(DuckDbPool.Limits.of(CHILDREN_FOR_STANDING_QUERIES));
-        var lookups = new Lookups(hubCaller);
+        var lookups = new Lookups(() -> hubCaller.ask((hub, _) -> hub.lookups()));
         var standing = new StandingSql(
                 schema,
                 hubCaller,

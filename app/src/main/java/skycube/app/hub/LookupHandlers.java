@@ -14,7 +14,7 @@ import skycube.cube.Schema;
 import skycube.hub.model.LookupChange;
 import skycube.hub.model.LookupUpload;
 import skycube.outer.LookupTable;
-import skycube.outer.hub.Lookups;
+import skycube.outer.Lookups;
 
 /** Uploading, reading and deleting lookups. Any operator reads all; only its owner replaces or deletes one. */
 final class LookupHandlers {

@@ -120,7 +120,7 @@ final class SiteNode {
         var records = new RecordsApi(this::member, intake, log.attempts(), this::role, log::expect);
         var barrier = new ReadBarrier(log, progress);
         var export = new ExportApi(node.site().name(), schema, log.records(), barrier);
-        var sql = new SqlApi(schema, this::member, log::fleetNews, cube, barrier, pages);
+        var sql = new SqlApi(schema, this::member, log::fleetNews, log::catalog, cube, barrier, pages);
         var leases = new LeasesApi(node.site().name(), log, service, barrier);
         return new Routes()
                 .health(this::health)

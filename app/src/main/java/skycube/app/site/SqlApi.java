@@ -26,9 +26,10 @@ import skycube.cube.aggregate.Binding;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.hub.model.Answer;
+import skycube.hub.model.LookupIndex;
+import skycube.outer.Lookups;
 import skycube.outer.OneTimeSql;
 import skycube.outer.PartSource;
-import skycube.outer.cut.TableCatalog;
 import skycube.site.RecordsBehindException;
 import skycube.site.log.state.FleetNews;
 import skycube.site.views.ExpiredException;
@@ -39,6 +40,7 @@ import skycube.site.views.StaleSnapshotException;
 import skycube.site.views.TooCostlyException;
 import skycube.sql.Plan;
 import skycube.sql.Result;
+import skycube.wire.Catalog;
 import skycube.wire.FleetSite;
 
 /** {@code POST /v1/sql}: a question about the past, answered exactly from this node's own cube, with no hub's help. */
@@ -46,7 +48,8 @@ final class SqlApi implements PartSource {
     /** Each holds a whole result on the heap, which saving records needs more. */
     private static final int MAX_QUESTIONS = 4;
 
-    private static final DuckDbPool.Limits OUTER_SQL = new DuckDbPool.Limits(2, 256 << 20, 16 << 20);
+    private static final DuckDbPool.Limits OUTER_SQL =
+            new DuckDbPool.Limits(2, 256 << 20, DuckDbPool.Limits.resultBytes(16 << 20));
 
     private final OneTimeSql sql;
     private final Supplier<FleetSite> member;
@@ -60,10 +63,12 @@ final class SqlApi implements PartSource {
             Schema schema,
             Supplier<FleetSite> member,
             Supplier<FleetNews> news,
+            Supplier<Catalog> catalog,
             SiteCube cube,
             ReadBarrier barrier,
             AnswerPages pages) {
-        this.sql = new OneTimeSql(schema, new DuckDbPool(OUTER_SQL), this, TableCatalog.EMPTY);
+        this.sql = new OneTimeSql(
+                schema, new DuckDbPool(OUTER_SQL), this, new Lookups(() -> new LookupIndex(catalog.get())).catalog());
         this.member = member;
         this.news = news;
         this.cube = cube;

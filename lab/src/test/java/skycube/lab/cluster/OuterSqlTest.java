@@ -138,6 +138,10 @@ class OuterSqlTest {
                 "SELECT upper(path) AS p, bytes FROM requests WHERE site = 's1' AND length(path) % 2 = 0 ORDER BY bytes % 1000 DESC, bytes, p LIMIT 7 OFFSET 2";
         checkRows(ask(east, lines, start), oracle, lines, start);
         checkRows(ask(cluster.clients().node("s1-2"), lines, start), oracle, lines, start);
+        assertThat(ask(cluster.clients().node("s1-3"), "SELECT owner FROM owners", start)
+                        .at("/rows/0/owner")
+                        .asText())
+                .isEqualTo("Somebody Else");
         checkRows(
                 ask(cluster.clients().node("s0-1"), SHARES, start),
                 oracle,

@@ -196,11 +196,10 @@ final class Normalizer {
                 name,
                 _ -> catalog.find(name)
                         .filter(_ -> isPlain && !isOwn)
-                        .orElseThrow(
-                                () -> new Refusal(
-                                        table,
-                                        "there is no table " + name + ". A query reads " + schema.table()
-                                                + ", and at a hub lookups; a one-time question there also reads answers.NAME")));
+                        .orElseThrow(() -> new Refusal(
+                                table,
+                                "there is no table " + name + ". A query reads " + schema.table()
+                                        + " and lookups; a one-time question at a hub also reads answers.NAME")));
         return table;
     }
 

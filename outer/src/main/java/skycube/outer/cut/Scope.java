@@ -52,7 +52,9 @@ record Scope(SqlEngine engine, List<Field> columns, List<Field> aliases) {
         var scope = new Scope(engine, columns, new ArrayList<>());
         for (JsonNode item : select.get("select_list")) {
             if (isPlainStar(item)) {
-                scope.aliases.addAll(scope.expand(item));
+                scope.expand(item)
+                        .forEach(
+                                field -> scope.aliases.add(new Field("", field.name(), engine.counted(field.value()))));
             } else {
                 scope.aliases.add(new Field("", scope.nameOf(item), scope.bind(aliased(item, ""))));
             }
@@ -80,7 +82,7 @@ record Scope(SqlEngine engine, List<Field> columns, List<Field> aliases) {
 
     /** A column comes before an alias. */
     JsonNode bind(JsonNode expression) {
-        return ofBoundedSize(resolve(
+        return engine.counted(resolve(
                 expression,
                 Stream.concat(columns.stream(), aliases.reversed().stream()).toList()));
     }
@@ -106,7 +108,7 @@ record Scope(SqlEngine engine, List<Field> columns, List<Field> aliases) {
     Optional<JsonNode> itemAt(JsonNode term) {
         JsonNode place = term.at("/value/value");
         return is(term, "VALUE_CONSTANT") && place.isInt() && place.asInt() >= 1 && place.asInt() <= aliases.size()
-                ? Optional.of(aliases.get(place.asInt() - 1).value())
+                ? Optional.of(engine.counted(aliases.get(place.asInt() - 1).value()))
                 : Optional.empty();
     }
 
@@ -116,7 +118,9 @@ record Scope(SqlEngine engine, List<Field> columns, List<Field> aliases) {
             return with(term, "child", bindSortTerm(term.get("child"), otherwise));
         }
         return itemAt(term)
-                .or(() -> namesOf(term).size() == 1 ? lookUp(namesOf(term), aliases.reversed()) : Optional.empty())
+                .or(() -> namesOf(term).size() == 1
+                        ? lookUp(namesOf(term), aliases.reversed()).map(engine::counted)
+                        : Optional.empty())
                 .orElseGet(() -> otherwise.apply(term));
     }
 
@@ -157,9 +161,7 @@ record Scope(SqlEngine engine, List<Field> columns, List<Field> aliases) {
                             ? new Field("", field.name(), bind(replaced.get("value")))
                             : field);
         }
-        return fields.stream()
-                .map(field -> new Field("", field.name(), field.value()))
-                .toList();
+        return fields;
     }
 
     private JsonNode resolve(JsonNode tree, List<Field> visible) {

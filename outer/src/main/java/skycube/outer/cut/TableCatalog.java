@@ -10,7 +10,6 @@ import skycube.duckdb.TypedColumn;
 
 /** The tables that a query may read besides the records. */
 public interface TableCatalog {
-    TableCatalog EMPTY = _ -> Optional.empty();
 
     /** A table that the outer SQL may read. */
     interface Entry {

@@ -18,6 +18,7 @@ import skycube.duckdb.DuckDbSession;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Suspension;
 import skycube.outer.LookupTable;
+import skycube.outer.Lookups;
 import skycube.outer.OuterRows;
 import skycube.outer.OuterSql;
 import skycube.outer.Unanswered;
@@ -31,7 +32,15 @@ import skycube.wire.Definition;
  */
 final class OuterEvaluator {
     private static final long RUN_MILLIS = 10_000;
+
+    /** Many keys are no reason to stop a query, so each millisecond's worth of rows adds one to its time, up to a limit. */
+    private static final long ROWS_PER_MILLISECOND = 50;
+
+    private static final long MAX_RUN_MILLIS = 300_000;
     private static final Duration PAUSE_AFTER_STOP = Duration.ofSeconds(60);
+    /** If a window with fewer rows was stopped, its rows were not the cause, and the pause is for all windows. */
+    private static final long FLOOD_ROWS = 100_000;
+
     private static final int ENTRY_BYTES = 512;
 
     private record Window(long query, long start) {}
@@ -44,6 +53,8 @@ final class OuterEvaluator {
         final NavigableSet<Long> failedWindows = new ConcurrentSkipListSet<>();
         volatile String reason = "";
         long pausedUntilNanos = System.nanoTime();
+        /** The pause is for windows whose parts have at least this many rows. */
+        long pausedFromRows;
     }
 
     private final DuckDbPool pool;
@@ -105,7 +116,8 @@ final class OuterEvaluator {
 
     private OuterRows run(CompiledQuery query, OuterSql sql, List<Answer> parts, State state)
             throws InterruptedException {
-        if (System.nanoTime() - state.pausedUntilNanos < 0) {
+        long inputRows = parts.stream().mapToLong(part -> part.rows().count()).sum();
+        if (System.nanoTime() - state.pausedUntilNanos < 0 && inputRows >= state.pausedFromRows) {
             throw new Unanswered(
                     Unanswered.Reason.NOT_YET,
                     "the query is suspended, and is tried again within a minute: " + state.reason);
@@ -114,7 +126,8 @@ final class OuterEvaluator {
         List<LookupTable> tables = query.definition().cut().orElseThrow().lookups().stream()
                 .map(lookups::upload)
                 .toList();
-        try (DuckDbSession session = pool.open(RUN_MILLIS, () -> false)) {
+        try (DuckDbSession session =
+                pool.open(Math.min(MAX_RUN_MILLIS, RUN_MILLIS + inputRows / ROWS_PER_MILLISECOND), () -> false)) {
             for (int place = 0; place < tables.size(); place++) {
                 session.load(OuterSql.table(
                         query.cut().tables().get(place),
@@ -133,6 +146,7 @@ final class OuterEvaluator {
                 throw new Unanswered(Unanswered.Reason.NOT_YET, e.getMessage() + "; ask again");
             }
             state.pausedUntilNanos = System.nanoTime() + PAUSE_AFTER_STOP.toNanos();
+            state.pausedFromRows = inputRows < FLOOD_ROWS ? 0 : inputRows / 4;
             throw failure(
                     state,
                     window,

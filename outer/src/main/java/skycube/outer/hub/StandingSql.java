@@ -17,6 +17,7 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.Follower;
 import skycube.hub.model.Suspension;
 import skycube.outer.Dialect;
+import skycube.outer.Lookups;
 import skycube.outer.OuterSql;
 import skycube.outer.cut.Cut;
 import skycube.outer.cut.Cutter;

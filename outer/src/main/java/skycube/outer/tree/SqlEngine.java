@@ -31,11 +31,17 @@ import skycube.duckdb.TypedColumn;
 /** Has a child's DuckDB parse, print, type and evaluate syntax trees. Even parsing and binding can run long, so none of it runs here. */
 public final class SqlEngine {
     private static final ObjectMapper JSON = new ObjectMapper();
+    /** For all of one query's expressions together. It keeps the trees and their copies to some tens of megabytes. */
+    private static final int MAX_SPELLED_OUT_NODES = 250_000;
+
+    private static final int MAX_CACHED_CHARACTERS = 8_000;
     private static final int MAX_TEMPLATES = 2_000;
     private static final Map<String, JsonNode> TEMPLATES = new ConcurrentHashMap<>();
 
     private final DuckDbSession session;
     private final Map<String, ResultTable> results = new HashMap<>();
+
+    private int nodesLeft = MAX_SPELLED_OUT_NODES;
 
     public SqlEngine(DuckDbSession session) {
         this.session = session;
@@ -82,6 +88,16 @@ public final class SqlEngine {
                         : null);
     }
 
+    /**
+     * Counts an expression whose names have been spelled out against the query's limit, and returns it.
+     *
+     * @throws Refusal beyond that limit
+     */
+    public JsonNode counted(JsonNode expression) {
+        nodesLeft -= Trees.sizeOf(expression, nodesLeft);
+        return ofBoundedSize(expression);
+    }
+
     public JsonNode cast(JsonNode expression, String type) {
         return template("CAST(_0 AS " + type + ")", expression);
     }
@@ -121,11 +137,15 @@ public final class SqlEngine {
 
     /** It is empty if DuckDB finds the text wrong. */
     public Optional<ResultTable> query(String sql) {
-        return unlessInvalid(() -> results.computeIfAbsent(sql, session::query));
+        return unlessInvalid(() -> cached(sql));
+    }
+
+    private ResultTable cached(String sql) {
+        return sql.length() > MAX_CACHED_CHARACTERS ? session.query(sql) : results.computeIfAbsent(sql, session::query);
     }
 
     private String text(String expression) {
-        ResultTable result = results.computeIfAbsent("SELECT CAST(" + expression + " AS VARCHAR)", session::query);
+        ResultTable result = cached("SELECT CAST(" + expression + " AS VARCHAR)");
         return String.valueOf(result.getFirst().getFirst());
     }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads, searches and copies syntax trees. */
 public final class Trees {
     /** Aliases and WITH can double a tree with each use, so its size is limited as it grows. */
-    private static final int MAX_NODES = 500_000;
+    private static final int MAX_NODES = 120_000;
 
     private static final int MAX_DEPTH = 600;
 
@@ -185,11 +185,18 @@ public final class Trees {
 
     /** @throws Refusal if the tree is too large */
     public static <T extends JsonNode> T ofBoundedSize(T tree) {
-        if (roomLeft(tree, MAX_NODES, MAX_DEPTH) < 0) {
+        var _ = sizeOf(tree, MAX_NODES);
+        return tree;
+    }
+
+    /** @throws Refusal if it has more nodes than that */
+    static int sizeOf(JsonNode tree, int maxNodes) {
+        int left = roomLeft(tree, maxNodes, MAX_DEPTH);
+        if (left < 0) {
             throw new Refusal(
                     0, "the query is too large or too deep once its aliases and WITH are spelled out; split it");
         }
-        return tree;
+        return maxNodes - left;
     }
 
     private static Optional<JsonNode> find(JsonNode tree, Predicate<JsonNode> test, Predicate<JsonNode> mayEnter) {

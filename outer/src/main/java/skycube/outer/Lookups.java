@@ -1,46 +1,45 @@
-package skycube.outer.hub;
+package skycube.outer;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import skycube.hub.model.LookupIndex;
 import skycube.hub.model.LookupUpload;
-import skycube.outer.LookupTable;
-import skycube.outer.Unanswered;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
 import skycube.outer.tree.Trees;
 
-/** A hub's lookups as tables. It is safe for any thread. */
+/** The lookups of a node's catalog as tables. It is safe for any thread. */
 public final class Lookups {
     /** A lookup, and the upload that it came from. */
     public record Version(LookupUpload upload, LookupTable table) {}
 
     private static final int TABLES_KEPT = 64;
 
-    private final HubAccess hub;
+    private final Supplier<LookupIndex> index;
     private final Cache<Long, LookupTable> byUpload = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(TABLES_KEPT)
             .softValues()
             .build();
 
-    public Lookups(HubAccess hub) {
-        this.hub = hub;
+    public Lookups(Supplier<LookupIndex> index) {
+        this.index = index;
     }
 
     /** @param name in any case */
     public Optional<Version> current(String name) {
-        return index().current(Trees.lower(name)).map(this::version);
+        return index.get().current(Trees.lower(name)).map(this::version);
     }
 
     public List<Version> all() {
-        return index().current().stream().map(this::version).toList();
+        return index.get().current().stream().map(this::version).toList();
     }
 
     /** The lookup that a query means by that name. */
-    Optional<Version> named(TableName name) {
+    public Optional<Version> named(TableName name) {
         return Trees.lower(name.schema()).matches("|main|public") ? current(name.name()) : Optional.empty();
     }
 
@@ -48,15 +47,12 @@ public final class Lookups {
         return name -> named(name).map(Version::table);
     }
 
-    LookupTable upload(long id) {
+    /** @throws Unanswered if it has not come yet */
+    public LookupTable upload(long id) {
         return Optional.ofNullable(byUpload.getIfPresent(id))
-                .or(() -> index().whole(id).map(upload -> version(upload).table()))
+                .or(() -> index.get().whole(id).map(upload -> version(upload).table()))
                 .orElseThrow(() -> new Unanswered(
                         Unanswered.Reason.NOT_YET, "the query's lookup has not reached this hub yet; ask again"));
-    }
-
-    private LookupIndex index() {
-        return hub.ask((it, _) -> it.lookups());
     }
 
     private Version version(LookupUpload upload) {
