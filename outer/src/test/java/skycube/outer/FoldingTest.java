@@ -113,6 +113,18 @@ class FoldingTest {
     }
 
     @Test
+    void aLookupThatKeepsAllItsRowsStillHasTheSitesTotalAndFilter() throws Exception {
+        Plan part = onlyPart(
+                Oracle.cut(
+                        "SELECT owner, sum(bytes), count(path) FROM owners o LEFT JOIN requests r ON o.domain = r.domain AND status = 200 GROUP BY 1"));
+
+        assertThat(part.view())
+                .isEqualTo(Plan.compile(
+                                Schema.CDN, "SELECT domain, sum(bytes) FROM requests WHERE status = 200 GROUP BY 1")
+                        .view());
+    }
+
+    @Test
     void aQueryThatShipsEveryKeyIsWarnedOf() throws Exception {
         assertThat(Oracle.cut("SELECT count(DISTINCT path) FROM requests").warnings())
                 .anyMatch(warning -> warning.contains("every key") && warning.contains("path"))

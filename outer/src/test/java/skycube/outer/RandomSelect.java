@@ -52,6 +52,8 @@ final class RandomSelect {
                     "requests",
                     "requests LEFT JOIN meanings USING (status)",
                     "requests JOIN owners USING (domain)",
+                    "meanings LEFT JOIN (FROM requests WHERE " + test(1) + ") USING (status)",
+                    "requests FULL JOIN meanings USING (status)",
                     "(SELECT * FROM requests WHERE " + test(1) + ") AS r",
                     "(SELECT * REPLACE (if(" + test(0) + ", latency_us, NULL) AS latency_us) FROM requests)");
         }

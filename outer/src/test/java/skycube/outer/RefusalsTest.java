@@ -24,7 +24,7 @@ class RefusalsTest {
             SELECT 1 WHERE 'a' IN (SELECT path FROM ^requests) | Add a LIMIT
             SELECT path, ^row_number() OVER (ORDER BY ts) FROM requests LIMIT 5 | Apply it to totals
             SELECT count(*) FROM requests a JOIN ^requests b USING (path) | Aggregate one side
-            SELECT count(*) FROM owners ^LEFT JOIN requests USING (domain) | optional side
+            SELECT count(*) FROM owners ^ANTI JOIN requests USING (domain) | in a subquery, and join that
             SELECT count(*) FROM (SELECT path FROM ^requests UNION ALL SELECT domain FROM requests) | Aggregate on each side
             SELECT count(*) FROM (SELECT ^unnest(string_split(path, '/')) FROM requests) | unnest above
             SELECT max(^COLUMNS('bytes')) FROM requests | name the columns

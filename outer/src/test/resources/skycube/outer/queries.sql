@@ -66,6 +66,12 @@ SELECT site, count(*) FROM requests WHERE EXISTS (SELECT 1 FROM owners WHERE own
 SELECT m.status, count(*) FROM requests r ASOF JOIN meanings m ON r.status >= m.status GROUP BY 1
 SELECT site, sum(bytes) FILTER (WHERE meaning LIKE 'f%'), count(*) FILTER (WHERE meaning IS NULL) FROM requests LEFT JOIN meanings USING (status) GROUP BY 1
 SELECT count(*) FROM requests, meanings
+SELECT m.status, count(*), count(r.status), sum(bytes), countif(path = '/'), sum(CASE WHEN path = '/' THEN 1 ELSE 0 END), count(*) FILTER (path IS NULL), median(latency_us) FROM meanings m LEFT JOIN requests r ON m.status = r.status AND site = 'fra' GROUP BY 1
+SELECT status, meaning FROM meanings LEFT JOIN requests USING (status) WHERE ts IS NULL GROUP BY ALL
+SELECT status, count(*) FROM meanings LEFT JOIN requests USING (status) WHERE bytes > 5 GROUP BY ALL
+SELECT status, sum(one), count(one), max(owner), histogram(one) FROM (SELECT *, 1 AS one FROM requests LEFT JOIN owners USING (domain) WHERE length(path) > 2) RIGHT JOIN meanings USING (status) GROUP BY 1
+SELECT status, count(*), count(meaning), avg(bytes) FROM requests FULL JOIN meanings USING (status) GROUP BY 1
+SELECT count(*), count(bytes) FROM meanings LEFT JOIN requests ON domain = 'nowhere'
 
 -- Aggregates without totals
 SELECT domain, count(DISTINCT path) c, count(DISTINCT status) FILTER (WHERE status >= 500), count(*) FROM requests GROUP BY 1 HAVING c > 2

@@ -37,7 +37,7 @@ final class AggregationCut {
     private final UnaryOperator<JsonNode> cutSubqueries;
     private final RecordTests tests;
     /** The conditions on records that are left to the hub. */
-    private final List<JsonNode> filters = new ArrayList<>();
+    private final List<JsonNode> filters;
 
     private final Selection selection;
     private final PartKeys keys;
@@ -46,16 +46,13 @@ final class AggregationCut {
     private final GroupPrinter printer;
 
     /** @param cutSubqueries cuts the queries within an expression or table */
-    AggregationCut(Read read, Selection written, Parts parts, UnaryOperator<JsonNode> cutSubqueries) {
-        this.read = read;
+    AggregationCut(Pushdown pushdown, Selection written, Parts parts, UnaryOperator<JsonNode> cutSubqueries) {
+        this.read = pushdown.read();
         this.parts = parts;
         this.cutSubqueries = cutSubqueries;
         engine = read.engine();
         tests = new RecordTests(read);
-        var where = new ArrayList<RecordTest>();
-        read.records()
-                .filters()
-                .forEach(term -> tests.passing(term).ifPresentOrElse(where::add, () -> filters.add(term)));
+        filters = read.records().filters();
 
         Selection ifAligned = withFormulas(written, false);
         isAligned = canAlign(ifAligned);
@@ -63,7 +60,7 @@ final class AggregationCut {
         keys = keysOf(selection);
         List<String> groupBy = keys.all().stream().map(PartKeys.Key::sql).toList();
         plainPart = new Part(
-                read.columns().schema(), RecordTest.allOf(where), groupBy, List.of(), List.of(), OptionalLong.empty());
+                read.columns().schema(), pushdown.where(), groupBy, List.of(), List.of(), OptionalLong.empty());
         printer = new GroupPrinter(
                 engine, keys, value -> plainPart.takes(value, List.of()), test -> plainPart.takes("1", List.of(test)));
     }
@@ -84,8 +81,9 @@ final class AggregationCut {
     }
 
     private Selection withFormulas(Selection written, boolean mustMerge) {
-        boolean hasRecords =
-                !written.groups().isEmpty() && written.groupSets().valueStream().noneMatch(JsonNode::isEmpty);
+        boolean hasRecords = !read.records().areOptional()
+                && !written.groups().isEmpty()
+                && written.groupSets().valueStream().noneMatch(JsonNode::isEmpty);
         var formulas = new Formulas(read, tests, mustMerge, hasRecords);
         return written.rewritten(tree -> rewrite(
                 tree,
@@ -111,6 +109,10 @@ final class AggregationCut {
         var needed = new PartKeys(read);
         candidate.groups().forEach(needed::require);
         filters.forEach(needed::require);
+        if (read.records().areOptional()) {
+            needed.require(
+                    read.records().isPresent(engine)); // A part without keys would have a row even without records.
+        }
         read.records().joins().forEach(join -> member(join.node(), "condition").ifPresent(needed::require));
         callsIn(candidate)
                 .forEach(call -> WeightedAggregates.inputsOf(call, tests).forEach(needed::require));
@@ -192,7 +194,8 @@ final class AggregationCut {
                                 folding.part(),
                                 Part.numbered(outputs),
                                 read.records().place())));
-        boolean followsPart = folding.having().stream().allMatch(AggregationCut::isOfKeysOnly)
+        boolean followsPart = !read.records().areOptional()
+                && folding.having().stream().allMatch(AggregationCut::isOfKeysOnly)
                 && selection.qualify().isEmpty()
                 && selection.distinct().isEmpty()
                 && (selection.limit().isEmpty() || dropsLimit)
@@ -215,7 +218,9 @@ final class AggregationCut {
                 .filter(_ -> hasRowColumn)
                 .map(sql -> new ColumnBounds(Cut.Bounds.OF_PART, table.output(sql)))
                 .orElseGet(() -> ColumnBounds.of(
-                        new RisingValues(engine).neverFalls(item) ? Cut.Bounds.AT_LEAST : Cut.Bounds.NONE));
+                        !read.records().areOptional() && new RisingValues(engine).neverFalls(item)
+                                ? Cut.Bounds.AT_LEAST
+                                : Cut.Bounds.NONE));
     }
 
     private static boolean isOfKeysOnly(JsonNode expression) {

@@ -238,7 +238,7 @@ public final class Cutter {
             StandingRules.check(selection);
         }
         return selection.aggregates()
-                ? new AggregationCut(read, selection, parts, this::cutQueries).cut(names)
+                ? new AggregationCut(Pushdown.of(read), selection, parts, this::cutQueries).cut(names)
                 : new ListingCut(read, selection, this::cutQueries).cut(parts);
     }
 }

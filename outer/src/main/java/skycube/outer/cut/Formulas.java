@@ -43,7 +43,7 @@ final class Formulas {
 
     /** The formula has the aggregate's type. It is empty if the sites' totals do not suffice. */
     Optional<JsonNode> of(JsonNode call) {
-        if (call.get("distinct").asBoolean() || call.get("export_state").asBoolean()) {
+        if (call.get("distinct").asBoolean() || call.get("export_state").asBoolean() || !skipsRowsWithoutRecord(call)) {
             return Optional.empty();
         }
         return member(call, "filter")
@@ -52,6 +52,13 @@ final class Formulas {
                 .flatMap(filter -> childrenOf(call).isEmpty()
                         ? Optional.of(Total.count(filter).node())
                         : withArguments(call, filter));
+    }
+
+    /** Totals know nothing of the rows that a join adds. */
+    private boolean skipsRowsWithoutRecord(JsonNode call) {
+        return !read.records().areOptional()
+                || member(call, "filter").flatMap(tests::passingOnlyRecords).isPresent()
+                || childrenOf(call).stream().limit(1).anyMatch(read::isNullWithoutRecord);
     }
 
     private Optional<JsonNode> withArguments(JsonNode call, RecordTest filter) {

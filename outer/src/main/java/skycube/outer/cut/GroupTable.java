@@ -69,6 +69,11 @@ final class GroupTable {
         return column(engine.cast(columnRef(read.records().alias(), Part.nameOf(output(total.sql()))), total.type()));
     }
 
+    /** How many rows the query itself has in a row's place: its records, or one if a join has given it none. */
+    JsonNode weight() {
+        return engine.template("coalesce(_0, 1)", total(Total.count(RecordTest.TRUE)));
+    }
+
     /** The column with the place of the part's row. */
     JsonNode row() {
         return column(columnRef(read.records().alias(), Cut.ROW_COLUMN));
@@ -98,7 +103,7 @@ final class GroupTable {
      * @param dropsEmptyGroup whether to leave out the row that a part without keys has when there are no records
      */
     JsonNode table(List<JsonNode> filters, boolean dropsEmptyGroup, ToIntFunction<List<String>> addPart) {
-        JsonNode count = total(Total.count(RecordTest.TRUE));
+        JsonNode count = weight();
         var conditions = new ArrayList<>(filters.stream().map(this::overKeys).toList());
         if (dropsEmptyGroup) {
             conditions.add(

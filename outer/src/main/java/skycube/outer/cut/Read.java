@@ -52,6 +52,16 @@ record Read(SqlEngine engine, RecordColumns columns, Records records, RecordTest
         return rewrite(expression, node -> columnOf(node).map(value).orElse(null));
     }
 
+    /** Whether the expression is null in any row that has no record. */
+    boolean isNullWithoutRecord(JsonNode expression) {
+        return !records.areOptional()
+                || engine.evaluate(replacing(
+                                expression,
+                                column -> engine.template("CAST(NULL AS " + RecordColumns.typeOf(column) + ")")))
+                        .filter(value -> value.text() == null)
+                        .isPresent();
+    }
+
     /** The expression's value if each of its integers and times is the least, or the greatest, that it can be. */
     Optional<Constant> valueAtEnd(JsonNode expression, boolean isGreatest) {
         return engine.evaluate(atEnd(expression, isGreatest));

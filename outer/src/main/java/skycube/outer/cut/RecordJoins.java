@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import skycube.duckdb.TypedColumn;
 import skycube.outer.cut.Relation.Join;
@@ -53,63 +54,96 @@ final class RecordJoins {
         return left.or(() -> right).map(records -> join(join, records, left.isPresent()));
     }
 
-    private Records join(JsonNode join, Records records, boolean isLeft) {
-        String type = typeWithRecordsLeft(join, isLeft);
+    private Records join(JsonNode join, Records written, boolean isLeft) {
+        String type = typeWithRecordsLeft(join, written, isLeft);
+        Records records = type.matches("RIGHT|FULL") ? withNullsWhenAbsent(written) : written;
         JsonNode other = join.get(isLeft ? "right" : "left");
         String alias = "_j" + joined++;
         List<Field> theirs = fieldsOf(other, alias);
         List<String> using = usingColumns(join, records.fields(), theirs);
-        List<Field> fields =
-                isLeft ? merge(records.fields(), theirs, using, true) : merge(theirs, records.fields(), using, false);
+        Function<String, JsonNode> merged = name -> switch (type) {
+            case "RIGHT" -> valueOf(name, theirs);
+            case "FULL" -> engine.template("coalesce(_0, _1)", valueOf(name, records.fields()), valueOf(name, theirs));
+            default -> valueOf(name, records.fields());
+        };
+        List<Field> fields = isLeft
+                ? merge(records.fields(), theirs, using, merged)
+                : merge(theirs, records.fields(), using, merged);
+        boolean isAsOf = join.get("ref_type").asText().equals("ASOF");
         var conditions = new ArrayList<JsonNode>();
-        using.forEach(name ->
-                conditions.add(comparison("COMPARE_EQUAL", valueOf(name, records.fields()), valueOf(name, theirs))));
+        for (String name : using) {
+            boolean isInexact = isAsOf && conditions.size() == using.size() - 1;
+            conditions.add(comparison(
+                    isInexact ? "COMPARE_GREATERTHANOREQUALTO" : "COMPARE_EQUAL",
+                    valueOf(name, records.fields()),
+                    valueOf(name, theirs)));
+        }
         member(join, "condition")
                 .map(new Scope(engine, fields, List.of())::bind)
                 .map(Trees::conjuncts)
                 .ifPresent(conditions::addAll);
 
-        boolean isAsOf = join.get("ref_type").asText().equals("ASOF");
-        boolean movesConditions = type.equals("INNER") && !isAsOf;
-        if (isAsOf && !using.isEmpty()) {
-            conditions.set(
-                    using.size() - 1, with(conditions.get(using.size() - 1), "type", "COMPARE_GREATERTHANOREQUALTO"));
-        }
+        boolean onlyFilters = type.matches("SEMI|ANTI");
+        boolean matchesOnce = !type.matches("RIGHT|FULL")
+                && (onlyFilters
+                        || isAsOf
+                        || conditions.stream().anyMatch(term -> isOnUniqueColumn(term, other, alias, records)));
         ObjectNode node = with(
                         join,
                         "right",
                         subqueryTable(selectFrom(List.of(engine.template("*")), other), alias, List.of()))
                 .put("join_type", type)
-                .put("ref_type", isAsOf ? "ASOF" : movesConditions ? "CROSS" : "REGULAR")
-                .<ObjectNode>set("using_columns", array(List.of()))
-                .set(
-                        "condition",
-                        movesConditions ? null : conditions.isEmpty() ? engine.template("true") : allOf(conditions));
-        boolean onlyFilters = type.equals("SEMI") || type.equals("ANTI");
-        boolean matchesOnce = onlyFilters
-                || isAsOf
-                || conditions.stream().anyMatch(term -> isOnUniqueColumn(term, other, alias, records));
-        List<Join> all = Stream.concat(records.joins().stream(), Stream.of(new Join(node, matchesOnce)))
-                .toList();
-        return new Records(
-                        records.alias(),
-                        onlyFilters ? records.fields() : fields,
-                        records.filters(),
-                        all,
-                        records.order(),
-                        records.place())
-                .filteredBy(movesConditions ? conditions : List.of());
+                .set("using_columns", array(List.of()));
+        return withJoin(onlyFilters ? records : records.withFields(fields), node, conditions, matchesOnce);
     }
 
-    private static String typeWithRecordsLeft(JsonNode join, boolean isLeft) {
-        String type = join.get("join_type").asText();
-        if (!join.get("ref_type").asText().matches(isLeft ? "REGULAR|CROSS|NATURAL|ASOF" : "REGULAR|CROSS|NATURAL")
-                || !type.matches(isLeft ? "INNER|LEFT|SEMI|ANTI" : "INNER|RIGHT")) {
+    /** An inner join's conditions become filters. The filters so far come before a right join, and so become its conditions. */
+    private Records withJoin(Records records, ObjectNode node, List<JsonNode> conditions, boolean matchesOnce) {
+        String type = node.get("join_type").asText();
+        boolean isAsOf = node.get("ref_type").asText().equals("ASOF");
+        boolean isInner = type.equals("INNER") && !isAsOf;
+        List<JsonNode> on = type.equals("RIGHT") ? Lists.concat(records.filters(), conditions) : conditions;
+        List<JsonNode> filters = isInner
+                ? Lists.concat(records.filters(), conditions)
+                : type.equals("RIGHT") ? List.of() : records.filters();
+        node.put("ref_type", isAsOf ? "ASOF" : isInner ? "CROSS" : "REGULAR");
+        node.set("condition", isInner ? null : on.isEmpty() ? engine.template("true") : allOf(on));
+        List<Join> joins = Lists.concat(records.joins(), List.of(new Join(node, matchesOnce)));
+        return new Records(records.alias(), records.fields(), filters, joins, records.order(), records.place());
+    }
+
+    private static String typeWithRecordsLeft(JsonNode join, Records records, boolean isLeft) {
+        String written = join.get("join_type").asText();
+        String type = isLeft
+                ? written
+                : Map.of("LEFT", "RIGHT", "RIGHT", "LEFT", "INNER", "INNER", "FULL", "FULL")
+                        .getOrDefault(written, "");
+        String kind = join.get("ref_type").asText();
+        boolean isServed = type.matches("RIGHT|FULL")
+                ? kind.matches("REGULAR|NATURAL")
+                        && !records.areOptional()
+                        && (type.equals("RIGHT") || records.filters().isEmpty())
+                : type.matches("INNER|LEFT|SEMI|ANTI")
+                        && kind.matches(isLeft ? "REGULAR|CROSS|NATURAL|ASOF" : "REGULAR|CROSS|NATURAL");
+        if (!isServed) {
             throw new Refusal(
                     join,
-                    "records cannot be on the optional side of a join. Aggregate them by the join's columns in a subquery, and join that");
+                    "this kind of join with records is not served. Aggregate them by the join's columns in a subquery, and join that");
         }
-        return type.equals("RIGHT") ? "LEFT" : type;
+        return type;
+    }
+
+    /** A column that a subquery has computed is null too where the join finds no record, even if it is a constant. */
+    private Records withNullsWhenAbsent(Records records) {
+        return records.withFields(records.fields().stream()
+                .map(field -> is(field.value(), "COLUMN_REF")
+                        ? field
+                        : new Field(
+                                field.table(),
+                                field.name(),
+                                engine.template("CASE WHEN _0 THEN _1 END", records.isPresent(engine), field.value()),
+                                field.isHidden()))
+                .toList());
     }
 
     private List<Field> fieldsOf(JsonNode table, String alias) {
@@ -130,19 +164,16 @@ final class RecordJoins {
                 : texts(join.get("using_columns"));
     }
 
-    /** A column of USING appears once, in the left side's place and with the records' value. */
-    private static List<Field> merge(List<Field> left, List<Field> right, List<String> using, boolean areRecordsLeft) {
+    /** A column of USING appears once, in the left side's place. Each side's own can still be named with its table. */
+    private static List<Field> merge(
+            List<Field> left, List<Field> right, List<String> using, Function<String, JsonNode> merged) {
         var fields = new ArrayList<Field>();
-        for (Field field : left) {
+        for (int place = 0; place < left.size() + right.size(); place++) {
+            Field field = place < left.size() ? left.get(place) : right.get(place - left.size());
             boolean isMerged = using.stream().anyMatch(name -> field.isCalled("", name));
-            if (isMerged && !areRecordsLeft) {
-                fields.add(new Field("", field.name(), valueOf(field.name(), right)));
+            if (isMerged && place < left.size()) {
+                fields.add(new Field("", field.name(), merged.apply(field.name())));
             }
-            fields.add(new Field(
-                    field.table(), field.name(), field.value(), field.isHidden() || (isMerged && !areRecordsLeft)));
-        }
-        for (Field field : right) {
-            boolean isMerged = using.stream().anyMatch(field.name()::equalsIgnoreCase);
             fields.add(new Field(field.table(), field.name(), field.value(), field.isHidden() || isMerged));
         }
         return fields;

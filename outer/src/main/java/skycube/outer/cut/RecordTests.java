@@ -72,6 +72,12 @@ final class RecordTests {
         return outcome(condition).map(Outcome::whenTrue);
     }
 
+    /** As {@link #passing}, for a condition after the joins. It is empty also if a row without a record can pass. */
+    Optional<RecordTest> passingOnlyRecords(JsonNode condition) {
+        return passing(condition)
+                .filter(_ -> read.isNullWithoutRecord(engine.template("CASE WHEN _0 THEN 1 END", condition)));
+    }
+
     Optional<Outcome> outcome(JsonNode condition) {
         if (Constant.isConstant(condition)) {
             return engine.evaluate(engine.cast(condition, "BOOLEAN"))

@@ -1,5 +1,6 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.Nodes.columnRef;
 import static skycube.outer.tree.Nodes.with;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.isUnnest;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import skycube.cube.Column;
+import skycube.outer.tree.SqlEngine;
 
 /** A table or query that reads the records directly. Each expression in it is spelled out over the records' own columns. */
 sealed interface Relation {
@@ -43,6 +46,16 @@ sealed interface Relation {
                     place);
         }
 
+        /** Whether a join can give a row without a record, in which all their columns are null. */
+        boolean areOptional() {
+            return joins.stream().anyMatch(Join::keepsRowsWithoutRecord);
+        }
+
+        /** The condition that a row has a record. It tests the site, which as a key costs no bytes. */
+        JsonNode isPresent(SqlEngine engine) {
+            return engine.template("_0 IS NOT NULL", columnRef(alias, Column.Location.site.name()));
+        }
+
         /** The table that the records' columns and the joined ones come from, with that table in the records' place. */
         JsonNode joinedTo(JsonNode table, UnaryOperator<JsonNode> condition, UnaryOperator<JsonNode> other) {
             JsonNode joined = table;
@@ -67,6 +80,15 @@ sealed interface Relation {
     record Join(JsonNode node, boolean matchesOnce) {
         boolean keepsEveryRecord() {
             return node.get("join_type").asText().equals("LEFT");
+        }
+
+        boolean keepsRowsWithoutRecord() {
+            return node.get("join_type").asText().matches("RIGHT|FULL");
+        }
+
+        /** Whether it keeps the other table's rows, and of the records only those that pass its condition. */
+        boolean isRightJoin() {
+            return node.get("join_type").asText().equals("RIGHT");
         }
     }
 

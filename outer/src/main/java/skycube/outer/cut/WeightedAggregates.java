@@ -58,7 +58,7 @@ final class WeightedAggregates {
     /** What the hub needs of each record to compute the aggregate. */
     static List<JsonNode> inputsOf(JsonNode call, RecordTests tests) {
         Optional<JsonNode> filter = member(call, "filter")
-                .filter(condition -> tests.passing(condition).isEmpty());
+                .filter(condition -> tests.passingOnlyRecords(condition).isEmpty());
         return Lists.concat(
                 List.of(call.get("children"), call.get("order_bys")),
                 filter.stream().toList());
@@ -109,12 +109,13 @@ final class WeightedAggregates {
 
     /** How many of a row's records pass the call's FILTER. */
     private JsonNode weightOf(JsonNode call) {
-        Optional<JsonNode> filter = member(call, "filter");
-        return filter.map(tests::passing)
-                .orElse(Optional.of(RecordTest.TRUE))
-                .map(test -> table.total(Total.count(test)))
-                .orElseGet(() -> engine.template(
-                        "if(_0, _1, 0)", table.value(filter.orElseThrow()), table.total(Total.count(RecordTest.TRUE))));
+        JsonNode filter = member(call, "filter").orElse(null);
+        if (filter == null) {
+            return table.weight();
+        }
+        return tests.passingOnlyRecords(filter)
+                .map(test -> engine.template("coalesce(_0, 0)", table.total(Total.count(test))))
+                .orElseGet(() -> engine.template("if(_0, _1, 0)", table.value(filter), table.weight()));
     }
 
     private Optional<JsonNode> weighted(JsonNode call) {
