@@ -83,11 +83,13 @@ public final class OneTimeSql {
     }
 
     private static Table tableOf(Cutter.TableUse use, Question question) {
-        return OuterSql.table(
-                use.name(),
-                use.table(),
-                LongStream.concat(use.from().stream(), question.from().stream()).max(),
-                LongStream.concat(use.to().stream(), question.to().stream()).min());
+        return use.table()
+                .asTable(
+                        use.name(),
+                        LongStream.concat(use.from().stream(), question.from().stream())
+                                .max(),
+                        LongStream.concat(use.to().stream(), question.to().stream())
+                                .min());
     }
 
     private Cutter.Result cut(Question question, long to, BooleanSupplier isAbandoned) throws InterruptedException {

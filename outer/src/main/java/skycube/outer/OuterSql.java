@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +18,6 @@ import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
 import skycube.outer.cut.Cut;
-import skycube.outer.cut.TableCatalog;
-import skycube.outer.cut.TableName;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
@@ -39,10 +36,6 @@ public record OuterSql(Cut cut, List<Plan> plans) {
 
     public static boolean coverOnePosition(List<Answer> parts) {
         return new JointCoverage(parts).isShared();
-    }
-
-    public static Table table(TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to) {
-        return new Table(name.schema(), name.name(), table.columns(), table.rows(from, to), table.version());
     }
 
     /** @param session it has the cut's other tables */

@@ -65,6 +65,12 @@ final class Oracle {
                     return table.rows();
                 }
 
+                /** Only one of the two has a version, so that both ways to filter by a table are tried. */
+                @Override
+                public Optional<String> version() {
+                    return Optional.of(name.toString()).filter("meanings"::equals);
+                }
+
                 @Override
                 public boolean isUnique(String column) {
                     return column.equals("status");

@@ -52,6 +52,7 @@ final class RandomSelect {
                     "requests",
                     "requests LEFT JOIN meanings USING (status)",
                     "requests JOIN owners USING (domain)",
+                    "requests JOIN meanings USING (status)",
                     "meanings LEFT JOIN (FROM requests WHERE " + test(1) + ") USING (status)",
                     "requests FULL JOIN meanings USING (status)",
                     "(SELECT * FROM requests WHERE " + test(1) + ") AS r",

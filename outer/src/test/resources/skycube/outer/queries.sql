@@ -66,6 +66,12 @@ SELECT site, count(*) FROM requests WHERE EXISTS (SELECT 1 FROM owners WHERE own
 SELECT m.status, count(*) FROM requests r ASOF JOIN meanings m ON r.status >= m.status GROUP BY 1
 SELECT site, sum(bytes) FILTER (WHERE meaning LIKE 'f%'), count(*) FILTER (WHERE meaning IS NULL) FROM requests LEFT JOIN meanings USING (status) GROUP BY 1
 SELECT count(*) FROM requests, meanings
+SELECT site, meaning, count(*) FROM requests r, meanings m WHERE m.status = r.status AND m.meaning = 'fine' AND m.status > 200 GROUP BY ALL
+SELECT site, count(*) FROM requests JOIN meanings USING (status) WHERE meaning = 'none' GROUP BY ALL
+SELECT path, count(*) FROM requests JOIN meanings USING (status) WHERE meaning IS NULL OR bytes > 9 GROUP BY ALL
+SELECT owner, count(*) FROM requests r JOIN meanings m ON r.status = m.status JOIN owners o ON o.price * 400 = m.status GROUP BY ALL
+SELECT count(*) FROM requests WHERE domain NOT IN (SELECT meaning FROM meanings) AND status IN (SELECT status + 4 FROM meanings)
+SELECT count(*) FROM requests WHERE domain NOT IN (SELECT meaning FROM meanings WHERE false) AND path NOT IN (SELECT '/' FROM meanings)
 SELECT m.status, count(*), count(r.status), sum(bytes), countif(path = '/'), sum(CASE WHEN path = '/' THEN 1 ELSE 0 END), count(*) FILTER (path IS NULL), median(latency_us) FROM meanings m LEFT JOIN requests r ON m.status = r.status AND site = 'fra' GROUP BY 1
 SELECT status, meaning FROM meanings LEFT JOIN requests USING (status) WHERE ts IS NULL GROUP BY ALL
 SELECT status, count(*) FROM meanings LEFT JOIN requests USING (status) WHERE bytes > 5 GROUP BY ALL

@@ -1,15 +1,20 @@
 package skycube.outer.cut;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static skycube.outer.tree.Trees.find;
+import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isQuery;
 import static skycube.outer.tree.Trees.rewrite;
 import static skycube.outer.tree.Trees.rewriteChildren;
+import static skycube.outer.tree.Trees.visit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -228,12 +233,35 @@ public final class Cutter {
         return rewriteChildren(query, child -> isQuery(child) ? cutQueries(child) : null);
     }
 
+    /** Gives the query's tables their rows, if those can never change. Otherwise it returns false. */
+    private boolean loadLookups(JsonNode query) {
+        var names = new LinkedHashSet<TableName>();
+        visit(query, node -> {
+            if (is(node, "BASE_TABLE")) {
+                names.add(Normalizer.nameOf(node));
+            }
+        });
+        Map<TableName, TableCatalog.Entry> tables = normalizer.tables();
+        if (!names.stream()
+                .allMatch(name -> tables.get(name) instanceof TableCatalog.Entry table
+                        && table.version().isPresent())) {
+            return false;
+        }
+        names.forEach(name -> session.load(
+                requireNonNull(tables.get(name)).asTable(name, OptionalLong.empty(), OptionalLong.empty())));
+        return true;
+    }
+
     private Replacement replace(Relation relation, Optional<List<String>> names) {
         if (!(relation instanceof Selection selection)) {
             throw new Refusal(((Records) relation).place(), ListingCut.NEEDS_LIMIT);
         }
         reads++;
-        var read = new Read(engine, columns, selection.records(), span);
+        var read = new Read(
+                engine,
+                columns,
+                new LookupFilters(engine, columns, this::loadLookups).applyTo(selection.records()),
+                span);
         if (isStanding) {
             StandingRules.check(selection);
         }

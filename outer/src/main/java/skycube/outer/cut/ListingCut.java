@@ -90,7 +90,7 @@ final class ListingCut {
         if (!read.records().joins().stream().allMatch(Join::keepsEveryRecord)) {
             throw new Refusal(
                     read.records().place(),
-                    "sites cannot tell which records a join keeps, so they cannot stop at the LIMIT. Use LEFT JOIN, and test only the records' columns");
+                    "sites cannot tell which records this join keeps, so they cannot stop at the LIMIT. Join on one column with 1,000 values at most, or use LEFT JOIN and test only the records' columns");
         }
         var tests = new RecordTests(read);
         return RecordTest.allOf(read.records().filters().stream()
@@ -116,7 +116,7 @@ final class ListingCut {
         if (!read.needsOnlyTheRecord(expression)) {
             throw new Refusal(
                     expression,
-                    "sites must pick the records themselves, and have no lookups or subqueries. Write the values out, as in domain IN ('a', 'b')");
+                    "sites must pick the records themselves, and can test only a column against 1,000 values of a lookup at most. Write the values out, as in domain IN ('a', 'b')");
         }
         var used = new LinkedHashSet<String>();
         JsonNode plain = read.replacing(engine.template("try(_0)", expression), column -> {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 
 /** The tables that a query may read besides the records. */
@@ -30,6 +31,10 @@ public interface TableCatalog {
         /** Once its rows have been read: false if more time alone can change them. */
         default boolean isFinal() {
             return true;
+        }
+
+        default Table asTable(TableName name, OptionalLong from, OptionalLong to) {
+            return new Table(name.schema(), name.name(), columns(), rows(from, to), version());
         }
 
         /** See {@link Table#version}. */

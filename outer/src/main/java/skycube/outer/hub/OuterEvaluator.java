@@ -129,11 +129,8 @@ final class OuterEvaluator {
         try (DuckDbSession session =
                 pool.open(Math.min(MAX_RUN_MILLIS, RUN_MILLIS + inputRows / ROWS_PER_MILLISECOND), () -> false)) {
             for (int place = 0; place < tables.size(); place++) {
-                session.load(OuterSql.table(
-                        query.cut().tables().get(place),
-                        tables.get(place),
-                        OptionalLong.empty(),
-                        OptionalLong.empty()));
+                session.load(tables.get(place)
+                        .asTable(query.cut().tables().get(place), OptionalLong.empty(), OptionalLong.empty()));
             }
             OuterRows rows = sql.rows(session, window, parts);
             state.failedWindows.remove(window.start());
