@@ -12,8 +12,8 @@ the first hub. The plan was to put a running digest of every counted log into ea
 | One erasure-coded symbol for each voter | 1, 1 | Voters hold symbols of different times, so a hub would have to align them first. |
 | **A committee of six** | 6, 6 | From eight sites on, three absent witnesses hold up a site's finals although a quorum is there. |
 
-Only the last was built. In the simulator, with windows of 5 s, all of a site's votes with both hubs take 5,880 bytes a minute among 6 sites and @SIXTY@ among 60, without TLS
-(`VotersTest`, with `-Dskycube.votes.sites=60`). Longer names make the difference. Windows of a minute need a twelfth of the messages.
+Only the last was built. In the simulator, with windows of 5 s, all of a site's votes with both hubs take 5,880 bytes a minute among 6 sites and 6,000 among 60, without TLS
+(`VotersTest`, with `-Dskycube.votes.sites=60`). The difference is one more letter in five names. Windows of a minute need a twelfth of the messages.
 
 Up to six sites, the committee is the whole fleet. A region with six voters witnesses its own logs, so that an outage of another region cannot hold it up.
 

@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Seams;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
@@ -25,7 +26,7 @@ import skycube.wire.VoteReply.Vote;
 import skycube.wire.vote.Ballot;
 import skycube.wire.vote.Claims;
 
-/** What the votes cost, which ways they take, and what a voter with a stolen key cannot do. */
+/** What the votes cost in bytes and in windows, which ways they take, and what a voter with a stolen key cannot do. */
 @Execution(CONCURRENT)
 class VotersTest {
     @Test
@@ -85,6 +86,52 @@ class VotersTest {
 
         assertThat(hubs.answer(EAST, "all", 25).isFinal()).isTrue();
         assertThat(writeOffS4(hubs)).isInstanceOf(ChangeOutcome.Made.class);
+    }
+
+    @Test
+    void aWindowThatALostSiteNeverSealedIsFinalOnceItsWriteOffMovesEarlierAfterAReboot() {
+        TwoHubs hubs = TwoHubs.countingAll();
+        hubs.runUntil(23);
+        hubs.stopSite(1);
+        hubs.runUntil(45);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(40), now));
+        hubs.runUntil(70);
+        reboot(hubs, WEST);
+
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(0), now));
+        hubs.run(30);
+
+        assertThat(hubs.read(EAST, "all", 30)).isInstanceOfSatisfying(Lookup.Found.class, VotersTest::isFinalWithoutS1);
+    }
+
+    @Test
+    void aVoterThatIsOnlyAMomentAwaySparesAWriteOffItsOverride() {
+        TwoHubs hubs = TwoHubs.countingAll();
+        hubs.runUntil(23);
+        hubs.stopSite(1);
+        hubs.runUntil(40);
+        reboot(hubs, WEST);
+        hubs.separate("s2", "east", "west");
+        hubs.runWhile(
+                () -> hubs.world().timeline().now() - hubs.world().network().deliveredAt("s2", "east") < 7_000);
+        hubs.join("s2", "east", "west");
+
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(0), now));
+        hubs.run(30);
+
+        assertThat(hubs.read(EAST, "all", 30)).isInstanceOfSatisfying(Lookup.Found.class, VotersTest::isFinalWithoutS1);
+    }
+
+    private static void isFinalWithoutS1(Lookup.Found found) {
+        assertThat(found.answer().isFinal()).isTrue();
+        assertThat(found.answer().writtenOff()).containsExactly("s1");
+    }
+
+    private static void reboot(TwoHubs hubs, int hub) {
+        hubs.machine(hub).kill();
+        hubs.machine(hub).reboot();
+        hubs.machine(hub).start();
+        hubs.run(20);
     }
 
     private static ChangeOutcome writeOffS4(TwoHubs hubs) {
