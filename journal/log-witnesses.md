@@ -42,6 +42,9 @@ With three sites, a quorum is two. Let a and b witness a's log, while c is away.
 merely been paused since the snapshot. One hub and a quorum must make finals, so it makes another. With one or two sites, a quorum for finals can be the site alone.
 From four sites on, two quorums share two witnesses, so one of them remembers.
 
+At any size, a record that only the restored site and an absent hub knew of is lost without a trace. To close that, other sites would have to witness each receipt, and a site that is cut off must save.
+Witnessing every seal would shorten that span, for twelve messages a minute on every link, but not end it.
+
 Marks stay with their witnesses when the voters change. If a committee of six loses or gains members between two finals, its quorums share fewer witnesses until the next final renews the marks.
 
 The hubs still hold a rebooted site's finals until the other hub has checked its log. From four sites on the witnesses could replace that wait, but it also guards open answers.

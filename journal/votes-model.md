@@ -63,4 +63,16 @@ If every site is overridden, there is no site a, and even the wait does not help
 
 Its judge had allowed a second final whenever every disk with the first was gone, and a 410 by a copy of the product's own timers. Both went.
 
-@FOUND@
+No final has differed in any seed since. These were faults of the product, all of progress or of needless 410s:
+
+| seed | what it found |
+| --- | --- |
+| 200015 | A write-off that was told "nothing has changed" stayed noted, and took effect with a later one. |
+| 200054 | A hub's removal was proposed just before the quorum was lost, and then waited for good, as did the write-offs that would have ended it. |
+| 100029 | After a write-off, claims covered all earlier windows of that site. Moving the write-off earlier after a reboot then gave 410 for windows that the site had never sealed. |
+| 200272 | A hub that had only just started overrode a site at once, while the quorum was still reconnecting. |
+
+The other failures of the first 300 new seeds were the simulator's own. Its operator removed a hub before it asked for the write-offs that the removal needed, and went on changing a cluster
+that had no site left. Its judge held open answers to the promises after a restore that [nobody can notice](log-witnesses.md#what-remains).
+
+One planted bug hid the fleet from the hubs along with the deletions. Emptied hubs then founded another, under which no site would vote, and its search never ended.

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Schema;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
 import skycube.hub.model.SiteStatus;
@@ -67,6 +69,28 @@ class LogWitnessesTest {
         restoreUnseenByTheLastSite(hubs, "s2");
 
         assertThat(isFinal(hubs, WEST, "s1", 30)).as("a second final").isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "no witness has a record until a final rests on it", failsWith = "a final without the mark")
+    void aLossThatNoFinalRestsOnIsReportedToo() {
+        TwoHubs hubs = start(Seams.UNTOUCHED, 4);
+        hubs.machine(WEST).kill();
+        hubs.run(1);
+        SimulatedLog copy = site(hubs).log().copy();
+        var lost = new BatchBuilder(Schema.CDN);
+        lost.add(at(26), "example.org", "/", 200L, 1L, 1L);
+        assertThat(site(hubs).save(null, lost.build())).isPresent();
+        hubs.run(1);
+        hubs.machine(EAST).kill();
+        startOn(hubs, copy);
+        hubs.machine(WEST).start();
+        hubs.runUntil(95);
+
+        Answer answer = hubs.answer(WEST, "all", 25);
+        assertThat(answer.isFinal() && !answer.sites().get(1).dataLoss())
+                .as("a final without the mark")
+                .isFalse();
     }
 
     @Test
