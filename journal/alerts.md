@@ -41,8 +41,10 @@ had 1,000,000 true rows. Both hubs showed 1,000 alerts and 999,000 more within 1
 | 2 of the first 40 | both hubs were wiped at once. Each took the windows that it had missed for the other's business, and nobody paged | the hubs tell each other since when they have been present. Being in reach now says nothing of the past |
 | by reading the failures with old disks | a returning hub resolved by one missed window, found the row again in the next, held that back as stale, and so ended the other hub's page | a missed window never resolves a fired alert by itself |
 | 52 and 191 of 200 | a power cut took the newest state of a rule, and an older window then resolved its alert | a rule's state is synced before it is shown, with one sync for all rules that wait |
+| 22, once the judge checked for revivals | a `_maybe` row of a new window made a resolved alert undecided, and an older window then fired it again | an alert that was never true ignores windows up to the one that resolved its group |
 
 The first judge was wrong in 26 of 200 seeds: it held a rule to answers that were still in its inbox, or that a later revision had overtaken. It now hears when a rule reads the rows.
+A review found the second judge too lenient. It let a site that had delivered the group's records and then gone missing hold nothing, and it took a row of any age as cause to fire. It now goes by the records, and by the window that resolved the alert.
 
 ## What remains
 

@@ -93,7 +93,10 @@ final class RuleState {
     /** Returns whether the alert lives on. */
     private boolean update(List<String> group, GroupAlert alert, Sightings rows, WindowEvidence window, HubView hub) {
         if (rows.of(group) instanceof Sighting row) {
-            alert.onListed(row, window, hub.time());
+            // An undecided alert may follow a resolved one, which an older window must not revive through it.
+            if (alert.wasEverTrue() || resolved.mayRaise(group, window.end())) {
+                alert.onListed(row, window, hub.time());
+            }
             return true;
         }
         if (!alert.endsWithout(window)) {

@@ -86,6 +86,19 @@ class RuleStateTest {
     }
 
     @Test
+    void norDoesItReviveAnAlertThatANewWindowHasMadeUndecided() {
+        judge(1, window(0).with("x"));
+        judge(23, window(1).asFinal());
+        judge(24, window(2).maybe("x"));
+
+        judge(25, window(0).asFinal().with("x"));
+        assertThat(alerts()).containsExactly("x UNDECIDED");
+
+        judge(26, window(2).with("x"));
+        assertThat(alerts()).containsExactly("x FIRING");
+    }
+
+    @Test
     void theWaitRunsOnAcrossWindowsAndThroughDoubt() {
         use(rule(15, false));
         judge(4, window(0).with("x"));

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import skycube.cube.Span;
@@ -15,6 +16,7 @@ import skycube.hub.alerts.Notice;
 import skycube.hub.alerts.Outbox;
 import skycube.hub.alerts.RuleAlerts;
 import skycube.hub.model.Answer;
+import skycube.lab.sim.judge.History;
 import skycube.lab.sim.judge.Oracle;
 import skycube.lab.sim.world.Timeline;
 import skycube.sql.Row;
@@ -53,9 +55,14 @@ final class AlertJudge implements AlertingHub.Witness {
 
     private final Timeline timeline;
     private final Map<String, Oracle> oracles;
+    private final List<History> histories;
     private final Map<Map<String, String>, Long> alertmanager;
     private final List<Read> reads = new ArrayList<>();
-    private final Set<Group> everTrue = new HashSet<>();
+    /** For each group, the end of the newest window that surely had its row. */
+    private final Map<Group, Long> trueUpTo = new HashMap<>();
+    /** For each group, the end of the window that last resolved its alert. */
+    private final Map<Group, Long> resolvedBy = new HashMap<>();
+
     private final Set<Group> everFired = new HashSet<>();
     private final Set<Incident> unanswered = new HashSet<>();
     private final Map<Group, Long> resolvedAt = new HashMap<>();
@@ -67,9 +74,14 @@ final class AlertJudge implements AlertingHub.Witness {
     private Set<Group> firing = Set.of();
 
     /** @param alertmanager by labels, when the page ends. Both hubs write it, and the last word counts. */
-    AlertJudge(Timeline timeline, Map<String, Oracle> oracles, Map<Map<String, String>, Long> alertmanager) {
+    AlertJudge(
+            Timeline timeline,
+            Map<String, Oracle> oracles,
+            List<History> histories,
+            Map<Map<String, String>, Long> alertmanager) {
         this.timeline = timeline;
         this.oracles = oracles;
+        this.histories = histories;
         this.alertmanager = alertmanager;
     }
 
@@ -79,6 +91,7 @@ final class AlertJudge implements AlertingHub.Witness {
         unanswered.clear();
         if (!hasWholeDisk) {
             held.clear();
+            resolvedBy.clear();
         }
         lastTrue.clear();
         lastTrue.putAll(held);
@@ -102,7 +115,7 @@ final class AlertJudge implements AlertingHub.Witness {
     }
 
     private void onTrue(Group group, Read read) {
-        everTrue.add(group);
+        trueUpTo.merge(group, read.end(), Math::max);
         lastTrue.merge(group, read, (before, _) -> before.end() > read.end() ? before : read);
         (resolvedAt.getOrDefault(group, 0L) >= read.end() ? alerted : unanswered)
                 .add(new Incident(group, read.answer().window()));
@@ -114,8 +127,14 @@ final class AlertJudge implements AlertingHub.Witness {
         for (RuleAlerts rule : rules) {
             for (Alert alert : oracles.containsKey(rule.name()) ? rule.alerts() : List.<Alert>of()) {
                 var group = new Group(rule.name(), alert.labels().get("domain"));
-                assertThat(alert.state() == Alert.State.UNDECIDED || everTrue.contains(group))
-                        .as("that %s was true", group)
+                assertThat(alert.state() == Alert.State.UNDECIDED
+                                || trueUpTo.getOrDefault(group, 0L) > resolvedBy.getOrDefault(group, 0L))
+                        .as(() -> "that %s at %s was true after the window up to %s, which resolved it: %s"
+                                .formatted(
+                                        alert,
+                                        Timeline.format(timeline.now()),
+                                        Timeline.format(resolvedBy.getOrDefault(group, 0L)),
+                                        readsOf(group, trueUpTo.getOrDefault(group, 0L))))
                         .isTrue();
                 if (alert.state() == Alert.State.FIRING) {
                     now.add(group);
@@ -158,24 +177,40 @@ final class AlertJudge implements AlertingHub.Witness {
         resolutions++;
     }
 
-    /** Some window since the last that had the row must be without it, and complete for all sites that reported then. */
+    /** Some window since the last that had the row must be without it, and complete for all sites that it was true for. */
     private void requireProofOfEnd(Group group) {
         if (held.remove(group) instanceof Read last) {
             List<String> sites = last.answer().sites().stream()
+                    .filter(site -> !last.answer().missing().contains(site.site()) || hasDelivered(site, group, last))
                     .map(Answer.Coverage::site)
-                    .filter(site -> !last.answer().missing().contains(site))
                     .toList();
-            List<Read> since = reads.stream()
-                    .filter(read -> read.rule().equals(group.rule()) && read.end() >= last.end())
-                    .toList();
-            assertThat(since.stream()
-                            .anyMatch(read -> !read.listed().contains(group.domain())
-                                    && read.answer().unlisted() == null
-                                    && read.complete().containsAll(sites)))
+            List<Read> since = readsOf(group, last.end());
+            OptionalLong proof = since.stream()
+                    .filter(read -> !read.listed().contains(group.domain())
+                            && read.answer().unlisted() == null
+                            && read.complete().containsAll(sites))
+                    .mapToLong(Read::end)
+                    .min();
+            assertThat(proof)
                     .as(() -> "that one of these proves the end of %s at %s: %s"
                             .formatted(group, Timeline.format(timeline.now()), since))
-                    .isTrue();
+                    .isPresent();
+            resolvedBy.merge(group, proof.orElseThrow(), Math::max);
         }
+    }
+
+    private List<Read> readsOf(Group group, long leastEnd) {
+        return reads.stream()
+                .filter(read -> read.rule().equals(group.rule()) && read.end() >= leastEnd)
+                .toList();
+    }
+
+    /** Whether the answer counts records of that group from that site. If so, the site holds the alert although it is missing. */
+    private boolean hasDelivered(Answer.Coverage site, Group group, Read read) {
+        return histories.stream()
+                .filter(history -> history.name().equals(site.site()))
+                .flatMap(history -> history.hits(read.answer().window(), site.through()).stream())
+                .anyMatch(hit -> hit.domain().equals(group.domain()));
     }
 
     private static List<Row> rowsOf(Answer answer) {

@@ -102,7 +102,7 @@ class AlertsUnderFaultsTest {
             rules.forEach((name, question) -> oracles.put(name, new Oracle(question, histories, fleet)));
             long downFrom = world.random().nextLong(Timeline.EPOCH, idleFrom);
             for (SimulatedHub hub : world.hubs()) {
-                var judge = new AlertJudge(world.timeline(), oracles, alertmanager);
+                var judge = new AlertJudge(world.timeline(), oracles, histories, alertmanager);
                 judges.add(judge);
                 hubs.add(new AlertingHub(world, hub, judge, () -> now() < downFrom || now() > downFrom + 40_000));
             }
