@@ -277,6 +277,7 @@ class FleetChangesTest {
         restart(EAST, file -> file);
         runUntil(70);
 
+        assertThat(answer(EAST, "all", 35).isFinal()).isTrue();
         assertThat(sitesOfFinal(EAST, 40)).containsExactly("s0", "s1", "s2");
 
         hubs.machine(WEST).start();

@@ -159,8 +159,6 @@ class RegionChangesTest {
         hubs.run(30);
         assertThat(changes()).isEmpty();
         long returnedAt = now();
-        motions.loseNone();
-        hubs.run(10);
         hubs.machine(WEST).start();
         hubs.run(80);
 
@@ -259,7 +257,7 @@ class RegionChangesTest {
         hubs.machine(WEST).start();
         hubs.run(80);
 
-        assertThat(changes()).as("the proposal came too late").allMatch(change -> change.from() > from.get() + 10_000);
+        assertThat(changes()).as("the proposal came too late").isEmpty();
         assertFinals("r0", from.get() - 10_000, from.get() + 10_000);
     }
 
