@@ -1,4 +1,4 @@
-"""Three sites of three nodes and two hubs, as real processes behind proxied links."""
+"""Three or four sites of three nodes and two hubs, as real processes behind proxied links."""
 
 import fcntl
 import json
@@ -15,7 +15,7 @@ from record import HOMES, HUBS, REGIONS, now
 from web import Web
 
 CHECKOUT = Path(__file__).resolve().parents[2]
-DELAYS = {"ams": 0.01, "lis": 0.04, "osa": 0.12, "east": 0.03, "west": 0.03}
+DELAYS = {"ams": 0.01, "lis": 0.04, "osa": 0.12, "sao": 0.08, "east": 0.03, "west": 0.03}
 
 
 def nodes_of(site):
@@ -54,7 +54,7 @@ class Cluster:
         self.http = {name: next(self.free_ports) for name in self.names}
         self.inner = {name: next(self.free_ports) for name in self.names}
         self.ways = {(source, hub): (next(self.free_ports), self.inner[hub])
-                     for source in DELAYS for hub in HUBS if hub != source}
+                     for source in (*REGIONS, *HUBS) for hub in HUBS if hub != source}
         self.network = Network(DELAYS, self.ways)
         self.topology = self.draw_topology()
         self.write_topology()

@@ -5,6 +5,7 @@ The kind of a spell tells the judges what is still owed:
   way      a site cannot reach one hub              between  the link between the hubs is cut or thin
   tight    a link is at a tenth, or flooded         starved  a link is below a tenth
   cut      a site cannot reach either hub           stopped  a site has no quorum
+  silent   a producer with a lease sends nothing
 """
 
 import shutil
@@ -60,6 +61,14 @@ class Faults:
             yield
             for name in names:
                 self.cluster.signal(name, signal.SIGCONT)
+
+    @contextmanager
+    def silenced(self, producer):
+        """The producer goes on making records, and sends them afterwards."""
+        with self.spell("silent", [producer.site], f"silence {producer.name}"):
+            producer.may_send.clear()
+            yield
+            producer.may_send.set()
 
     def back_up(self, name):
         with self.paused(name):

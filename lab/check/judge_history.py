@@ -46,8 +46,12 @@ def is_same_disk(record, earlier, later):
 
 def is_same_final(one, other):
     shared = min(len(one["rows"]), len(other["rows"]))
-    return (coverage_of(one), one["row_count"], one["rows"][:shared]) == (
-        coverage_of(other), other["row_count"], other["rows"][:shared])
+    return (coverage_of(one), silence_in(one), one["row_count"], one["rows"][:shared]) == (
+        coverage_of(other), silence_in(other), other["row_count"], other["rows"][:shared])
+
+
+def silence_in(answer):
+    return {site: entry.get("silent_producers", 0) for site, entry in answer["sites"].items()}
 
 
 def coverage_of(answer):

@@ -1,6 +1,7 @@
 """Holds receipts and exports against section 2 of the contract."""
 
 import json
+import math
 from collections import Counter
 
 from record import REGIONS
@@ -14,7 +15,7 @@ def judge_saving(record, ledger, findings):
         place = f"{record.clock(batch.made)} {batch.site}/{batch.producer} #{batch.sequence}"
         judge_replies(batch, place, findings)
         if batch.receipts:
-            judge_receipt(batch, place, findings)
+            judge_receipt(record, batch, place, findings)
     for site in REGIONS:
         judge_order(record, site, ledger.entries[site], findings)
     for site, start, end, reply in record.exports:
@@ -36,7 +37,7 @@ def judge_replies(batch, place, findings):
                            lambda: f"{place}: {reply.status} {reply.text}")
 
 
-def judge_receipt(batch, place, findings):
+def judge_receipt(record, batch, place, findings):
     receipt = batch.receipts[0].json
     late = [each[0] for each in batch.records if each[0] < receipt["sealed_before"]]
     listed = [each["line"] for each in receipt["rejected"]]
@@ -44,9 +45,20 @@ def judge_receipt(batch, place, findings):
                    == (len(batch.records), len(batch.bad_lines), batch.bad_lines[:100]),
                    lambda: f"{place}: {len(batch.records)} good, bad {batch.bad_lines}: {receipt}")
     findings.check("booking", receipt["late"] == len(late), lambda: f"{place}: {len(late)} were late: {receipt}")
+    if not batch.producer or has_outlasted_lease(record, batch):
+        return
     tries = [(each.node, each.sent - batch.made, each.got - batch.made, each.status) for each in batch.replies[-6:]]
-    findings.check("punctual", max(late, default=0) < batch.made - PUNCTUAL_MILLIS,
+    promise = "lease-holds" if batch.has_lease else "punctual"
+    findings.check(promise, max(late, default=0) < batch.made - PUNCTUAL_MILLIS,
                    lambda: f"{place}, made {batch.made}: sealed before {receipt['sealed_before']}; tries {tries}")
+
+
+def has_outlasted_lease(record, batch):
+    """Whether the batch was waiting to be sent while its producer's lease was further behind than the site waits."""
+    wait = record.producer_waits.get(batch.site, math.inf) - PUNCTUAL_MILLIS
+    return batch.has_lease and any(
+        each.made <= batch.made <= receipt.got and receipt.got - each.made > wait
+        for each in record.batches if each.has_lease and each.site == batch.site for receipt in each.receipts[:1])
 
 
 def judge_order(record, site, entries, findings):

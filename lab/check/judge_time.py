@@ -9,6 +9,7 @@ FRESH = 15_000
 FINAL = 30_000
 REFRESH_SLACK = 4000  # The contract gives `refresh` no tolerance; this is for the link, the commit and a busy machine.
 MISSING_SLACK = 2000
+QUORUMS = {3: 2, 4: 3}  # by the number of sites, from docs/fleet.md
 
 
 class Timeline:
@@ -32,6 +33,21 @@ class Timeline:
     def free_since(self, reply, kinds=None):
         return max([self.record.began] + [spell.end for spell in self.record.spells
                                           if spell.start <= reply.got and (not kinds or spell.kind in kinds)])
+
+    def may_lack_quorum(self, hub, at):
+        """Whether faults of the last 15 s may have kept so many sites' votes from the hub that the rest are too few."""
+        def is_hindered(site):
+            elections = [(spell.start, spell.end) for spell in self.record.spells
+                         if spell.kind == "node" and spell.where == site]
+            return any(start <= at < end + FRESH for start, end in self.excuses(site, hub) + elections)
+
+        return len(REGIONS) - sum(map(is_hindered, REGIONS)) < QUORUMS[len(REGIONS)]
+
+    def has_no_quorum(self, since, until):
+        """Whether too many sites were cut off from both hubs during all of that time."""
+        away = {spell.where for spell in self.record.spells
+                if spell.kind == "cut" and spell.start < since and until < spell.end}
+        return len(REGIONS) - len(away) < QUORUMS[len(REGIONS)]
 
     def lost_its_hub(self, reading):
         first, last = reading.pages[0], reading.pages[-1]

@@ -56,7 +56,9 @@ def judge_coverage(record, ledger, query, answer, check):
         if not owing and not answer["final"]:
             # No seal shows the end of a window without sites. judge_history checks that it is final after its end, and soon.
             answer["awaits_end"] = is_ripe
-        check("final-means", answer["final"] == is_ripe or answer["awaits_write_off"] or answer.get("awaits_end"),
+        awaits_votes = is_ripe and answer["may_lack_quorum"]
+        check("final-means",
+              answer["final"] == is_ripe or awaits_votes or answer["awaits_write_off"] or answer.get("awaits_end"),
               lambda: f"final {answer['final']}, exact {answer['exact']}, sites {sites}")
 
 

@@ -10,7 +10,7 @@ from fractions import Fraction
 from record import REGIONS
 
 COLUMNS = ("booked, position, site, region, domain, parent_domain, path, section, status, status_class, bytes, "
-           "latency_us")
+           "latency_us, step, event_step")
 
 
 class PercentileDisc:
@@ -31,6 +31,13 @@ class PercentileDisc:
 def like(pattern, text):
     """SQLite's own ignores case and stops at a NUL."""
     return bool(re.fullmatch("".join({"%": ".*", "_": "."}.get(c, re.escape(c)) for c in pattern), text, re.DOTALL))
+
+
+def round_as_duckdb(value, digits):
+    """DuckDB rounds the scaled double, while SQLite's own goes by the decimal digits."""
+    if value is None:
+        return None
+    return math.copysign(math.floor(Fraction(abs(value) * 10 ** digits) + Fraction(1, 2)), value) / 10 ** digits
 
 
 def in_sqlite(value):
@@ -71,6 +78,12 @@ class Ledger:
                 for (receipt, got, _), booked in zip(self.entries[site], self.booked[site])
                 if bisect.bisect_left(booked, start) < bisect.bisect_left(booked, end)]
 
+    @functools.lru_cache(None)
+    def misplaced(self, site, start, end):
+        """How many records of producers with a lease have a `ts` in the span, and were booked after it."""
+        return sum(start <= each[0] < end <= receipt["sealed_before"]
+                   for receipt, _, batch in self.entries[site] if batch.has_lease for each in batch.records)
+
 
 def key_of(row, keys):
     return tuple(map(row.__getitem__, keys))
@@ -96,11 +109,12 @@ class Oracle:
         self.database = sqlite3.connect(":memory:")
         self.database.create_aggregate("percentile_disc", 2, PercentileDisc)
         self.database.create_function("like", 2, like, deterministic=True)
+        self.database.create_function("round", 2, round_as_duckdb, deterministic=True)
         self.database.execute(f"CREATE TABLE requests ({COLUMNS})")
-        self.database.executemany(f"INSERT INTO requests VALUES ({','.join('?' * 12)})", sorted(
+        self.database.executemany(f"INSERT INTO requests VALUES ({','.join('?' * 14)})", sorted(
             (booked, position, site, region, domain, parent_of(domain), path, section_of(path), status, status // 100,
-             size, latency) for site, region in REGIONS.items()
-            for booked, position, _, domain, path, status, size, latency in ledger.records(site)))
+             size, latency, booked // 2000 * 2000, ts // 10_000 * 10_000) for site, region in REGIONS.items()
+            for booked, position, ts, domain, path, status, size, latency in ledger.records(site)))
         self.database.execute("CREATE INDEX by_time ON requests (booked)")
         self.truth_of = functools.lru_cache(40)(self.truth_of)
 

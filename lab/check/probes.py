@@ -12,11 +12,11 @@ from record import now
 
 NDJSON = {"Content-Type": "application/x-ndjson"}
 REFUSED_SQL = ("SELECT * FROM requests", "SELECT count(*) FROM other",
-               "SELECT bytes, count(*) FROM requests GROUP BY bytes",
-               "SELECT count(DISTINCT domain) FROM requests", "SELECT domain, count(*) FROM requests", "", "'",
+               "SELECT ts, path FROM requests LIMIT 10",
+               "SELECT first(domain) FROM requests", "SELECT domain, count(*) FROM requests", "", "'",
                "SELECT count(*) FROM requests WHERE status = 'x'",
-               "SELECT count(*) FROM requests WHERE bytes < latency_us",
-               "SELECT count(*) FROM requests GROUP BY domain, path, status, site, region",
+               "SELECT count(*) FROM requests WHERE random() < 0.5",
+               "SELECT count(*) FROM requests a JOIN requests b USING (path)",
                "SELECT " + "(" * 5000 + "count(*)" + ")" * 5000 + " FROM requests")
 REFUSED_TIMES = ({"window": "7s"}, {"window": "25h"}, {"window": "0s"}, {"window": "10m", "slide": "5s"},
                  {"window": "25s", "slide": "10s"}, {"refresh": "11s"}, {"refresh": "0s"}, {"live": "maybe"})

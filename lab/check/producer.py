@@ -3,6 +3,7 @@
 import gzip
 import queue
 import random
+import threading
 import time
 from dataclasses import dataclass
 
@@ -22,6 +23,7 @@ class Habits:
     patience_seconds: int = 4
     pause_millis: int = BATCH_MILLIS
     lag_millis: int = 0
+    has_lease: bool = False
 
 
 class Producer:
@@ -36,6 +38,8 @@ class Producer:
             self.turn = nodes_of(site).index(habits.first_node)
         self.serial = self.sequence = 0
         self.is_running = True
+        self.may_send = threading.Event()
+        self.may_send.set()
         spawn(self.produce)
         self.sender = spawn(self.send_backlog)
 
@@ -48,7 +52,7 @@ class Producer:
 
     def next_batch(self, made):
         self.sequence += self.chance.choice((1, 1, 1, 1000))
-        batch = Batch(self.site, self.name, self.sequence, made, [], [])
+        batch = Batch(self.site, self.name, self.sequence, made, [], [], has_lease=self.habits.has_lease)
         lines = []
         for _ in range(self.rate * BATCH_MILLIS // 1000):
             self.serial += 1
@@ -68,14 +72,25 @@ class Producer:
     def send_backlog(self):
         while item := self.backlog.get():
             batch, body = item
+            self.may_send.wait()
             self.record.batches.append(batch)
             self.deliver(batch, body)
             if self.backlog.empty() and self.whims.random() < 0.1:
                 self.misbehave(batch, body)
+        if self.habits.has_lease:
+            self.give_lease_back()
+
+    def give_lease_back(self):
+        headers = {"Skycube-Sequence": str(self.sequence + 1)}
+        for node in nodes_of(self.site) * 3:
+            reply = self.web.call(node, "DELETE", f"/v1/leases/{self.name}", None, headers, "ingest")
+            if reply.status not in (0, 429, 503):
+                break
+        self.record.expect("lease-given-back", reply.status == 200 and not reply.json["held"], reply.text)
 
     def deliver(self, batch, body):
         while True:
-            batch.replies.append(self.post(batch.sequence, body))
+            batch.replies.append(self.post(batch, batch.sequence, body))
             if batch.replies[-1].status in (200, 400, 409):
                 return
             self.turn += 1
@@ -87,11 +102,13 @@ class Producer:
         self.deliver(batch, body)
         if self.whims.random() < 0.3:
             other = traffic.line_of((now(), "never.saved", "/", 200, 1, 1), self.whims).encode()
-            batch.conflicts.append(self.post(batch.sequence - self.whims.randrange(2), other))
+            batch.conflicts.append(self.post(batch, batch.sequence - self.whims.randrange(2), other))
 
-    def post(self, sequence, body):
+    def post(self, batch, sequence, body):
         headers = {"Content-Type": "application/x-ndjson", "Skycube-Producer": self.name,
                    "Skycube-Sequence": str(sequence)}
+        if batch.has_lease:
+            headers["Skycube-Sent-Through"] = str(batch.made)  # The next batch has no earlier record.
         if self.habits.is_unruly:
             body, headers["Content-Encoding"] = gzip.compress(body, 1, mtime=0), "gzip"
         node = nodes_of(self.site)[self.turn % 3]

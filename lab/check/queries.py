@@ -1,6 +1,6 @@
 """The queries under test, kept in parts so that the oracle can ask the same of SQLite."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from record import REGIONS
 
@@ -26,7 +26,14 @@ class Query:
     slide: int = None
     refresh: int = 5
     live: str = "exact"
-    sites: tuple = tuple(REGIONS)  # those that `where` leaves in
+    only_sites: tuple = ()  # those that `where` leaves in, unless that is all
+    spelling: str = None  # what Skycube is asked instead, where the parts are SQLite's way to say the same
+    has_outer_sql: bool = False
+    alert: dict = field(default=None, hash=False)
+
+    @property
+    def sites(self):
+        return self.only_sites or tuple(REGIONS)
 
     @property
     def sql(self):
@@ -34,12 +41,12 @@ class Query:
         clauses = {"WHERE": self.where, "GROUP BY": ", ".join(self.keys), "HAVING": self.having,
                    "ORDER BY": ", ".join(self.order), "LIMIT": self.limit}
         tail = "".join(f" {word} {text}" for word, text in clauses.items() if text)
-        return f"SELECT {', '.join(columns)} FROM requests{tail}"
+        return self.spelling or f"SELECT {', '.join(columns)} FROM requests{tail}"
 
     @property
     def definition(self):
         return {"sql": self.sql, "window": f"{self.window}s", "slide": f"{self.slide_millis // 1000}s",
-                "refresh": f"{self.refresh}s", "live": self.live}
+                "refresh": f"{self.refresh}s", "live": self.live} | ({"alert": self.alert} if self.alert else {})
 
     @property
     def slide_millis(self):
@@ -47,7 +54,7 @@ class Query:
 
     @property
     def lists_every_group(self):
-        return not self.limit and not self.having
+        return not self.limit and not self.having and not self.has_outer_sql
 
     @property
     def has_percentile(self):
@@ -81,7 +88,7 @@ QUERIES = {
                           limit=8, window=15),
     "domain-percentiles": Query(("domain",), {"p50": percentile(0.5)}, window=20),
     "four-keys": Query(("status", "section", "parent_domain", "site"), COUNT, "status >= 400", refresh=10),
-    "europe": Query(("section",), COUNT, "region = 'europe' AND path LIKE '/s_/%1'", sites=("ams", "lis")),
+    "europe": Query(("section",), COUNT, "region = 'europe' AND path LIKE '/s_/%1'", only_sites=("ams", "lis")),
     "mixed-where": Query(("parent_domain",), COUNT | BYTES,
                          "site = 'osa' OR NOT (bytes BETWEEN 900 AND 9000 OR status IN (200, 304))", window=15),
     "odd-text": Query(("domain",), COUNT, "domain > 'e' OR domain LIKE '_.%' OR domain IN ('o''brien.ie', '')",
@@ -105,5 +112,30 @@ TOP_HUNDREDS = {
     "by-two-keys": Query(("domain", "status_class"), COUNT, order=("n DESC",), limit=100, window=55, refresh=7),
     "by-region": Query(("region", "path"), COUNT, "status < 400", order=("n DESC",), limit=100, window=40, refresh=3),
     "in-europe": Query(("domain",), BYTES, "region = 'europe'", order=("b DESC",), limit=100, window=65,
-                       sites=("ams", "lis")),
+                       only_sites=("ams", "lis")),
 }
+
+FAILURES = "sum(CASE WHEN status >= 500 THEN 1 ELSE 0 END)"
+WIDER_SQL = {
+    "rounded": Query(("domain",), COUNT | {"percent": f"round(100 * {FAILURES} / count(*), 2)"}, having="n >= 8",
+                     order=("percent DESC",), limit=10, window=15, spelling=f"""
+        SELECT domain, n, round(100 * failures / n, 2) AS percent
+        FROM (SELECT domain, count(*) AS n, {FAILURES} AS failures FROM requests GROUP BY domain)
+        WHERE n >= 8 ORDER BY percent DESC, domain LIMIT 10"""),
+    "shares": Query(("section",), COUNT | {"share": "round(100 * count(*) / sum(count(*)) OVER (), 3)",
+                                           "size": "CASE WHEN count(*) >= 500 THEN 'large' ELSE 'small' END"},
+                    window=20, slide=10, has_outer_sql=True, spelling="""
+        SELECT section, count(*) AS n, round(100 * count(*) / (SELECT count(*) FROM requests), 3) AS share,
+               CASE WHEN count(*) >= 500 THEN 'large' ELSE 'small' END AS size
+        FROM requests GROUP BY section ORDER BY section"""),
+    "chart": Query(("step", "region"), COUNT | BYTES, window=15, slide=5, spelling="""
+        SELECT time_bucket(INTERVAL 2 SECOND, ts) AS step, region, count(*) AS n, sum(bytes) AS b
+        FROM requests GROUP BY step, region"""),
+    "billing": Query(("event_step",), BYTES, "region = 'europe'", only_sites=("ams", "lis"), spelling="""
+        SELECT time_bucket(INTERVAL 10 SECOND, event_ts) AS event_step, sum(bytes) AS b
+        FROM requests WHERE region = 'europe' GROUP BY event_step"""),
+}
+
+ALARM_COUNT = 100
+RULE = Query(("domain",), COUNT, "domain LIKE 'alarm.%'", having=f"n >= {ALARM_COUNT}",
+             alert={"labels": {"severity": "page"}})

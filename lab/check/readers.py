@@ -17,6 +17,7 @@ class Readers:
         self.chance = random.Random(record.seed)
         self.is_running = True
         self.finals = set()
+        self.resumed_at = {}  # query -> the last id of its resumed stream
 
     def follow(self, subject):
         for hub in subject.hubs:
@@ -74,6 +75,23 @@ class Readers:
                 window = event.json["window"]
                 self.keep(subject, Reading(client, window["start"], window["end"], [event]))
             time.sleep(1)
+
+    def resume(self, subject):
+        """Follows a stream as a browser does, and is moved to some hub every few seconds."""
+        path = f"/v1/queries/{quote(subject.name)}/stream?limit=40&from={subject.first_window}"
+        resumption, finals, place = {}, set(), subject.first_window
+        while self.wants(subject):
+            hub, until = self.chance.choice(HUBS), now() + self.chance.randrange(300, 9000)
+            client = f"stream {hub} {now()} {place}"
+            for event in self.web.events(hub, path, lambda: now() < until, resumption):
+                window = event.json["window"]
+                self.keep(subject, Reading(client, window["start"], window["end"], [event]))
+                if event.json["final"]:
+                    finals.add(window["start"])
+            place = self.resumed_at[subject.name] = int(resumption.get("Last-Event-ID", place))
+            skipped = {*range(subject.first_window, place, subject.query.slide_millis)} - finals
+            self.record.expect("resumed-finals", not skipped, f"{subject.name} at {hub}: id {place} skips {skipped}")
+            time.sleep(self.chance.uniform(0.2, 6))
 
     def read(self, client, subject, hub, start, after=None):
         path = f"/v1/queries/{quote(subject.name)}/windows/{start}?limit={self.chance.choice((97, 1000, 5000))}"

@@ -8,8 +8,9 @@ import zlib
 from dataclasses import dataclass, field
 
 REGIONS = {"ams": "europe", "lis": "europe", "osa": "asia"}
-HOMES = {"ams": "east", "lis": "west", "osa": "east"}
+HOMES = {"ams": "east", "lis": "west", "osa": "east", "sao": "west"}
 HUBS = ("east", "west")
+FOURTH_SITE = {"sao": "america"}  # A run that needs it adds it to REGIONS before it builds its cluster.
 
 
 def now():
@@ -40,7 +41,8 @@ class Reply:
 
 @dataclass
 class Batch:
-    """A numbered batch: its good records as (ts, domain, path, status, bytes, latency_us), and every reply to it."""
+    """A batch: its good records as (ts, domain, path, status, bytes, latency_us), and every reply to it.
+    A sender without a name has None for `producer`."""
 
     site: str
     producer: str
@@ -50,6 +52,7 @@ class Batch:
     bad_lines: list
     replies: list = field(default_factory=list)
     conflicts: list = field(default_factory=list)
+    has_lease: bool = False
 
     @property
     def receipts(self):
@@ -95,6 +98,7 @@ class Spell:
 class Record:
     scenario: str
     seed: int
+    regions: dict = field(default_factory=REGIONS.copy)
     is_skewed: bool = False
     began: int = 0
     traffic_ended: int = 0
@@ -107,6 +111,8 @@ class Record:
     written_off: dict = field(default_factory=dict)  # site -> from when
     write_off_made: int = 0
     retention_millis: float = math.inf  # of records
+    producer_waits: dict = field(default_factory=dict)  # site -> milliseconds, where a run can outlast the wait
+    notices: list = field(default_factory=list)  # what Alertmanager got, as (time, labels, whether it has ended)
     expectations: list = field(default_factory=list)  # (promise, held, evidence)
 
     def expect(self, promise, held, evidence):
@@ -126,4 +132,6 @@ class Record:
 
     @staticmethod
     def load(folder):
-        return pickle.loads((folder / "record.pickle").read_bytes())
+        record = pickle.loads((folder / "record.pickle").read_bytes())
+        REGIONS.update(record.regions)
+        return record

@@ -8,6 +8,7 @@ from time import sleep
 
 import probes
 from cluster import nodes_of
+from features import features
 from links import spawn
 from queries import QUERIES, TOP_HUNDREDS
 from record import HOMES, HUBS, REGIONS, Subject, now
@@ -276,7 +277,7 @@ def years(world):
     record.retention_millis = 20_000
     world.cluster.topology["retention"] = {"records": f"{record.retention_millis // 1000}s"}
     world.begin(skewed(1.2), 12)
-    world.register("asia", replace(QUERIES["total"], where="region = 'asia'", sites=("osa",)), "east")
+    world.register("asia", replace(QUERIES["total"], where="region = 'asia'", only_sites=("osa",)), "east")
     world.produce("ams", "buffering", flat, 50, lag_millis=11_000)
     sleep(5)
     with faults.cut("ams"), faults.killed("west"):
@@ -664,6 +665,6 @@ def outage(world):
         sleep(45)
 
 
-USUAL = (arrears, lulls, dominoes, handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm, partitions,
-         flooded, years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm)
+USUAL = (features, arrears, lulls, dominoes, handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm,
+         partitions, flooded, years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm)
 SCENARIOS = {each.__name__: each for each in (*USUAL, outage)}

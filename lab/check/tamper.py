@@ -1,9 +1,10 @@
-"""Shows that the judges can fail: forges the record of a calm run, one lie at a time, and expects each to be caught."""
+"""Shows that the judges can fail: forges the record of `calm` or `features`, one lie at a time, and expects each to be caught."""
 
 import copy
 import json
 import zlib
 
+from judge_alerts import judge_alerts
 from judge_saving import judge_saving
 from oracle import Ledger
 from verdict import Court, Findings
@@ -77,20 +78,53 @@ LIES_IN_SAVING = (
 )
 
 
+def in_notices(change):
+    return lambda record: setattr(record, "notices", [change(*notice) for notice in record.notices])
+
+
+def make_backlog_late(record):
+    batch = next(each for each in record.batches if each.has_lease and each.site == "ams")
+    forge(batch.receipts[0], lambda receipt: receipt.update(sealed_before=2 ** 60))
+
+
+LIES_IN_FEATURE_ANSWERS = (
+    ("exact", "rounded", in_rows(lambda row: row.update(percent=row["percent"] + 0.01))),
+    ("exact", "shares", in_rows(lambda row: row.update(size="?"))),
+    ("exact", "chart", in_rows(lambda row: row.update(step=row["step"] + 2000))),
+    ("no-quorum", "billing", lambda answer: answer.update(final=True)),
+    ("final-means", "billing", lambda answer: answer.update(final=False)),
+    ("silence-shown", "total", in_sites(silent_producers=0)),
+    ("silence-marks-finals", "total", in_sites(silent_producers=0)),
+)
+LIES_IN_FEATURE_RECORDS = (
+    ("lease-holds", make_backlog_late),
+    ("alert-true", in_notices(lambda at, labels, has_ended: (at, labels | {"domain": "alarm.decoy"}, has_ended))),
+    ("alert-soon", in_notices(lambda at, labels, has_ended: (at + 20_000, labels, has_ended))),
+    ("alert-held", in_notices(lambda at, labels, has_ended: (at, labels, True))),
+    ("alert-ends", in_notices(lambda at, labels, has_ended: (at, labels, False))),
+    ("alert-stays-ended", lambda record: record.notices.extend(
+        [(at + 60_000, labels, False) for at, labels, _ in record.notices])),
+    ("own-alerts", in_notices(lambda at, labels, has_ended: (at, labels | {"site": "?"}, has_ended))),
+)
+LIES = {"calm": (LIES_IN_ANSWERS, LIES_IN_SAVING), "features": (LIES_IN_FEATURE_ANSWERS, LIES_IN_FEATURE_RECORDS)}
+
+
 def objections_to_answers(court, subject, promise):
     return len(court.hear(subject).broken[promise])
 
 
 def objections_to_saving(record, promise):
     findings = Findings()
-    judge_saving(record, Ledger(record), findings)
+    for judge in (judge_saving, judge_alerts):
+        judge(record, Ledger(record), findings)
     return len(findings.broken[promise])
 
 
 def uncaught_lies(record):
     """Yields the promise of each lie that brought no more objections than the true record does."""
     court = Court(record)
-    for promise, name, lie in LIES_IN_ANSWERS:
+    in_answers, in_records = LIES[record.scenario]
+    for promise, name, lie in in_answers:
         subject = next(each for each in record.subjects if each.name == name)
         forged = copy.deepcopy(subject)
         for reading in forged.readings[::3]:
@@ -100,7 +134,7 @@ def uncaught_lies(record):
         if objections_to_answers(court, forged, promise) <= objections_to_answers(court, subject, promise):
             yield promise
     record.subjects = []
-    for promise, lie in LIES_IN_SAVING:
+    for promise, lie in in_records:
         forged = copy.deepcopy(record)
         lie(forged)
         if objections_to_saving(forged, promise) <= objections_to_saving(record, promise):
@@ -109,6 +143,6 @@ def uncaught_lies(record):
 
 def tell_of_lies(record):
     """Returns whether all were caught."""
-    uncaught, planted = list(uncaught_lies(record)), len(LIES_IN_ANSWERS) + len(LIES_IN_SAVING)
-    print(f"  {planted - len(uncaught)} of {planted} lies planted in calm's record were caught", *uncaught, flush=True)
+    uncaught, planted = list(uncaught_lies(record)), sum(map(len, LIES[record.scenario]))
+    print(f"  {planted - len(uncaught)} of {planted} lies planted in the record were caught", *uncaught, flush=True)
     return not uncaught

@@ -121,6 +121,10 @@ def hostile(chance, site, ts, serial):
     return named(int(chance.expovariate(0.02)), int(chance.expovariate(0.01)))
 
 
+def only(domain):
+    return lambda chance, site, ts, serial: (domain, "/s0/item0")
+
+
 def flood(chance, site, ts, serial):
     """Never the same path twice, and nothing to compress."""
     noise = base64.urlsafe_b64encode(chance.randbytes(150)).decode()

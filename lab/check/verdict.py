@@ -6,7 +6,9 @@ import math
 import multiprocessing
 from collections import Counter, defaultdict
 
+from judge_alerts import judge_alerts
 from judge_history import judge_history
+from judge_leases import judge_silence
 from judge_saving import judge_saving
 from judge_time import Timeline, is_usefulness_owed, judge_deadlines, judge_refusal
 from judge_truth import judge_coverage, judge_rows, judge_usefulness
@@ -133,6 +135,10 @@ class Court:
             check("slow-pages", answer["is_whole"] and all(page.status == 200 for page in reading.pages),
                   lambda: f"{len(answer['rows'])} of {answer['row_count']} rows; {reading.pages[-1].text[:200]}")
         answer["read_as"] = f"{self.record.clock(reply.got)} at {reply.node}"
+        answer["may_lack_quorum"] = self.timeline.may_lack_quorum(reply.node, reply.got)
+        if answer["is_from_hub"] and self.timeline.has_no_quorum(reading.end, reply.got):
+            check("no-quorum", not answer["final"], lambda: f"is final without a quorum: {answer['sites']}")
+        judge_silence(self.record, self.ledger, reading, answer, check)
         judge_coverage(self.record, self.ledger, subject.query, answer, check)
         truth = judge_rows(self.oracle, subject.query, answer, check)
         if reading.client.startswith("poll"):
@@ -196,6 +202,7 @@ def judge(record):
         findings.check(promise, held, lambda: evidence)
     court = hear_in_worker.court = Court(record)
     judge_saving(record, court.ledger, findings)
+    judge_alerts(record, court.ledger, findings)
     with multiprocessing.get_context("fork").Pool(PROCESSES) as pool:
         for each in pool.imap(hear_in_worker, range(len(record.subjects))):
             findings.add(each)

@@ -41,16 +41,22 @@ class Web:
                 return reply
             time.sleep(0.5)
 
-    def events(self, node, path, is_wanted):
-        """Yields the server-sent events of one connection, each dated from when the connection was asked for."""
+    def events(self, node, path, is_wanted, resumption=None):
+        """Yields the server-sent events of one connection, each dated from when the connection was asked for.
+        `resumption` holds further headers, and gets the Last-Event-ID that a browser would send next."""
+        resumption, pending = {} if resumption is None else resumption, {}
         connection = http.client.HTTPConnection("127.0.0.1", self.ports[node], timeout=20)
         sent = now()
         try:
-            connection.request("GET", path, headers=self.authorization("operator"))
+            connection.request("GET", path, headers=self.authorization("operator") | resumption)
             response = connection.getresponse()
             while response.status == 200 and is_wanted() and (line := response.readline()).endswith(b"\n"):
                 if line.startswith(b"data:"):
                     yield Reply(node, f"GET {path}", sent, now(), 200, zlib.compress(line[5:], 1))
+                elif line.startswith(b"id:"):
+                    pending = {"Last-Event-ID": line[3:].strip().decode()}
+                elif not line.strip():
+                    resumption.update(pending)
         except (OSError, http.client.HTTPException):
             return
         finally:
