@@ -46,6 +46,10 @@ class OuterSqlTest {
 
     private static final String BROKEN = "SELECT CAST(max(domain) AS INTEGER) AS n FROM requests";
 
+    private static final String GREEDY = "SELECT length(repeat('x', 2000000000 + count(*))) AS n FROM requests";
+    private static final String RULE =
+            "SELECT upper(site) AS place, count(*) AS n FROM requests GROUP BY place HAVING n > 10";
+
     private final Random random = new Random(1);
 
     @Test
@@ -64,6 +68,12 @@ class OuterSqlTest {
                 put(east, query.getKey(), query.getValue(), start);
             }
             put(west, "broken", BROKEN, start);
+            put(west, "greedy", GREEDY, start);
+            assertThat(east.put(
+                                    "/v1/queries/rule",
+                                    Map.of("sql", RULE, "alert", Map.of(), "window", "24h", "since", start))
+                            .status())
+                    .isEqualTo(201);
             assertThat(upload(west, "domain,owner\nwww.example.org,Somebody Else\n"))
                     .isEqualTo(200);
 
@@ -78,6 +88,7 @@ class OuterSqlTest {
                 checkRows(ask(east, sql, start), oracle, sql, start);
             }
             checkFailureAndSite(cluster, oracle, start);
+            checkAnswersTableAndAlert(east, start);
 
             cluster.node("west").kill();
             Files.move(cluster.node("west").data(), folder.resolve("lost-disk"));
@@ -88,6 +99,7 @@ class OuterSqlTest {
             assertThat(new String(west.open("/v1/lookups/owners").readAllBytes(), UTF_8))
                     .contains("Somebody Else");
             assertThat(cluster.crashes()).isEmpty();
+            checkMissingSite(cluster);
         }
     }
 
@@ -132,6 +144,10 @@ class OuterSqlTest {
         assertThat(east.read("/v1/queries/broken").get("state").asText())
                 .startsWith("suspended: ")
                 .contains("Could not convert");
+        assertThat(east.get("/v1/queries/greedy/windows/" + start).status()).isEqualTo(503);
+        assertThat(east.read("/v1/queries/greedy").get("state").asText())
+                .startsWith("suspended: ")
+                .contains("memory");
         assertThat(east.read("/v1/queries/shares").get("state").asText()).isEqualTo("running");
 
         String lines =
@@ -147,6 +163,46 @@ class OuterSqlTest {
                 oracle,
                 SHARES.replace("FROM requests", "FROM requests WHERE site = 's0'"),
                 start);
+    }
+
+    private static void checkAnswersTableAndAlert(Api east, long start) throws Exception {
+        JsonNode table = ask(east, "FROM answers.health WHERE domain = 'www.example.org'", start);
+        JsonNode row = table.at("/rows/0");
+        assertThat(table.get("columns").valueStream().map(JsonNode::asText))
+                .containsExactly(
+                        "window_start",
+                        "window_end",
+                        "final",
+                        "missing_sites",
+                        "maybe",
+                        "domain",
+                        "hits",
+                        "errors",
+                        "hits_low",
+                        "hits_high",
+                        "errors_low",
+                        "errors_high");
+        assertThat(List.of(row.get("hits_low"), row.get("hits_high"))).containsOnly(row.get("hits"));
+        assertThat(row.get("window_end").asLong()).isEqualTo(start + WINDOW);
+        Wait.until(
+                "the alert",
+                PATIENCE,
+                () -> east.read("/v1/alerts").findValuesAsText("place").containsAll(List.of("S0", "S1")));
+    }
+
+    /** The question leaves its span to WHERE. */
+    private static void checkMissingSite(Cluster cluster) throws Exception {
+        cluster.nodesOf("s1").forEach(NodeProcess::kill);
+        Api east = cluster.clients().node("east");
+        String sql =
+                "SELECT upper(site) AS place, count() FROM requests WHERE ts > now() - INTERVAL 12 SECOND GROUP BY place";
+        var question =
+                HttpRequest.BodyPublishers.ofString(Api.JSON.writeValueAsString(Map.of("sql", sql, "timeout", "2s")));
+        Wait.until("s1 to be called unreachable", PATIENCE, () -> {
+            JsonNode answer = east.send(east.request("/v1/sql").POST(question)).body();
+            return answer.at("/missing_because/s1").asText().equals("unreachable")
+                    && answer.findValuesAsText("place").equals(List.of("S0"));
+        });
     }
 
     /** By name or number, the entries whose first line matches. */

@@ -84,6 +84,19 @@ abstract class CommandChecks {
     }
 
     @Test
+    void aQuestionBeginsWhereItsWhereSaysOrElseFiveMinutesAgo() throws Exception {
+        assertThat(millisAskedBy("ts >= now() - INTERVAL 20 SECOND")).isEqualTo(20_000);
+        assertThat(millisAskedBy("ts IS NOT NULL")).isBetween(230_000L, 290_000L);
+    }
+
+    private long millisAskedBy(String condition) throws Exception {
+        JsonNode window = run("sql", "SELECT count() FROM requests WHERE " + condition, "--site=s0", "--json")
+                .json()
+                .get("window");
+        return window.get("end").asLong() - window.get("start").asLong();
+    }
+
+    @Test
     void aFinalAnswerALookBackAndTheExportedRecordsAgree() throws Exception {
         String from = "--from=" + stage.settled;
         String to = "--to=" + (stage.settled + Stage.WINDOW_MILLIS);
