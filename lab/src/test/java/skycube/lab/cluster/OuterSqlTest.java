@@ -122,6 +122,13 @@ class OuterSqlTest {
                                     .isOk());
                 }
             }
+            assertThat(lines.lines()
+                            .filter(line -> line.startsWith("id: "))
+                            .limit(30)
+                            .map(line -> Long.parseLong(line.substring("id: ".length())))
+                            .anyMatch(id -> id > start))
+                    .as("an event's id moves past the final window")
+                    .isTrue();
         }
         String cursor = finalOf(east, "shares", start, 3).get("cursor").asText();
         assertThat(west.read(window + "?limit=3&cursor=" + cursor).get("rows"))

@@ -1,5 +1,6 @@
 package skycube.outer.hub;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +22,7 @@ import skycube.wire.Definition;
  * Follows the parts of a query for one follower of the whole. The hub's thread only notes which windows have changed. A thread of
  * its own makes their answers, in that order, and tries again where there is none yet, so that no final answer is skipped.
  */
-final class OuterFollower implements Follower {
+final class OuterFollower {
     private static final Logger LOG = LoggerFactory.getLogger(OuterFollower.class);
     private static final long RETRY_MILLIS = 500;
 
@@ -32,11 +34,15 @@ final class OuterFollower implements Follower {
     private final Follower follower;
     private final @Nullable String after;
 
-    /** By start, the newest answer of any part. The lock guards it and {@link #isWorking}. */
+    /** By start, the newest answer of any part. The lock guards it, {@link #isWorking} and what is settled. */
     private final SequencedMap<Long, Answer> changed = new LinkedHashMap<>();
 
     private final ReentrantLock lock = new ReentrantLock();
     private final LinkedHashSet<Long> sentFinals = new LinkedHashSet<>();
+    /** By part, the start before which it has announced all its finals. */
+    private final long[] settledBefore;
+
+    private long reportedSettled = Long.MIN_VALUE;
     private boolean isWorking;
     private volatile boolean isOver;
     private long unfinishedFrom = Long.MAX_VALUE;
@@ -46,6 +52,8 @@ final class OuterFollower implements Follower {
         this.query = query;
         this.after = after;
         this.follower = follower;
+        settledBefore = new long[query.parts().size()];
+        Arrays.fill(settledBefore, Long.MIN_VALUE);
     }
 
     /** It is for the hub's thread. */
@@ -55,8 +63,8 @@ final class OuterFollower implements Follower {
         lock.lock();
         try {
             isKnown = IntStream.range(0, parts.size())
-                    .allMatch(part ->
-                            hub.followPart(parts.get(part), from, PartAnswers.revisionOf(part, query, after), this));
+                    .allMatch(part -> hub.followPart(
+                            parts.get(part), from, PartAnswers.revisionOf(part, query, after), new PartFollower(part)));
             if (isKnown) {
                 follower.onBegin(unfinishedFrom);
             }
@@ -67,38 +75,18 @@ final class OuterFollower implements Follower {
         }
     }
 
-    @Override
-    public void onBegin(long start) {
-        unfinishedFrom = Math.min(unfinishedFrom, start);
-    }
-
-    @Override
-    public void onAnswer(Answer part) {
-        lock.lock();
-        try {
-            changed.put(part.window().start(), part);
-            if (!isWorking) {
-                isWorking = true;
-                Thread.startVirtualThread(this::work);
-            }
-        } finally {
-            lock.unlock();
-        }
-    }
-
-    @Override
-    public void onEnd() {
-        end(follower::onEnd);
-    }
-
-    @Override
-    public void onDisconnect() {
-        end(follower::onDisconnect);
-    }
-
-    @Override
-    public boolean isOpen() {
+    private boolean isOpen() {
         return !isOver && follower.isOpen();
+    }
+
+    /** The follower has all finals before the time that every part has reached, but for the windows that still wait here. */
+    private void reportSettled() {
+        long byParts = LongStream.of(settledBefore).min().orElseThrow();
+        long before = changed.keySet().stream().reduce(byParts, Math::min);
+        if (before > reportedSettled) {
+            reportedSettled = before;
+            follower.onSettled(before);
+        }
     }
 
     private void end(Runnable tell) {
@@ -115,11 +103,12 @@ final class OuterFollower implements Follower {
                 for (Answer part : round) {
                     isAllSent &= !isOpen() || trySend(part);
                 }
+                locked(this::reportSettled);
                 Thread.sleep(isAllSent ? 0 : RETRY_MILLIS);
             }
         } catch (InterruptedException | RuntimeException e) {
             LOG.debug("A follower of {} must connect again", query.name(), e);
-            onDisconnect();
+            end(follower::onDisconnect);
         }
     }
 
@@ -145,13 +134,17 @@ final class OuterFollower implements Follower {
                 return false;
             }
         }
+        locked(() -> changed.computeIfPresent(start, (_, newest) -> newest == part ? null : newest));
+        return true;
+    }
+
+    private void locked(Runnable work) {
         lock.lock();
         try {
-            changed.computeIfPresent(start, (_, newest) -> newest == part ? null : newest);
+            work.run();
         } finally {
             lock.unlock();
         }
-        return true;
     }
 
     /** The hub refuses {@code after} for every window but its own. */
@@ -171,5 +164,55 @@ final class OuterFollower implements Follower {
             sentFinals.removeFirst();
         }
         follower.onAnswer(answer);
+    }
+
+    /** It runs on the hub's thread. */
+    private final class PartFollower implements Follower {
+        private final int part;
+
+        PartFollower(int part) {
+            this.part = part;
+        }
+
+        @Override
+        public void onBegin(long start) {
+            unfinishedFrom = Math.min(unfinishedFrom, start);
+        }
+
+        @Override
+        public void onAnswer(Answer answer) {
+            locked(() -> {
+                changed.put(answer.window().start(), answer);
+                if (!isWorking) {
+                    isWorking = true;
+                    Thread.startVirtualThread(OuterFollower.this::work);
+                }
+            });
+        }
+
+        @Override
+        public void onSettled(long before) {
+            locked(() -> {
+                if (before != settledBefore[part]) {
+                    settledBefore[part] = before;
+                    reportSettled();
+                }
+            });
+        }
+
+        @Override
+        public void onEnd() {
+            end(follower::onEnd);
+        }
+
+        @Override
+        public void onDisconnect() {
+            end(follower::onDisconnect);
+        }
+
+        @Override
+        public boolean isOpen() {
+            return OuterFollower.this.isOpen();
+        }
     }
 }
