@@ -36,10 +36,28 @@ Folding rests on four rules, each of which replaced a list of cases.
 | Parts at different positions give an answer that claims no value | Holding back the last matching answer would break the 15 s whenever a costly part is sent less often | Such an answer is useless until the parts meet; a reader waits up to a second for that |
 | Lookups travel in the catalog, in pieces of 30 KiB, behind all queries | It is the only store that is on two machines with one hub down, and is regained from the sites | Every site stores every lookup. Sending one to the other hub and three sites would do, if sites never evaluate joins |
 
+## Measured
+
+All nodes of two sites and two hubs ran on four cores of a busy machine, at 1,000 records a second for each site. These are single runs, with every try listed in order.
+
+| question | ms |
+| --- | --- |
+| a day of `answers.NAME` in 1,440 windows, while its finals were still being made | 564, 364, 566, 281, 282, 191 |
+| the same for a query with outer SQL, from an empty cache | 5,532, 333, 204, 147, 104, 95 |
+| twelve panels at once that end at the present; the first round starts the children | 4,974, 1,537, 752, 726 |
+| a panel beside one endless query and two that want all memory | 544, 110 |
+| a join with a lookup of 16 MiB; a child keeps it once it is loaded | 2,959, 576, 91 |
+
+Of 150 readings of an open query with two parts, all covered one position. With `"live": "bounded"`, 380,000 records in a window, a hub killed and the other's child killed,
+83 answers of four queries were checked against the records: 27 were not exact, every bound held, and the finals were equal at both hubs.
+
+Bytes were compared only between spellings. Of the 24 standing questions, three with a LIMIT cannot prune, since they filter or group by a regular expression. They wait for expressions at the sites.
+
 ## What went wrong
 
 - **The JDBC driver's streamed results end silently if a later row fails.** A query whose error came after 400,000 rows gave those rows and success. Results are materialized instead, under the kernel's limit.
 - **`epoch(ts)::BIGINT` was taken for one-to-one with `ts`,** so HAVING and LIMIT were applied to milliseconds. Some 2,400 random queries had passed; reading the rule again found it. Random queries find only what their grammar can say.
 - **DuckDB's meaning includes its optimizer.** `CAST(bytes AS INTEGER) < 1000` does not fail for large values, because the cast moves to the constant. The cutter does the same.
 - **`try()` around a correlated column** binds, and then fails when it is planned. Only what reads the record alone is wrapped.
+- **A stream's ids stayed 0** for queries with outer SQL, because the follower of the parts did not pass on how far they were settled. An independent check of the promises found it.
 - DuckDB's limit on memory misses `repeat()`. The child sets `RLIMIT_DATA` on itself, and `RLIMIT_NOFILE` to 0, after it has loaded its classes and time zones.
