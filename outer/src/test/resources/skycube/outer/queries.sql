@@ -113,3 +113,35 @@ SELECT domain, count(*) FROM requests GROUP BY 1 ORDER BY 1 LIMIT (SELECT count(
 UNPIVOT (SELECT count(*) AS hits, max(status) AS worst FROM requests) ON hits, worst
 SELECT owner, (SELECT count(*) + 1 FROM requests WHERE lower(domain) = lower(owner)), (SELECT 1 FROM requests WHERE domain = owner HAVING count(*) = 0) FROM owners
 SELECT domain, countif(status >= 500)::FLOAT / count(*) * 100.0 AS pct, round(sum(bytes)::REAL / 1024, 2) FROM requests GROUP BY 1 ORDER BY pct DESC, 1 LIMIT 3
+
+-- Names that could mean two things
+SELECT status + 1 AS status, count(*) FROM requests WHERE status > 200 GROUP BY status ORDER BY -status
+SELECT -status AS status, count(*) FROM requests GROUP BY requests.status ORDER BY status LIMIT 2
+SELECT -status AS status, count(*) FROM requests GROUP BY requests.status ORDER BY status + 0 LIMIT 2
+SELECT -status AS status, count(*) FROM requests GROUP BY requests.status HAVING status > 300
+SELECT site, -max(bytes) AS bytes FROM requests GROUP BY site ORDER BY max(bytes) DESC, site LIMIT 1
+SELECT site, count() AS latency_us FROM requests GROUP BY site HAVING sum(latency_us) > 140000
+SELECT path AS domain, domain AS path, count() FROM requests GROUP BY domain, path ORDER BY domain DESC, path LIMIT 3
+SELECT n AS domain, domain AS n FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) WHERE n > 10 ORDER BY n DESC LIMIT 2
+SELECT -n AS n, domain FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) ORDER BY n + 0, domain LIMIT 2
+SELECT DOMAIN, Count() AS "A ""b""" FROM REQUESTS AS R WHERE r.Status <> 200 GROUP BY r."domain" ORDER BY "a ""B""" DESC, 1 LIMIT 2
+SELECT b, count(*) FROM requests AS r(a, b, c) WHERE c = 'a.com' GROUP BY 1
+SELECT x, count(*) FROM (SELECT path AS x, domain AS x FROM requests) GROUP BY 1
+
+-- What looks as if it folds, and must not
+SELECT * FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1 ORDER BY n DESC, 1 LIMIT 4) WHERE n < 70 ORDER BY domain LIMIT 2
+SELECT domain, count(*) AS n FROM requests GROUP BY domain, status ORDER BY n DESC, domain LIMIT 3 OFFSET 1
+SELECT status // 100 AS c, count(*) AS n FROM requests GROUP BY 1 HAVING n > 50 ORDER BY n, c LIMIT 2
+SELECT status::VARCHAR AS s, count(*) FROM requests GROUP BY 1 ORDER BY s LIMIT 2
+SELECT 0 - status AS s, count(*) FROM requests GROUP BY 1 ORDER BY s LIMIT 2
+SELECT domain, min(bytes) FILTER (status = 20) AS m FROM requests GROUP BY 1 ORDER BY m NULLS FIRST, 1 LIMIT 3
+SELECT date_trunc('minute', ts) AS m, count(*) AS n FROM requests WHERE second(ts) < 30 GROUP BY 1 HAVING n > 45
+SELECT floor(epoch(ts) / 60) * 60 // 120 AS m, count(*) AS n FROM requests GROUP BY 1 ORDER BY n DESC, m LIMIT 1
+SELECT date_trunc('milliseconds', ts) AS m, count(*) AS n FROM requests GROUP BY 1 ORDER BY n DESC, m LIMIT 2
+SELECT time_bucket(INTERVAL 7 SECOND, ts, INTERVAL 2 SECOND) AS m, strftime(ts, '%S.%g'), count(*) FROM requests GROUP BY 1, 2
+SELECT date_part('week', event_ts), date_part('dow', event_ts), date_trunc('quarter', event_ts), era(ts), count(*) FROM requests GROUP BY ALL
+SELECT avg((status = 200)::INT), avg(CASE WHEN status = 200 THEN latency_us END), avg(if(status = 200, 1, 0)), sum(0), sum(NULL::INT), max(NULL) FROM requests
+SELECT sum(CASE status WHEN 200 THEN 1 WHEN 404 THEN bytes END), min(if(status = 200, 'a', 'b')), count(TRY_CAST(domain AS INT)), sum(TRY_CAST(bytes AS SMALLINT)) FROM requests
+SELECT count(*) FROM requests WHERE status::VARCHAR > '3' AND status::VARCHAR <> '0404' AND status NOT BETWEEN 500.5 AND 1e3 AND status
+SELECT count(*) FROM requests WHERE regexp_matches(path, 'VIDEO', 'i') OR regexp_matches(path, '^/$|^$') OR regexp_matches(path, '\?x') OR contains(path, '%')
+SELECT count(*) FILTER (status IN ('200', '404')), count(*) FILTER (domain IN (NULL) IS NULL), count(*) FILTER ((status > 300) IS NOT TRUE) FROM requests

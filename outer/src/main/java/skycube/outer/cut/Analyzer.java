@@ -6,8 +6,6 @@ import static skycube.outer.tree.Nodes.noTable;
 import static skycube.outer.tree.Nodes.with;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
-import static skycube.outer.tree.Trees.findOwn;
-import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isExpression;
 import static skycube.outer.tree.Trees.isUnnest;
@@ -24,7 +22,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,9 +37,6 @@ import skycube.outer.tree.Trees;
 final class Analyzer {
     /** The member that marks a sort which the query did not ask for. */
     static final String BREAKS_TIES = "breaks_ties";
-
-    private static final Set<String> NEED_ORDER = Set.of(
-            "first", "last", "any_value", "arbitrary", "list", "array_agg", "string_agg", "listagg", "group_concat");
 
     private final SqlEngine engine;
     private final RecordColumns columns;
@@ -143,7 +137,8 @@ final class Analyzer {
         if (aggregates(select)) {
             return aggregation(select, records, scope);
         }
-        refuseAmongRecords(array(List.of(select.get("select_list"), select.path("qualify"), select.get("modifiers"))));
+        RecordRules.refuseAmongRecords(
+                array(List.of(select.get("select_list"), select.path("qualify"), select.get("modifiers"))));
         List<JsonNode> order = sortsOf(select).isEmpty() ? from.order() : scope.bindSorts(select, scope::bind);
         if (modifier(select, "DISTINCT_MODIFIER").orElse(null) instanceof JsonNode distinct) {
             return distinctValues(select, distinct, records, scope);
@@ -177,17 +172,6 @@ final class Analyzer {
         return select.get("aggregate_handling").asText().equals("FORCE_AGGREGATES");
     }
 
-    private static void refuseAmongRecords(JsonNode tree) {
-        findOwn(tree, Trees::isWindow).ifPresent(window -> {
-            throw new Refusal(
-                    window,
-                    "a window function among records would haul them across the links. Apply it to totals, or to a subquery with a LIMIT");
-        });
-        findOwn(tree, Trees::isUnnest).ifPresent(unnest -> {
-            throw new Refusal(unnest, RecordJoins.UNNEST_AMONG_RECORDS);
-        });
-    }
-
     private Selection aggregation(JsonNode select, Records records, Scope scope) {
         List<JsonNode> groups = groupsByAll(select)
                 ? Field.values(scope.aliases()).stream()
@@ -197,7 +181,7 @@ final class Analyzer {
                         .valueStream()
                         .map(term -> scope.itemAt(term).orElseGet(() -> scope.bind(term)))
                         .toList();
-        refuseAmongRecords(array(groups));
+        RecordRules.refuseAmongRecords(array(groups));
         UnaryOperator<JsonNode> above = expression -> scope.bindAbove(expression, groups);
         var selection = new Selection(
                 records,
@@ -211,28 +195,12 @@ final class Analyzer {
                 scope.bindSorts(select, above),
                 limitOf(select),
                 List.of());
-        selection.expressions().forEach(Analyzer::refuseUnordered);
+        selection.expressions().forEach(RecordRules::refuseUnordered);
         return selection;
     }
 
     private static boolean isGroupedByAll(JsonNode item) {
         return !Constant.isConstant(item) && !containsOwn(item, node -> Builtins.isAggregate(node) || isWindow(node));
-    }
-
-    /** Whether it is an aggregate whose result depends on an order that it does not give. */
-    static boolean needsOrder(JsonNode call) {
-        return NEED_ORDER.contains(functionOf(call))
-                && call.at("/order_bys/orders").isEmpty();
-    }
-
-    private static void refuseUnordered(JsonNode expression) {
-        findOwn(expression, call -> needsOrder(call) && !call.get("distinct").asBoolean())
-                .ifPresent(call -> {
-                    throw new Refusal(
-                            call,
-                            "%s() over records has no one answer without an order. Write %1$s(x ORDER BY …), or use min(x)"
-                                    .formatted(functionOf(call)));
-                });
     }
 
     private Selection distinctValues(JsonNode select, JsonNode distinct, Records records, Scope scope) {

@@ -61,23 +61,13 @@ final class RecordJoins {
         String alias = "_j" + joined++;
         List<Field> theirs = fieldsOf(other, alias);
         List<String> using = usingColumns(join, records.fields(), theirs);
-        Function<String, JsonNode> merged = name -> switch (type) {
-            case "RIGHT" -> valueOf(name, theirs);
-            case "FULL" -> engine.template("coalesce(_0, _1)", valueOf(name, records.fields()), valueOf(name, theirs));
-            default -> valueOf(name, records.fields());
-        };
+        Function<String, JsonNode> merged =
+                name -> mergedValue(type, valueOf(name, records.fields()), valueOf(name, theirs));
         List<Field> fields = isLeft
                 ? merge(records.fields(), theirs, using, merged)
                 : merge(theirs, records.fields(), using, merged);
         boolean isAsOf = join.get("ref_type").asText().equals("ASOF");
-        var conditions = new ArrayList<JsonNode>();
-        for (String name : using) {
-            boolean isInexact = isAsOf && conditions.size() == using.size() - 1;
-            conditions.add(comparison(
-                    isInexact ? "COMPARE_GREATERTHANOREQUALTO" : "COMPARE_EQUAL",
-                    valueOf(name, records.fields()),
-                    valueOf(name, theirs)));
-        }
+        List<JsonNode> conditions = conditionsOf(using, records.fields(), theirs, isAsOf);
         member(join, "condition")
                 .map(new Scope(engine, fields, List.of())::bind)
                 .map(Trees::conjuncts)
@@ -95,6 +85,27 @@ final class RecordJoins {
                 .put("join_type", type)
                 .set("using_columns", array(List.of()));
         return withJoin(onlyFilters ? records : records.withFields(fields), node, conditions, matchesOnce);
+    }
+
+    /** A column of USING has the value of a side that is surely there. */
+    private JsonNode mergedValue(String type, JsonNode own, JsonNode theirs) {
+        return switch (type) {
+            case "RIGHT" -> theirs;
+            case "FULL" -> engine.template("coalesce(_0, _1)", own, theirs);
+            default -> own;
+        };
+    }
+
+    /** The last column of an ASOF join's USING need not match exactly. */
+    private static List<JsonNode> conditionsOf(
+            List<String> using, List<Field> own, List<Field> theirs, boolean isAsOf) {
+        var conditions = new ArrayList<JsonNode>();
+        for (String name : using) {
+            String type =
+                    isAsOf && conditions.size() == using.size() - 1 ? "COMPARE_GREATERTHANOREQUALTO" : "COMPARE_EQUAL";
+            conditions.add(comparison(type, valueOf(name, own), valueOf(name, theirs)));
+        }
+        return conditions;
     }
 
     /** An inner join's conditions become filters. The filters so far come before a right join, and so become its conditions. */

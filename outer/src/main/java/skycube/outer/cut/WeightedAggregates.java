@@ -92,7 +92,7 @@ final class WeightedAggregates {
 
     /** A list of distinct values has them in ascending order, unless the query gives another. */
     private static JsonNode ordered(JsonNode call) {
-        return Analyzer.needsOrder(call)
+        return RecordRules.needsOrder(call)
                 ? with(
                         call,
                         "order_bys",
