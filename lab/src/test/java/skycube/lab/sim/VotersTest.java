@@ -9,11 +9,15 @@ import static skycube.lab.sim.TwoHubs.at;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Seams;
 import skycube.wire.Fleet;
@@ -54,6 +58,26 @@ class VotersTest {
 
         assertThat(hubs.answer(WEST, "all", 50).isFinal()).isTrue();
         assertThat(relayed).hasPositiveValue();
+    }
+
+    /** The site's new chain must be checked against its earlier marks first, which must not take the 2 s that readers wait. */
+    @ParameterizedTest(name = "after {0} s")
+    @ValueSource(ints = {20, 57})
+    void aSitesReturnShowsNoCompleteAnswerBeforeItsFinal(int outageSeconds) {
+        TwoHubs hubs = TwoHubs.countingAll();
+        hubs.runUntil(30);
+        List<Answer> shown = hubs.follow(EAST, "all", OptionalLong.empty());
+        hubs.separate("east", "west", "s1");
+        hubs.separate("west", "s0", "s2");
+        hubs.run(outageSeconds);
+        hubs.join("east", "s1");
+        hubs.run(30);
+
+        assertThat(shown)
+                .filteredOn(answer -> answer.exact() && answer.sites().size() == 3)
+                .filteredOn(answer -> answer.sites().stream().allMatch(Answer.Coverage::complete))
+                .anyMatch(answer -> answer.window().start() == at(40))
+                .allMatch(Answer::isFinal);
     }
 
     @Test
