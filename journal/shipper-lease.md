@@ -24,4 +24,13 @@ producer within 1 s, and finals on the idle log came 3 s after their windows. Th
 Under load, 16,000 lines a second went to a plain and a gzip log, which were rotated and compressed every 13 s. The site rejected one line in 25. The shipper was killed six times for up to 20 s, and the
 site's leader three times. Then the layout changed, and the format was mended 25 s later. All 20 finals equalled the 2,598,912 good lines by their own times, and each of the 108,288 bad ones was kept once.
 
+**Two ways past kept lines.** An independent test on a running cluster found both, as exact finals with no mark.
+
+- The manual's step for a layout that changed during a stop, `--once` with the old format, gave the lease back while the new layout's lines were kept. Finals of about 980 lines became 710, 0, 0, 0 and 4,220.
+  Keeping the lease after every failed `--once` would let a first try with a wrong format hold a site's finals. So such a run leaves the lease as it found it.
+- One good line ended a log's failing, and after a reload nginx's old workers write such lines for as long as their downloads last. With one every 12 s, finals of about 50 lines became 0, 1, 1 and 200.
+  Asking for as many good lines as there were bad ones would hold the finals for long after a burst of garbage on a quiet log. So a good line halves the count, and nine always end it.
+
+A count of lines still cannot tell a new layout from garbage, and [both errors remain](../docs/known-issues.md). Four junk lines on a quiet log held a site's finals for 44 s, until a good line came.
+
 **Tests.** `LeaseTest`, `ManyLogsTest.theLeaseHoldsTheFinalsWhileTheSiteIsAskedAboutAllLogs`.

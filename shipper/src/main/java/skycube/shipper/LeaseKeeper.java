@@ -37,6 +37,8 @@ final class LeaseKeeper {
     private final ShipperCheckpoint checkpoint;
     private final ReadAhead readAhead;
     private final Set<String> warnings = new HashSet<>();
+    /** Whether an earlier start left a lease at this site. */
+    private final boolean isInherited;
 
     /**
      * The site keeps the greatest time that it was told, and holds its seal where it stands for a new lease with a time
@@ -52,6 +54,7 @@ final class LeaseKeeper {
         this.courier = courier;
         this.checkpoint = checkpoint;
         this.readAhead = readAhead;
+        isInherited = options.takesLease() && !Collections.disjoint(checkpoint.leaseNodes(), options.nodes());
     }
 
     /**
@@ -120,10 +123,23 @@ final class LeaseKeeper {
         }
     }
 
-    /** @param stored as the disk has it. After a refusal, the checkpoint in memory may count lines as read that went nowhere. */
-    void giveBackAfterRefusal(ShipperCheckpoint stored) throws IOException, InterruptedException {
-        if (!Collections.disjoint(stored.leaseNodes(), options.nodes())) {
+    /**
+     * Ends a first start or a run under {@code --once} that leaves lines unsent. It gives back a lease that this run
+     * took, since nobody may come back for it. A stopped shipper's lease stays, or the finals would lack those lines.
+     *
+     * @param stored as the disk has it. After a refusal, the checkpoint in memory may count lines as read that went
+     *     nowhere.
+     */
+    void leaveAsFound(ShipperCheckpoint stored) throws IOException, InterruptedException {
+        if (isInherited && stored.hasMadeBatch()) {
+            LOG.warn(
+                    "Lines are left unsent, so the lease {} is kept, and the site's finals wait. Mend the cause and"
+                            + " start again, or give them up with `skycube lease end`",
+                    stored.producer());
+        } else if (!Collections.disjoint(stored.leaseNodes(), options.nodes())) {
             checkEnded(courier.changeLease(ending(stored), false), options.nodes());
+            stored.setLeaseNodes(List.of());
+            stored.save();
         }
     }
 

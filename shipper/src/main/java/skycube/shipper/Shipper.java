@@ -95,8 +95,8 @@ public final class Shipper implements Closeable {
             return once ? List.of("the shipper was stopped before it had sent all lines") : List.of();
         } catch (Refusal refusal) {
             ShipperCheckpoint stored = ShipperCheckpoint.load(options.state()).orElseThrow();
-            if (once || !stored.hasMadeBatch()) { // Nobody may come back for this shipper.
-                lease.giveBackAfterRefusal(stored);
+            if (once || !stored.hasMadeBatch()) {
+                lease.leaveAsFound(stored);
             }
             throw refusal;
         }
@@ -236,7 +236,11 @@ public final class Shipper implements Closeable {
     }
 
     private List<String> finish() throws IOException, InterruptedException {
-        lease.giveBack();
+        if (accounts.isAnyLogFailing()) {
+            lease.leaveAsFound(checkpoint);
+        } else {
+            lease.giveBack();
+        }
         return Stream.concat(accounts.problems().stream(), logs.unreadableEnds().stream())
                 .toList();
     }

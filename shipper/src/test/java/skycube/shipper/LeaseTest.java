@@ -22,6 +22,7 @@ import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.files.Compression;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.state.ShipperCheckpoint;
+import skycube.testing.KnownBug;
 
 /**
  * The shipper never claims a time before which it has a line that does not count yet, and does claim the present when
@@ -94,6 +95,93 @@ class LeaseTest extends TimedLogFixture {
     }
 
     @Test
+    void aStrayLineInTheOldLayoutDoesNotMoveTheLeasePastManyKeptLines() throws Exception {
+        write(log, 10);
+        whileFollowing(() -> {
+            awaitClaimOf(System.currentTimeMillis());
+            Files.writeString(log, "another layout\n".repeat(50), APPEND);
+            long changedMillis = System.currentTimeMillis();
+            await(() -> keptLines().size() == 50);
+            write(log, 1);
+            await(() -> site.saved.size() == 11);
+            Thread.sleep(2_500);
+            assertThat(site.leases.values()).singleElement().matches(claim -> claim <= changedMillis);
+
+            write(log, 3);
+            awaitClaimOf(System.currentTimeMillis());
+        });
+    }
+
+    @Test
+    @KnownBug(value = "the first lines of a new layout pass for garbled requests", failsWith = "claim")
+    void theLeaseWaitsForTheFirstLinesOfANewLayout() throws Exception {
+        write(log, 10);
+        ship();
+        Files.writeString(log, "another layout\n".repeat(3), APPEND);
+        long changedMillis = System.currentTimeMillis();
+
+        assertThat(claimAfterKeeping(3)).as("claim").isLessThan(changedMillis);
+    }
+
+    @Test
+    @KnownBug(value = "a few garbled requests on a quiet log pass for a new layout", failsWith = "claim")
+    void garbledRequestsOnAQuietLogDoNotHoldTheLease() throws Exception {
+        write(log, 10);
+        ship();
+        long garbledMillis = System.currentTimeMillis();
+        Files.writeString(log, "garbage\n".repeat(4), APPEND);
+
+        assertThat(claimAfterKeeping(4)).as("claim").isGreaterThanOrEqualTo(garbledMillis);
+    }
+
+    @Test
+    void aRunOnceThatEndsWithAFailingLogKeepsTheLeaseOfAStoppedShipper() throws Exception {
+        write(log, 10);
+        whileFollowing(() -> awaitClaimOf(System.currentTimeMillis()));
+        long changedMillis = System.currentTimeMillis();
+        write(log, 10);
+        site.rejects = _ -> true;
+
+        for (int run = 0; run < 2; run++) {
+            assertThat(ship()).isNotEmpty();
+            assertThat(site.leases.values()).singleElement().matches(claim -> claim <= changedMillis);
+        }
+
+        site.rejects = _ -> false;
+        assertThat(ship()).isEmpty();
+        assertThat(site.leases).isEmpty();
+        assertEachSavedOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunOnceThatIsRefusedLeavesALeaseOnlyIfItFoundOne(boolean wasFollowing) throws Exception {
+        write(log, 10);
+        ship();
+        if (wasFollowing) {
+            whileFollowing(() -> awaitClaimOf(0));
+        }
+        site.outOfService = "not_yet";
+        write(log, 10);
+
+        for (int run = 0; run < 2; run++) {
+            assertThatThrownBy(this::ship).isInstanceOf(Refusal.class);
+            assertThat(site.leases).hasSize(wasFollowing ? 1 : 0);
+        }
+    }
+
+    @Test
+    void aRunOnceThatEndsWithAFailingLogLeavesNoLeaseOfItsOwn() throws Exception {
+        write(log, 10);
+        site.rejects = _ -> true;
+
+        for (int run = 0; run < 2; run++) {
+            assertThat(ship()).isNotEmpty();
+            assertThat(site.leases).isEmpty();
+        }
+    }
+
+    @Test
     void aFileThatWasMovedDuringAStopHoldsTheLeaseUntilItIsFound() throws Exception {
         serve(log, -100_000_000, 5);
         ship();
@@ -162,6 +250,15 @@ class LeaseTest extends TimedLogFixture {
         });
 
         assertThatThrownBy(this::ship).hasMessageContaining("refused the lease with 401");
+    }
+
+    /** Ships the log, and returns how far the shipper then says that it has sent. */
+    private long claimAfterKeeping(int lines) throws Exception {
+        try (Shipper shipper = start()) {
+            shipper.run(true);
+            assertThat(keptLines()).hasSize(lines);
+            return shipper.stats().sentThroughMillis();
+        }
     }
 
     private void spoolAll() throws Exception {

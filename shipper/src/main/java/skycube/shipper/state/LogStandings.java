@@ -14,12 +14,17 @@ public final class LogStandings {
     /** Fewer bad lines in a row may be garbled requests. This many are taken for a change of the log. */
     public static final int FAILING_LINES = 4;
 
+    /** A log that has had this many bad lines, or more, stops failing at its ninth good one. */
+    private static final int MAX_BAD_LINES = 1_024;
+
     public static final Duration PAST = Duration.ofHours(1);
 
     private static final long NO_PAST = Long.MIN_VALUE;
 
     private static final class Standing {
-        int badInRow;
+        /** How many bad lines are held against the log. */
+        int badLines;
+
         long pastBeforeMillis = NO_PAST;
     }
 
@@ -38,27 +43,32 @@ public final class LogStandings {
      */
     public void begin(String log, long nowMillis, boolean hasPast) {
         Standing standing = of(log);
-        standing.badInRow = FAILING_LINES - 1;
+        standing.badLines = FAILING_LINES - 1;
         standing.pastBeforeMillis = hasPast ? nowMillis - PAST.toMillis() : NO_PAST;
     }
 
+    /**
+     * After a reload, nginx's old workers go on writing a line in the old layout now and then. So a good line only
+     * halves what is held against a failing log.
+     */
     public void onGoodLine(String log) {
-        of(log).badInRow = 0;
+        Standing standing = of(log);
+        standing.badLines = standing.badLines / 2 >= FAILING_LINES ? standing.badLines / 2 : 0;
     }
 
     public void onBadLine(String log) {
         Standing standing = of(log);
-        standing.badInRow = Math.min(FAILING_LINES, standing.badInRow + 1);
+        standing.badLines = Math.min(MAX_BAD_LINES, standing.badLines + 1);
     }
 
     public void forgetFailures() {
-        failing().forEach(this::onGoodLine);
+        failing().forEach(log -> of(log).badLines = 0);
     }
 
     /** A log has no past once all that it held at its first start has been sent. */
     public void onSentThrough(long millis) {
         for (Standing standing : byLog.values()) {
-            if (standing.badInRow < FAILING_LINES && standing.pastBeforeMillis + PAST.toMillis() <= millis) {
+            if (standing.badLines < FAILING_LINES && standing.pastBeforeMillis + PAST.toMillis() <= millis) {
                 standing.pastBeforeMillis = NO_PAST;
             }
         }
@@ -67,7 +77,7 @@ public final class LogStandings {
     /** The logs whose newest lines do not count. */
     public List<String> failing() {
         return byLog.keySet().stream()
-                .filter(log -> of(log).badInRow >= FAILING_LINES)
+                .filter(log -> of(log).badLines >= FAILING_LINES)
                 .toList();
     }
 
@@ -84,14 +94,14 @@ public final class LogStandings {
     void write(ByteWriter out) {
         out.list(
                 byLog.entrySet(),
-                log -> out.text(log.getKey()).varint(log.getValue().badInRow).fixed(log.getValue().pastBeforeMillis));
+                log -> out.text(log.getKey()).varint(log.getValue().badLines).fixed(log.getValue().pastBeforeMillis));
     }
 
     void read(ByteReader in) {
         for (int logs = in.count(); logs > 0; logs--) {
             var standing = new Standing();
             byLog.put(in.text(), standing);
-            standing.badInRow = in.below(FAILING_LINES + 1);
+            standing.badLines = in.below(MAX_BAD_LINES + 1);
             standing.pastBeforeMillis = in.fixed();
         }
     }
