@@ -46,6 +46,9 @@ public final class FleetJudge {
     /** One that a claim counts, and five that it names as behind. */
     private static final int MOST_SITES_IN_A_CLAIM = 6;
 
+    /** A change of the fleet is decided within this time of the moment at which a hub counted its voters. */
+    private static final long VOTE_MILLIS = 10_000;
+
     private static final long PULSE_MILLIS = 4_500;
     private static final long LONG_ABSENCE_MILLIS = 10_000;
 
@@ -69,6 +72,8 @@ public final class FleetJudge {
     private final HubDoubts doubts;
     private @Nullable Fleet newest;
     private long quorumMissingAt;
+    /** When a write-off was last agreed for which the sites may have been no quorum. */
+    private long overriddenAt;
 
     /** @param histories grows when a site is added */
     public FleetJudge(World world, List<History> histories) {
@@ -138,7 +143,7 @@ public final class FleetJudge {
         List<Fleet> versions = versionsSince(earlier.readAt()).toList();
         return earlier.answer().sites().stream()
                 .map(Answer.Coverage::site)
-                .filter(site -> mayHaveLostUnseen(site)
+                .filter(site -> mayHaveLostUnseen(site, earlier)
                         || isWithdrawn(
                                 site,
                                 versions.stream()
@@ -149,9 +154,9 @@ public final class FleetJudge {
                 .collect(Collectors.toSet());
     }
 
-    /** Whether the answer counts a site that has gone back to an old log unnoticed. */
+    /** Whether the answer may count records that a site has lost by going back to an old log unnoticed. */
     public boolean mayBeOfOtherHistory(Revision revision) {
-        return revision.answer().sites().stream().anyMatch(site -> mayHaveLostUnseen(site.site()));
+        return revision.answer().sites().stream().anyMatch(site -> mayHaveLostUnseen(site.site(), revision));
     }
 
     /** Such a site has forgotten its votes, until its loss is accepted or it is back on its own log. */
@@ -160,8 +165,9 @@ public final class FleetJudge {
         return histories.stream().anyMatch(history -> history.name().equals(site) && history.presentLog() > losses);
     }
 
-    private boolean mayHaveLostUnseen(String site) {
-        return histories.stream().anyMatch(history -> history.name().equals(site) && history.mayHaveLostUnseen());
+    private boolean mayHaveLostUnseen(String site, Revision revision) {
+        return histories.stream()
+                .anyMatch(history -> history.name().equals(site) && history.mayHaveLostUnseen(revision.through(site)));
     }
 
     /** Whether some final has counted that site beyond that position of its log. */
@@ -247,7 +253,7 @@ public final class FleetJudge {
                                 && window.end() > off.from()
                                 && window.end() <= off.agreedAt() + CLOCK_SLACK_MILLIS
                                 && (wasSealed
-                                        || quorumMissingAt >= window.end() - CLOCK_SLACK_MILLIS
+                                        || overriddenAt >= window.end() - CLOCK_SLACK_MILLIS
                                         || histories.size() > MOST_SITES_IN_A_CLAIM))
                 || site.losses().stream()
                         .anyMatch(loss -> window.end() > loss.from() && window.end() <= loss.agreedBy());
@@ -314,6 +320,7 @@ public final class FleetJudge {
         long now = world.timeline().now();
         if (writeOffs.stream().noneMatch(known -> known.site().equals(site) && known.from() == from)) {
             writeOffs.add(new WriteOff(site, from, now));
+            overriddenAt = now - quorumMissingAt <= VOTE_MILLIS ? now : overriddenAt;
         }
     }
 

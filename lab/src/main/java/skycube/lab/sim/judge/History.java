@@ -14,13 +14,16 @@ public final class History {
     /** A batch, and when it was saved. */
     public record Saved(long position, long at) {}
 
+    /** The positions after the first, up to the second, which a site has lost without knowing it and then uses again. */
+    private record Fork(long sharedThrough, long lostThrough) {}
+
     private final SimulatedSite site;
+    private final List<Fork> hiddenForks = new ArrayList<>();
     /** The oldest first. */
     private final List<Receipts> logs = new ArrayList<>();
 
     private boolean mayBeLeftOut;
     private boolean hadOtherRules;
-    private boolean mayHaveLostUnseen;
 
     public History(SimulatedSite site) {
         this.site = site;
@@ -67,13 +70,14 @@ public final class History {
      * @param isWitnessed whether a final rests on the lost history. If none does, the loss may leave no trace at all.
      */
     public void onHiddenRestore(SimulatedLog copy, boolean isWitnessed) {
+        hiddenForks.add(new Fork(copy.position(), present().position()));
         Receipts restored = present().restoredAs(copy);
         logs.add(isWitnessed ? restored : restored.withLossesOf(present()));
-        mayHaveLostUnseen = true;
     }
 
-    boolean mayHaveLostUnseen() {
-        return mayHaveLostUnseen;
+    /** Whether that position stands for other records in a log that the site has lost unnoticed. */
+    boolean mayHaveLostUnseen(long position) {
+        return hiddenForks.stream().anyMatch(fork -> position > fork.sharedThrough() && position <= fork.lostThrough());
     }
 
     /** The site is being added, retired or written off, so only the fleet says which answers must name it. */
