@@ -1,5 +1,6 @@
 package skycube.shipper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,7 +29,7 @@ import skycube.shipper.refusal.WhenUnsure;
 class ManyLogsTest extends ShippingFixture {
     private int rounds;
     private int requestsTogether;
-    private int roundsWithoutLease;
+    private int roundsWithoutHold;
     private int mostThatFitTheWay = Integer.MAX_VALUE;
     private IntPredicate isRefused = _ -> false;
 
@@ -48,15 +50,14 @@ class ManyLogsTest extends ShippingFixture {
             @Override
             public Courier.Reply post(Batch batch) {
                 rounds++;
-                roundsWithoutLease += site.leases.isEmpty() ? 1 : 0;
+                roundsWithoutHold += areFinalsHeld() ? 0 : 1;
                 return site.post(batch);
             }
 
             @Override
             public List<Courier.Reply> postTogether(List<Batch> requests) {
-
                 rounds++;
-                roundsWithoutLease += site.leases.isEmpty() ? 1 : 0;
+                roundsWithoutHold += areFinalsHeld() ? 0 : 1;
                 if (requests.size() > mostThatFitTheWay) {
                     return Collections.nCopies(requests.size(), Courier.Reply.none("timed out"));
                 }
@@ -90,7 +91,7 @@ class ManyLogsTest extends ShippingFixture {
         ship();
 
         assertEachSavedOnce();
-        assertThat(roundsWithoutLease).isZero();
+        assertThat(roundsWithoutHold).isZero();
     }
 
     @Test
@@ -121,5 +122,16 @@ class ManyLogsTest extends ShippingFixture {
         ship();
 
         assertEachSavedOnce();
+    }
+
+    /** Whether a lease is held, and claims no time that lies beyond a line which the site lacks. */
+    private boolean areFinalsHeld() {
+        var saved = Set.copyOf(site.records());
+        long oldestUnsent = written.stream()
+                .filter(line -> !saved.contains(line))
+                .mapToLong(line -> format.millisOfLine(line.getBytes(UTF_8)).orElseThrow())
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return site.leases.values().stream().anyMatch(claim -> claim <= oldestUnsent);
     }
 }
