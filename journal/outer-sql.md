@@ -60,4 +60,6 @@ Bytes were compared only between spellings. Of the 24 standing questions, three 
 - **DuckDB's meaning includes its optimizer.** `CAST(bytes AS INTEGER) < 1000` does not fail for large values, because the cast moves to the constant. The cutter does the same.
 - **`try()` around a correlated column** binds, and then fails when it is planned. Only what reads the record alone is wrapped.
 - **A stream's ids stayed 0** for queries with outer SQL, because the follower of the parts did not pass on how far they were settled. An independent check of the promises found it.
+- **Values of a lookup turned null,** in 19 of 689 answers of one run of an independent tester and never in most others. Only tables with a null were hit, and the bad copy stayed in its child. The cause
+  within DuckDB or its driver was not found: 5,000 loads of tables with nulls did not show it. Staged tables now hold no null at all, but a flag beside each column, and their columns are NOT NULL.
 - DuckDB's limit on memory misses `repeat()`. The child sets `RLIMIT_DATA` on itself, and `RLIMIT_NOFILE` to 0, after it has loaded its classes and time zones.
