@@ -70,6 +70,8 @@ class AgainstDuckDbTest {
         var oracle = new Oracle(300, 1);
         for (String sql : List.of(
                 "SELECT %surl_decode(path)) AS url, count(*) FROM requests GROUP BY url",
+                "SELECT count(*) FROM requests WHERE status = 404 OR %sdomain::INTEGER) > 3",
+                "SELECT abs(coalesce(%sdomain::INTEGER), -1)) AS n, count(*) FROM requests GROUP BY n",
                 "SELECT count(*), sum(%sCAST(domain AS INTEGER))), sum(%1$sbytes * bytes)) FROM requests",
                 "SELECT domain, sum(%sCAST(bytes AS INTEGER))), count(%1$sCAST(status AS TINYINT))) FROM requests GROUP BY 1",
                 "SELECT count(*) FROM requests WHERE %sNOT CAST(bytes AS INTEGER) < 1000)",

@@ -21,7 +21,7 @@ class RefusalsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             SELECT path FROM ^requests | Add a LIMIT
             SELECT upper(path) FROM requests LIMIT ^10001 | Add a LIMIT
-            SELECT 1 WHERE 'a' IN (SELECT path FROM ^requests) | Add a LIMIT
+            SELECT (SELECT path FROM ^requests) | Add a LIMIT
             SELECT path, ^row_number() OVER (ORDER BY ts) FROM requests LIMIT 5 | Apply it to totals
             SELECT count(*) FROM requests a JOIN ^requests b USING (path) | Aggregate one side
             SELECT count(*) FROM owners ^ANTI JOIN requests USING (domain) | in a subquery, and join that

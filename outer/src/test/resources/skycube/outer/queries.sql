@@ -66,6 +66,9 @@ SELECT site, count(*) FROM requests WHERE EXISTS (SELECT 1 FROM owners WHERE own
 SELECT m.status, count(*) FROM requests r ASOF JOIN meanings m ON r.status >= m.status GROUP BY 1
 SELECT site, sum(bytes) FILTER (WHERE meaning LIKE 'f%'), count(*) FILTER (WHERE meaning IS NULL) FROM requests LEFT JOIN meanings USING (status) GROUP BY 1
 SELECT count(*) FROM requests, meanings
+SELECT status FROM meanings WHERE status NOT IN (SELECT status FROM requests WHERE site = 'fra')
+SELECT status FROM meanings m WHERE NOT EXISTS (SELECT * FROM requests r WHERE r.status = m.status) OR EXISTS (SELECT 1 FROM requests WHERE domain = meaning)
+SELECT list(status ORDER BY status DESC)[1:3] FROM requests
 SELECT site, meaning, count(*) FROM requests r, meanings m WHERE m.status = r.status AND m.meaning = 'fine' AND m.status > 200 GROUP BY ALL
 SELECT site, count(*) FROM requests JOIN meanings USING (status) WHERE meaning = 'none' GROUP BY ALL
 SELECT path, count(*) FROM requests JOIN meanings USING (status) WHERE meaning IS NULL OR bytes > 9 GROUP BY ALL

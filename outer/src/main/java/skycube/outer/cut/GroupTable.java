@@ -16,6 +16,7 @@ import static skycube.outer.tree.Trees.isQuery;
 import static skycube.outer.tree.Trees.isSubquery;
 import static skycube.outer.tree.Trees.namesOf;
 import static skycube.outer.tree.Trees.rewrite;
+import static skycube.outer.tree.Trees.rewriteChildren;
 import static skycube.outer.tree.Trees.same;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -137,9 +138,26 @@ final class GroupTable {
                     && !contains(
                             node, part -> isSubquery(part) || functionOf(part).equals("error"));
             return canBeTried && !isJoinOnColumns(node) && !isCorrelated(node, read)
-                    ? read.engine().template("try(_0)", aliased(node, ""))
+                    ? read.engine().template("try(_0)", aliased(guardedWithin(node, read), ""))
                     : null;
         });
+    }
+
+    /** These can have a value although an operand is null, so an operand that fails must not fail them. */
+    private static boolean passesOverNull(JsonNode node) {
+        return node.path("type")
+                .asText()
+                .matches("CONJUNCTION_.*|CASE_EXPR|OPERATOR_(COALESCE|NOT|IS_NULL|IS_NOT_NULL)");
+    }
+
+    private static JsonNode guardedWithin(JsonNode expression, Read read) {
+        return rewrite(
+                expression,
+                node -> is(node, "LAMBDA")
+                        ? node
+                        : passesOverNull(node)
+                                ? rewriteChildren(node, child -> isExpression(child) ? guarded(child, read) : null)
+                                : null);
     }
 
     /** DuckDB cannot plan a {@code try} around a column of an outer query. A name within a lambda is taken for its parameter. */

@@ -119,7 +119,7 @@ final class ListingCut {
                     "sites must pick the records themselves, and can test only a column against 1,000 values of a lookup at most. Write the values out, as in domain IN ('a', 'b')");
         }
         var used = new LinkedHashSet<String>();
-        JsonNode plain = read.replacing(engine.template("try(_0)", expression), column -> {
+        JsonNode plain = read.replacing(GroupTable.guarded(expression, read), column -> {
             used.add(RecordColumns.spelled(column));
             return columnRef(column.name());
         });

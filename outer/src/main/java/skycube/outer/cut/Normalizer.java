@@ -13,6 +13,7 @@ import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isQuery;
+import static skycube.outer.tree.Trees.isSubquery;
 import static skycube.outer.tree.Trees.lower;
 import static skycube.outer.tree.Trees.namesOf;
 import static skycube.outer.tree.Trees.ofBoundedSize;
@@ -127,6 +128,10 @@ final class Normalizer {
                 case "TABLE_FUNCTION" -> tableFunction(node, named);
                 case "FUNCTION" -> call(rewriteChildren(node, child -> normalize(child, named)));
                 case "COLUMN_REF" -> timeKeyword(node);
+                case "SUBQUERY" ->
+                    isSubquery(node)
+                            ? ImpliedClauses.withDistinct(rewriteChildren(node, child -> normalize(child, named)))
+                            : null;
                 default -> null;
             };
         });
@@ -237,6 +242,9 @@ final class Normalizer {
         if (SYNONYMS.get(name) instanceof String usual) {
             ObjectNode renamed = with(call, "function_name", usual);
             return name.equals("approx_count_distinct") ? renamed.put("distinct", true) : renamed;
+        }
+        if (name.equals("list_sort") && !arguments.isEmpty()) {
+            return ImpliedClauses.withOrder(call);
         }
         if (name.equals("struct_pack")) {
             return with(
