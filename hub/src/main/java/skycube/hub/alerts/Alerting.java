@@ -70,7 +70,8 @@ public final class Alerting {
                 new AlertStore(store, new GroupCommit(store, workers.disk())),
                 new Outbox(receivers, clock.get()),
                 new AlertIndex(memoryBytes),
-                () -> view.later(clock.get().elapsed()),
+                // The other hub's finals follow its word within moments, so a reading of a second ago is too old.
+                () -> view.later(clock.get().elapsed()).withTwinPresentSince(feed.twinPresentSince()),
                 clock);
         parts.store().loadPages(parts.outbox()::restore);
         restoredOwners.addAll(parts.outbox().owners());

@@ -15,6 +15,10 @@ record HubView(long time, long returnedAt, long twinPresentSince, Map<String, Lo
         return new HubView(time + millis, returnedAt, twinPresentSince, heardAt);
     }
 
+    HubView withTwinPresentSince(long since) {
+        return new HubView(time, returnedAt, since, heardAt);
+    }
+
     /**
      * Whether the other hub was there for the window, and this one came back only after the next had ended. The other has then paged
      * for its rows, and may have resolved those pages since.

@@ -12,13 +12,13 @@ import skycube.wire.Session;
 public final class PeerPresence {
     private long own = Long.MAX_VALUE;
     private long told = Long.MAX_VALUE;
-    private long peers = Long.MAX_VALUE;
+    private volatile long peers = Long.MAX_VALUE;
 
     public void setOwn(long since) {
         own = since;
     }
 
-    /** What the other hub has said in the present session. */
+    /** What the other hub has said in the present session. Any thread may ask. */
     public long peers() {
         return peers;
     }

@@ -1,0 +1,133 @@
+package skycube.hub.alerts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.hub.alerts.MadeUpAnswer.WINDOW_MILLIS;
+import static skycube.hub.alerts.MadeUpAnswer.window;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Now;
+import skycube.cube.Series;
+import skycube.hub.MemoryStore;
+import skycube.hub.model.Follower;
+import skycube.hub.model.HubStatus;
+import skycube.testing.KnownBug;
+import skycube.wire.AlertRule;
+import skycube.wire.Definition;
+
+/** A hub starts at second 100, and gets two finals, newest first. The first has resolved the alert that the second would raise. */
+class AlertingTest implements AnswerFeed {
+    private static final Definition RULE = new Definition(
+            1,
+            "errors",
+            "",
+            new Series(WINDOW_MILLIS, WINDOW_MILLIS, 0),
+            1_000,
+            false,
+            "test",
+            0,
+            0,
+            Definition.NEVER,
+            Optional.of(new AlertRule(0, new TreeMap<>())));
+
+    private final SortedMap<String, Definition> queries = new TreeMap<>(Map.of("errors", RULE));
+    private final MemoryStore store = new MemoryStore();
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final List<Follower> followers = new ArrayList<>();
+    private long twinPresentSince = Long.MAX_VALUE;
+
+    @Test
+    void aHubOnAnEmptiedDiskThatHasOnlyJustHeardThatTheOtherWasThereRevivesNothing() {
+        Alerting alerting = startAt(100);
+
+        twinPresentSince = 0;
+
+        assertThat(alertsAfterOldFinals(alerting)).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "a hub that has restarted does not say what it had judged before", failsWith = "the alerts")
+    void norIfTheOtherHasRestartedSinceItResolvedTheAlert() {
+        twinPresentSince = 70_000;
+
+        assertThat(alertsAfterOldFinals(startAt(100))).as("the alerts").isEmpty();
+    }
+
+    @Test
+    void butItPagesForWhatNoHubIsKnownToHaveSeen() {
+        assertThat(alertsAfterOldFinals(startAt(100))).extracting(Alert::state).containsExactly(Alert.State.FIRING);
+    }
+
+    private Alerting startAt(int second) {
+        var now = new Now(1_000L * second, 1_000L * second);
+        var workers = new Alerting.Workers(tasks::add, tasks::add, tasks::add);
+        var alerting = new Alerting(this, store, workers, 1, 64 << 20, () -> now);
+        alerting.poll(now);
+        runTasks();
+        return alerting;
+    }
+
+    private List<Alert> alertsAfterOldFinals(Alerting alerting) {
+        for (MadeUpAnswer answer :
+                List.of(window(4).asFinal(), window(3).asFinal().with("x"))) {
+            followers.getLast().onAnswer(answer.build());
+            runTasks();
+        }
+        return alerting.current().stream()
+                .flatMap(rule -> rule.alerts().stream())
+                .toList();
+    }
+
+    private void runTasks() {
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+    }
+
+    @Override
+    public void setPresentSince(long time) {}
+
+    @Override
+    public long twinPresentSince() {
+        return twinPresentSince;
+    }
+
+    @Override
+    public boolean isServing(Now now) {
+        return true;
+    }
+
+    @Override
+    public HubStatus status(Now now) {
+        Optional<String> none = Optional.empty();
+        return new HubStatus(
+                none, 1, List.of(), List.of(), false, true, none, Optional.of("west"), true, 1, 1, List.of());
+    }
+
+    @Override
+    public long time(Now now) {
+        return now.wall();
+    }
+
+    @Override
+    public SortedMap<String, Definition> queries() {
+        return queries;
+    }
+
+    @Override
+    public Shape shapeOf(Definition query) {
+        return new Shape(List.of("domain"), false);
+    }
+
+    @Override
+    public boolean follow(String name, Follower follower, Now now) {
+        return followers.add(follower);
+    }
+}
