@@ -45,3 +45,10 @@ A retired site gave receipts, and a shipper spent 200 of 300 lines on them. `Ser
 To refuse every batch with one such record was rejected: a stray `ts` nine minutes ahead would block good records for nine minutes before the retirement. So a
 batch that straddles `since` or `until` is saved, and its receipt says which lines to keep. A site takes no lease before its seal has reached `since`, or
 the refused lines and the seal would wait for each other.
+
+## Many tries at one paused node
+
+An independent test paused a node while senders timed out at it again and again. With up to four tries each body was saved once, with six up to 3 times, and with ten up to 7 times.
+The node wakes with all the tries in hand, and they claim the one receipt from each other in turn. A request gave up after four rounds and was saved, although it had found a failed copy in each.
+Now only a round that finds none can end in that way. Each lost claim is another request's progress, so the rounds still end. A higher bound would only have needed a longer pause.
+Test: `UnnamedRetryTest.aRetryCountsOnceHoweverManyOtherTriesClaimTheReceiptBeforeIt`.

@@ -20,7 +20,7 @@ import skycube.site.SiteLog.Trouble;
  * of its own. Close it once the reply has gone, or cannot go. One thread uses it.
  */
 public final class UnnamedRequest implements AutoCloseable {
-    /** Equal bodies may keep arriving while it asks about earlier ones. After so many rounds it is saved, being in doubt. */
+    /** Equal bodies may keep arriving while it asks about earlier ones. After so many rounds it is saved, unless one of those has failed. */
     private static final int MAX_ROUNDS = 4;
 
     private static final Refusal ABANDONED = new Refusal(
@@ -69,9 +69,12 @@ public final class UnnamedRequest implements AutoCloseable {
                 // It has waited in a paused node, and the equal body is probably its own retry.
                 return ABANDONED;
             }
-            long checked = failed.isEmpty() ? newestPosition : attempt.differsThrough();
-            attempt =
-                    new Attempt(id, attempt.digest(), round < MAX_ROUNDS ? checked : Long.MAX_VALUE, failed.orElse(0L));
+            // If another try claims the failed one's receipt first, it asks about that try next, however often that
+            // happens.
+            long checked = failed.isPresent()
+                    ? attempt.differsThrough()
+                    : round < MAX_ROUNDS ? newestPosition : Long.MAX_VALUE;
+            attempt = new Attempt(id, attempt.digest(), checked, failed.orElse(0L));
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +114,23 @@ class UnnamedRetryTest {
         try (var stale = new UnnamedRequest(attempts.get("a"), "edge", () -> true)) {
             assertThat(take(stale)).isInstanceOf(Refusal.class);
         }
+        assertThat(savedBatches()).isEqualTo(1);
+    }
+
+    /** A node that wakes from a pause has all the tries in hand at once that timed out meanwhile. */
+    @Test
+    void aRetryCountsOnceHoweverManyOtherTriesClaimTheReceiptBeforeIt() {
+        Outcome first = send("a", "edge", false);
+        var otherTries = new AtomicInteger(10);
+        LongFunction<CompletableFuture<Boolean>> askAndBeOvertaken = id -> {
+            if (otherTries.getAndDecrement() > 0) {
+                send("a", "edge", false);
+            }
+            return attempts.get("a").hasFailedHere(id);
+        };
+        attempts.put("b", new Attempts("b", Map.of("a", askAndBeOvertaken, "c", askAndBeOvertaken), () -> clock));
+
+        assertThat(send("b", "edge", true)).isEqualTo(first);
         assertThat(savedBatches()).isEqualTo(1);
     }
 
