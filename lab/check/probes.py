@@ -17,7 +17,7 @@ REFUSED_SQL = ("SELECT * FROM requests", "SELECT count(*) FROM other",
                "SELECT count(*) FROM requests WHERE status = 'x'",
                "SELECT count(*) FROM requests WHERE random() < 0.5",
                "SELECT count(*) FROM requests a JOIN requests b USING (path)",
-               "SELECT " + "(" * 5000 + "count(*)" + ")" * 5000 + " FROM requests")
+               "SELECT " + "(" * 40_000 + "count(*)" + ")" * 40_000 + " FROM requests")
 REFUSED_TIMES = ({"window": "7s"}, {"window": "25h"}, {"window": "0s"}, {"window": "10m", "slide": "5s"},
                  {"window": "25s", "slide": "10s"}, {"refresh": "11s"}, {"refresh": "0s"}, {"live": "maybe"})
 
