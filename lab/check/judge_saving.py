@@ -13,7 +13,7 @@ PUNCTUAL_MILLIS = 1000  # half of what is promised: the rest is for the way to t
 def judge_saving(record, ledger, findings):
     for batch in record.batches:
         place = f"{record.clock(batch.made)} {batch.site}/{batch.producer} #{batch.sequence}"
-        judge_replies(batch, place, findings)
+        judge_replies(record, batch, place, findings)
         if batch.receipts:
             judge_receipt(record, batch, place, findings)
     for site in REGIONS:
@@ -22,8 +22,11 @@ def judge_saving(record, ledger, findings):
         judge_export(ledger, site, start, end, reply, findings)
 
 
-def judge_replies(batch, place, findings):
-    findings.check("saved-at-last", batch.receipts, lambda: f"{place}: {[r.text for r in batch.replies[-3:]]}")
+def judge_replies(record, batch, place, findings):
+    is_turned_away = batch.site in record.written_off and any(
+        reply.status == 503 and reply.json.get("out_of_service") == "written_off" for reply in batch.replies)
+    findings.check("saved-at-last", batch.receipts or is_turned_away,
+                   lambda: f"{place}: {[r.text for r in batch.replies[-3:]]}")
     for reply in batch.replies:
         if reply.status not in (0, 200):
             findings.check("retry-after", reply.status in (429, 503, 507) and reply.retry_after,
