@@ -127,6 +127,21 @@ class FoldingTest {
                         .view());
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "count(*) > price, false",
+        "countif(status >= 500) / count(*) > price AND count(*) > 50, false",
+        "count(*) < price, true",
+        "price - sum(bytes) > 0, true"
+    })
+    void aThresholdFromALookupIsAnUpperLimitOnlyIfMoreRecordsCanBreakIt(String having, boolean isUpperLimit)
+            throws Exception {
+        Cut cut = Oracle.cut(
+                "SELECT domain FROM requests JOIN owners USING (domain) GROUP BY domain, price HAVING " + having);
+
+        assertThat(cut.membership().hasUpperLimit()).isEqualTo(isUpperLimit);
+    }
+
     @Test
     void aQueryThatShipsEveryKeyIsWarnedOf() throws Exception {
         assertThat(Oracle.cut("SELECT count(DISTINCT path) FROM requests").warnings())

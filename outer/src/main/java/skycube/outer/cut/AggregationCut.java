@@ -1,12 +1,8 @@
 package skycube.outer.cut;
 
-import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.functionOf;
-import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isQuery;
-import static skycube.outer.tree.Trees.isSubquery;
-import static skycube.outer.tree.Trees.isWindow;
 import static skycube.outer.tree.Trees.member;
 import static skycube.outer.tree.Trees.rewrite;
 import static skycube.outer.tree.Trees.visitOwn;
@@ -195,7 +191,7 @@ final class AggregationCut {
                                 Part.numbered(outputs),
                                 read.records().place())));
         boolean followsPart = !read.records().areOptional()
-                && folding.having().stream().allMatch(AggregationCut::isOfKeysOnly)
+                && folding.having().stream().allMatch(RisingValues::isOfKeysOnly)
                 && selection.qualify().isEmpty()
                 && selection.distinct().isEmpty()
                 && (selection.limit().isEmpty() || dropsLimit)
@@ -207,11 +203,12 @@ final class AggregationCut {
     private boolean hasUpperLimit() {
         var rising = new RisingValues(engine);
         return selection.qualify().isPresent()
-                || !selection.having().stream().allMatch(term -> isOfKeysOnly(term) || rising.setsNoUpperLimit(term));
+                || !selection.having().stream()
+                        .allMatch(term -> RisingValues.isOfKeysOnly(term) || rising.setsNoUpperLimit(term));
     }
 
     private ColumnBounds boundsOf(JsonNode item, boolean hasRowColumn, GroupTable table) {
-        if (isOfKeysOnly(item)) {
+        if (RisingValues.isOfKeysOnly(item)) {
             return ColumnBounds.of(Cut.Bounds.KEY);
         }
         return printer.value(item)
@@ -221,11 +218,5 @@ final class AggregationCut {
                         !read.records().areOptional() && new RisingValues(engine).neverFalls(item)
                                 ? Cut.Bounds.AT_LEAST
                                 : Cut.Bounds.NONE));
-    }
-
-    private static boolean isOfKeysOnly(JsonNode expression) {
-        return !contains(
-                expression,
-                node -> is(node, "TOTAL") || Builtins.isAggregate(node) || isWindow(node) || isSubquery(node));
     }
 }

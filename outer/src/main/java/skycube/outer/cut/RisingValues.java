@@ -3,11 +3,15 @@ package skycube.outer.cut;
 import static skycube.outer.tree.Nodes.array;
 import static skycube.outer.tree.Trees.castTypeOf;
 import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.isSubquery;
+import static skycube.outer.tree.Trees.isWindow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import skycube.outer.tree.Builtins;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.SqlEngine;
 
@@ -42,6 +46,13 @@ record RisingValues(SqlEngine engine) {
         };
     }
 
+    /** Whether it is the same for a group however many records that has, as a lookup's threshold is. */
+    static boolean isOfKeysOnly(JsonNode expression) {
+        return !contains(
+                expression,
+                node -> is(node, "TOTAL") || Builtins.isAggregate(node) || isWindow(node) || isSubquery(node));
+    }
+
     /** Whether the condition surely keeps no count or sum below a limit. A ratio is neither. */
     boolean setsNoUpperLimit(JsonNode condition) {
         if (is(condition, "CONJUNCTION_AND") || is(condition, "CONJUNCTION_OR")) {
@@ -52,9 +63,9 @@ record RisingValues(SqlEngine engine) {
         if (operator.isEmpty()) {
             return false;
         }
-        boolean isValueLeft = Constant.isConstant(condition.get("right"));
+        boolean isValueLeft = isOfKeysOnly(condition.get("right"));
         JsonNode value = condition.get(isValueLeft ? "left" : "right");
-        return (isValueLeft || Constant.isConstant(condition.get("left")))
+        return (isValueLeft || isOfKeysOnly(condition.get("left")))
                 && (isLevel(value)
                         || (operator.startsWith(isValueLeft ? ">" : "<")
                                 && !operator.equals("<>")
@@ -67,7 +78,7 @@ record RisingValues(SqlEngine engine) {
             return isLevel(value.get("child"));
         }
         List<JsonNode> varying = childrenOf(value).stream()
-                .filter(operand -> !Constant.isConstant(operand))
+                .filter(operand -> !isOfKeysOnly(operand))
                 .toList();
         return Total.of(value).filter(total -> !total.merge().equals("sum")).isPresent()
                 || functionOf(value).matches("avg|median|quantile_\\w+|min|max")
