@@ -4,6 +4,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 end there is one for each bug that has been mended. Figures
 date from when the decision was made, mostly on a shared and busy machine; the results are in the [README](../README.md).
 "The referee" is an outside harness that judged the system through its public interface. It is not in this repository.
+Older entries use [older names of classes](class-names.md).
 
 **The idea**
 - [prior-art](prior-art.md): why raw records cannot cross, what others have sent in their place, and why this design.
@@ -23,6 +24,10 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [port-limits](port-limits.md): whom to drop when a port is full, and a buffer that two connections shared.
 - [jvm](jvm.md): the collector and compiler flags of a site node.
 - [site-cpu](site-cpu.md): where a site's CPU went, and what took a fifth off it.
+- [silent-producer-moves-totals](silent-producer-moves-totals.md): leases, and what it costs to hold a seal for 15 minutes.
+- [shipper-lease](shipper-lease.md): how far the shipper says that it has sent.
+- [shipper-keeps-every-line](shipper-keeps-every-line.md): one rule for when a line is done with.
+- [stock-retries-count-twice](stock-retries-count-twice.md): telling a retry from an honest equal batch, without a sequence number.
 
 **A site's cube**
 - [aggregation](aggregation.md): totalling 400 views in the time of a few.
@@ -31,6 +36,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [followers](followers.md): why followers copy the leader's panes, rather than aggregate or replay.
 - [standing-roll-up](standing-roll-up.md): the view that outlives the records, and what it costs.
 - [roll-up-copies](roll-up-copies.md): copying the roll-up, retention in the log, and three faults after expiry.
+- [roll-up-dimensions](roll-up-dimensions.md): which dimensions outlive their records, and how that can change safely.
 
 **Across the link**
 - [facts](facts.md): why a site keeps what is unsent, not what was sent.
@@ -59,6 +65,20 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [data-loss](data-loss.md): noticing a restored site with one hub, marking what regresses, and the case that cannot be closed.
 - [silent-differences](silent-differences.md): SQL that DuckDB reads otherwise, scrapes that were cut off, and the locale.
 - [console](console.md): charts that claim nothing that was not measured.
+- [hub-seams](hub-seams.md): cutting the hub into parts that can be rebuilt one by one.
+- [sorting-at-the-node](sorting-at-the-node.md): sorting and searching an answer over all its rows.
+- [alerts](alerts.md): alerts that silence cannot resolve.
+
+**The sites' vote**
+- [claims](claims.md): the sites record a claim before a hub shows a final; what it costs, and what remains.
+- [votes-model](votes-model.md): a model of the override, and why a rebooted hub still waits.
+- [log-witnesses](log-witnesses.md): six witnesses for each site's log.
+
+**More SQL**
+- [outer-sql](outer-sql.md): cutting DuckDB's SQL into parts, and folding what can be folded.
+- [time-in-views](time-in-views.md): `ts` and `event_ts` at the sites.
+- [log-lines](log-lines.md): records through a hub.
+- [postgres-port](postgres-port.md): PostgreSQL's protocol, and enough of its catalog.
 
 **Judging it**
 - [simulator](simulator.md): the bugs that it found, those planted to test it, and what it cannot show.
@@ -72,6 +92,8 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [aged-bench](aged-bench.md): making three days of a cluster's past in two minutes, with no clock to set in a node.
 - [baseline](baseline.md): the first commit that kept every promise, and its figures.
 - [sixty-sites](sixty-sites.md): what broke at six, twenty and sixty sites, and the collapse that fed itself.
+- [independent-checks](independent-checks.md): the checks of the promises from outside, and all their runs.
+- [check-of-leases-and-votes](check-of-leases-and-votes.md): that check on leases, the vote, wider SQL and alerts.
 
 **Bugs in a site's log**
 - [accept-on-all-three](accept-on-all-three.md): accepting a loss gave up records that were still being copied.
@@ -129,6 +151,8 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [syslog-ng-stalls](syslog-ng-stalls.md): syslog-ng stalled on a batch of bad messages.
 - [written-off-site-takes-records](written-off-site-takes-records.md): receipts for records that no answer counts.
 - [wrong-schema-forgotten](wrong-schema-forgotten.md): a site forgot that its schema is wrong.
+- [shipper-shifts-fields](shipper-shifts-fields.md): an unquoted nginx value with a space shifted the later fields.
+- [misread-input](misread-input.md): YAML, URL parameters and CSV cells that were read as something else.
 
 **Bugs in expiry, and with wrong clocks**
 - [early-since-dropped](early-since-dropped.md): sites dropped totals that an absent hub still needed.
@@ -207,6 +231,8 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [upgrade-remakes-finals](upgrade-remakes-finals.md): a longer retention, set during an upgrade, made deleted finals again.
 - [written-off-says-send-again](written-off-says-send-again.md): a written-off site gave contrary advice.
 - [written-off-site-returns-query](written-off-site-returns-query.md): a written-off site brought back a query that had been called unknown.
+- [wrong-answers-at-hubs](wrong-answers-at-hubs.md): four wrong answers that had passed for limits.
+- [emptied-hub-revives-alerts](emptied-hub-revives-alerts.md): a hub on an emptied disk revived resolved alerts.
 
 **Bugs under floods and costly requests**
 - [cold-compilers](cold-compilers.md): what a cold node compiles.
@@ -245,6 +271,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [spill-pauses-hubs](spill-pauses-hubs.md): a flood filled both hubs' disks with spill.
 - [status-waits-for-turn](status-waits-for-turn.md): health, metrics and status waited for the hub's thread.
 - [stranger-fills-log](stranger-fills-log.md): a stranger could fill a hub's log.
+- [linear-status](linear-status.md): an idle hub froze on its own status.
 
 **Bugs of security**
 - [false-claims](false-claims.md): one site could move a hub's time.
