@@ -167,7 +167,8 @@ public final class FleetJudge {
 
     private boolean mayHaveLostUnseen(String site, Revision revision) {
         return histories.stream()
-                .anyMatch(history -> history.name().equals(site) && history.mayHaveLostUnseen(revision.through(site)));
+                .anyMatch(history -> history.name().equals(site)
+                        && history.mayHaveLostUnseen(revision.answer().window(), revision.through(site)));
     }
 
     /** Whether some final has counted that site beyond that position of its log. */

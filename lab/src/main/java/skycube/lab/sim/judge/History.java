@@ -14,8 +14,8 @@ public final class History {
     /** A batch, and when it was saved. */
     public record Saved(long position, long at) {}
 
-    /** The positions after the first, up to the second, which a site has lost without knowing it and then uses again. */
-    private record Fork(long sharedThrough, long lostThrough) {}
+    /** A log that the site has left without knowing it, and the last position that the next log shares with it. */
+    private record Fork(Receipts lost, long sharedThrough) {}
 
     private final SimulatedSite site;
     private final List<Fork> hiddenForks = new ArrayList<>();
@@ -70,14 +70,21 @@ public final class History {
      * @param isWitnessed whether a final rests on the lost history. If none does, the loss may leave no trace at all.
      */
     public void onHiddenRestore(SimulatedLog copy, boolean isWitnessed) {
-        hiddenForks.add(new Fork(copy.position(), present().position()));
+        hiddenForks.add(new Fork(present(), copy.position()));
         Receipts restored = present().restoredAs(copy);
         logs.add(isWitnessed ? restored : restored.withLossesOf(present()));
     }
 
-    /** Whether that position stands for other records in a log that the site has lost unnoticed. */
-    boolean mayHaveLostUnseen(long position) {
-        return hiddenForks.stream().anyMatch(fork -> position > fork.sharedThrough() && position <= fork.lostThrough());
+    /**
+     * Whether an answer up to that position may conflict with a log that the site has lost unnoticed. It may if that log had the
+     * position too, or had sealed the window, so that a final from it can turn up.
+     */
+    boolean mayHaveLostUnseen(Span window, long position) {
+        return hiddenForks.stream()
+                .filter(fork -> position > fork.sharedThrough())
+                .map(Fork::lost)
+                .anyMatch(lost -> position <= lost.position()
+                        || lost.sealPosition(window.end()).isPresent());
     }
 
     /** The site is being added, retired or written off, so only the fleet says which answers must name it. */
