@@ -30,6 +30,9 @@ class RefusalsTest {
             SELECT max(^COLUMNS('bytes')) FROM requests | name the columns
             SELECT count(*) FROM requests WHERE ^random() < 0.1 | no one answer
             SELECT count(*) FROM ^requests TABLESAMPLE 10% | no one answer
+            SELECT count(*) FROM requests WHERE status = ^'x' | cannot be read as BIGINT
+            SELECT countif(status IN (200, ^'x')) FROM requests | cannot be read as BIGINT
+            SELECT count(*) FROM requests WHERE ts > ^'yesterday noon' | cannot be read as TIMESTAMP
             SELECT ^first(path) FROM requests | first(x ORDER BY
             SELECT count(*) FROM ^read_csv('secret.csv') | PUT /v1/lookups
             SELECT * FROM ^'secret.csv' | there is no table secret.csv

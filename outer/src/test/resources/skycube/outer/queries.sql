@@ -132,6 +132,8 @@ SELECT b, count(*) FROM requests AS r(a, b, c) WHERE c = 'a.com' GROUP BY 1
 SELECT x, count(*) FROM (SELECT path AS x, domain AS x FROM requests) GROUP BY 1
 
 -- What looks as if it folds, and must not
+SELECT countif(status BETWEEN 1e0 AND 199.999999999999999999), countif(status IN (200.000000000000000001, 1e0)), countif(status BETWEEN '200.4' AND 404.5) FROM requests
+SELECT status FROM requests GROUP BY 1 HAVING status BETWEEN 1e0 AND 199.999999999999999999 OR max(status) IN (404.000000000000000001, 1e0)
 SELECT * FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1 ORDER BY n DESC, 1 LIMIT 4) WHERE n < 70 ORDER BY domain LIMIT 2
 SELECT domain, count(*) AS n FROM requests GROUP BY domain, status ORDER BY n DESC, domain LIMIT 3 OFFSET 1
 SELECT status // 100 AS c, count(*) AS n FROM requests GROUP BY 1 HAVING n > 50 ORDER BY n, c LIMIT 2

@@ -52,7 +52,8 @@ record GroupPrinter(SqlEngine engine, PartKeys keys, Predicate<String> isValue, 
             case "CONJUNCTION_AND" -> list("(", " AND ", operands);
             case "CONJUNCTION_OR" -> list("(", " OR ", operands);
             case "OPERATOR_NOT" -> format("NOT %s", operands);
-            case "COMPARE_BETWEEN" -> list("(", " AND ", RecordTests.between(node));
+            case "COMPARE_BETWEEN" ->
+                format("%s BETWEEN %s AND %s", List.of(node.get("input"), node.get("lower"), node.get("upper")));
             case "COMPARE_IN", "COMPARE_NOT_IN" ->
                 print(operands.getFirst())
                         .flatMap(subject -> list(

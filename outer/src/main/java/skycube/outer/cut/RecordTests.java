@@ -18,6 +18,7 @@ import java.util.function.UnaryOperator;
 import skycube.cube.Column;
 import skycube.duckdb.Quoting;
 import skycube.outer.tree.Constant;
+import skycube.outer.tree.Refusal;
 import skycube.outer.tree.SqlEngine;
 
 /**
@@ -98,7 +99,10 @@ final class RecordTests {
             case "OPERATOR_IS_NULL" -> isNotNull(operands.getFirst()).map(Outcome::not);
             case "COMPARE_IN" -> in(operands);
             case "COMPARE_NOT_IN" -> in(operands).map(Outcome::not);
-            case "COMPARE_BETWEEN" -> all(between(node));
+            case "COMPARE_BETWEEN" ->
+                inCommonType(node.get("input"), List.of(node.get("lower"), node.get("upper")))
+                        .flatMap(ends ->
+                                all(between(with(with(node, "lower", ends.getFirst()), "upper", ends.getLast()))));
             case "COMPARE_NOT_DISTINCT_FROM" -> isNotDistinct(node);
             case "COMPARE_DISTINCT_FROM" -> isNotDistinct(node).map(Outcome::not);
             case "FUNCTION" -> textFunction(node);
@@ -152,22 +156,42 @@ final class RecordTests {
                 .flatMap(column -> Lists.eachOrNone(values, value -> literalFor(column, value))
                         .map(literals -> RecordColumns.spelled(column) + " IN (" + String.join(", ", literals) + ")"))
                 .map(sql -> Outcome.of(RecordTest.of(sql)))
-                .or(() -> values.size() > MAX_SEPARATE_VALUES || !haveLikeTypes(values)
+                .or(() -> values.size() > MAX_SEPARATE_VALUES
                         ? Optional.empty()
-                        : any(values.stream()
-                                .map(value -> comparison("COMPARE_EQUAL", subject, value))
-                                .toList()));
+                        : inCommonType(subject, values)
+                                .flatMap(cast -> any(cast.stream()
+                                        .map(value -> comparison("COMPARE_EQUAL", subject, value))
+                                        .toList())));
     }
 
-    /** DuckDB casts all values of a list to one type, so numbers among texts would change what the texts mean. */
-    private boolean haveLikeTypes(List<JsonNode> values) {
-        return values.stream()
-                        .flatMap(value -> engine.evaluate(value).stream())
-                        .filter(value -> value.text() != null)
-                        .map(value -> value.varchar().isPresent())
-                        .distinct()
-                        .count()
-                <= 1;
+    /**
+     * DuckDB casts all operands of IN or BETWEEN to one type, so one double rounds all the others. Only constants that have been
+     * cast likewise can be compared one by one.
+     */
+    private Optional<List<JsonNode>> inCommonType(JsonNode subject, List<JsonNode> values) {
+        return Lists.eachOrNone(values, engine::evaluate)
+                .flatMap(constants ->
+                        constants.stream().map(Constant::type).distinct().count() == 1
+                                ? Optional.of(values)
+                                : read.typeOf(with(
+                                                engine.template("coalesce(_0)", subject),
+                                                "children",
+                                                Lists.concat(List.of(subject), values)))
+                                        .map(type -> values.stream()
+                                                .map(value -> readAs(type, value))
+                                                .toList()));
+    }
+
+    /** A constant that fails is a mistake in the query, and not a null for each record. */
+    private JsonNode readAs(String type, JsonNode constant) {
+        JsonNode cast = engine.cast(constant, type);
+        if (engine.query("SELECT " + engine.printExpression(cast)).isEmpty()) {
+            throw new Refusal(
+                    constant,
+                    engine.printExpression(constant) + " cannot be read as " + type
+                            + "; compare with a value of that type");
+        }
+        return cast;
     }
 
     /** A constant that the dialect compares with that column just as DuckDB does. */
@@ -187,6 +211,7 @@ final class RecordTests {
         if (!Constant.isConstant(constant)) {
             return Optional.empty();
         }
+        engine.evaluate(constant).ifPresent(value -> requireReadable(constant, value, node.get(side)));
         if (engine.evaluate(constant).filter(value -> value.text() == null).isPresent()) {
             return Optional.of(new Outcome(RecordTest.FALSE, RecordTest.TRUE));
         }
@@ -194,6 +219,17 @@ final class RecordTests {
                 withoutIntegerCast(node.get(side), constant),
                 value -> with(node, side, value),
                 value -> compareValue(with(node, side, value), value, constant));
+    }
+
+    /** A text in quotes takes the type of what it is compared with. */
+    private void requireReadable(JsonNode constant, Constant value, JsonNode subject) {
+        if (value.text() == null
+                && !is(constant, "VALUE_CONSTANT")
+                && !value.type().contains("NULL")) {
+            var _ = readAs(value.type(), constant);
+        } else if (is(constant, "VALUE_CONSTANT") && value.varchar().isPresent()) {
+            read.typeOf(subject).filter(type -> !type.equals("VARCHAR")).ifPresent(type -> readAs(type, constant));
+        }
     }
 
     /** DuckDB casts the constant instead of the column, so the comparison does not fail for a value that is too large. */
