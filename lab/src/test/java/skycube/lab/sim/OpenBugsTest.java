@@ -52,6 +52,12 @@ class OpenBugsTest {
                 .hasSizeLessThan(5);
     }
 
+    @Test
+    @KnownBug(value = "the cause is not known", failsWith = "AFTER_IS_ANSWERED")
+    void afterIsAnsweredAtAHubOnAnOldDiskWhileMostSitesAreLost() {
+        assertThat(Simulation.run(Scenario.operated(200_066)).report()).isEmpty();
+    }
+
     private static Deletion deleteByName(TwoHubs hubs, int at) {
         return hubs.call(at, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
     }
