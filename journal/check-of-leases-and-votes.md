@@ -19,7 +19,7 @@ that was in a recorded history. [The earlier runs](independent-checks.md) have t
 - `final-means` demanded that every exact and complete answer is final. It now excuses one while faults of the last 15 s may have kept a
   quorum from that hub. The new `no-quorum` demands the opposite while a quorum is surely cut off.
 - `finals-agree` also compares `silent_producers`.
-- Four of `calm`'s refused queries are served now. Four that sql.md still refuses took their place.
+- Four of `calm`'s refused queries are served now. Four that sql.md still refuses took their place. The one with 5,000 parentheses got 409 and not 400, and now has too many characters.
 
 ## Where the check was wrong
 
@@ -28,11 +28,41 @@ that was in a recorded history. [The earlier runs](independent-checks.md) have t
 - The alerts' judges did not run on the forged records, so five planted lies went uncaught.
 - No judge asked whether an alert that has ended stays so. The first bug below was found by reading the record, and `alert-stays-ended` came after.
 
-The kept record was judged again after these changes.
+- `saved-at-last` wanted a receipt even from a site that is written off, and so failed `years`.
+
+The kept records were judged again after these changes.
 
 ## What it found
 
 - **A hub on an emptied disk paged again for alerts that had ended** 67 s before. It had copied the final that resolved them, and ended them only 31 s later,
-  when a site that had no part in them came back.
-- **The stream of a query with outer SQL had the id 0 for ever.** No final was skipped, but each reconnection replayed them all.
+  when a site that had no part in them came back. 6baea712 was meant to mend that, but the same seed failed alike after it. The other hub had restarted 45 s *before*
+  the alerts ended. It is a known issue.
+- **The stream of a query with outer SQL had the id 0 for ever.** No final was skipped, but each reconnection replayed them all. 09de7e6e mended it.
+- **`WHERE status = 'x'` was accepted** as a standing query, where 0.1.0 and DuckDB refuse it. e737fe62 refuses it again.
+
+## The runs
+
+Each had three or four cores, on a machine of 32 at a load of 60 to 150. None lost or doubled a record, gave a false bound or a wrong final, or missed a time limit.
+
+| scenario, seed | commit | result |
+| --- | --- | --- |
+| `features` 81401 | c8a28ee0 | failed: the revived alerts, the id 0, and `lease-holds` by the check's error |
+| `features` 81401 | 0705a422 | failed: the revived alerts |
+| `calm` 81402 | 2ccba0d7 | failed: `status = 'x'` |
+| `calm` 81402 | e737fe62 | passed |
+| `years` 81403 | 2ccba0d7 | failed by the check's error, and passed when its record was judged again |
+| `amnesia` 81404 | 2ccba0d7 | passed |
+
+The second check, which is not in this repository, ran unchanged. It still wants every exact and complete answer to be final. The cases in which it
+objected were compared by hand with the faults of their time, and fit [the documented waits](../docs/fleet.md#when-an-exact-and-complete-answer-is-not-final). "Cursors" are those over a lost disk.
+
+| scenario, seed | commit | what failed |
+| --- | --- | --- |
+| hubs 81302, power 81305 | c8a28ee0 | nothing |
+| write-off 81301 | c8a28ee0 | 9 answers not final while one of the two remaining sites was cut off; 3 batches that the written-off site refused; 1 cursor |
+| write-off 81308 | 0705a422 | likewise: 4, 3 and 1 |
+| missed change 81303 | c8a28ee0 | 1 cursor |
+| old disks 81304 | c8a28ee0 | 15 answers not final at a hub on an old disk that heard neither the other hub nor every site; 2 cursors |
+| storm 81306 | 2ccba0d7 | 37 answers not final, for about 2 s, while one site was cut off and another was hindered |
+| regions 81307 | 2ccba0d7 | a cut-off site's own answer by region was not final; 1 cursor |
 
