@@ -72,6 +72,7 @@ Older entries use [older names of classes](class-names.md).
 **The sites' vote**
 - [claims](claims.md): the sites record a claim before a hub shows a final; what it costs, and what remains.
 - [votes-model](votes-model.md): a model of the override, and why a rebooted hub still waits.
+- [new-seeds-after-the-vote](new-seeds-after-the-vote.md): five simulated runs that still fail.
 - [log-witnesses](log-witnesses.md): six witnesses for each site's log.
 
 **More SQL**

@@ -58,6 +58,18 @@ class OpenBugsTest {
         assertThat(Simulation.run(Scenario.operated(200_066)).report()).isEmpty();
     }
 
+    @Test
+    @KnownBug(value = "the cause is not known", failsWith = "REVISIONS_NEVER_REGRESS")
+    void answersByRegionDoNotFallWhenBothHubsAreEmptiedWhileARegionIsDecided() {
+        assertThat(Simulation.run(Scenario.operated(200_304)).report()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "the cause is not known", failsWith = "ANSWERS_ARE_FRESH")
+    void answersByRegionStayFreshAfterTheHubsHaveRebootedAndLostADisk() {
+        assertThat(Simulation.run(Scenario.operated(201_257)).report()).isEmpty();
+    }
+
     private static Deletion deleteByName(TwoHubs hubs, int at) {
         return hubs.call(at, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
     }
