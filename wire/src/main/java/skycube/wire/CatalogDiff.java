@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import skycube.wire.Message.CatalogListing;
-import skycube.wire.Message.CatalogSummary;
+import skycube.wire.CatalogMessage.CatalogListing;
+import skycube.wire.CatalogMessage.CatalogSummary;
 
 /**
  * Finds in one round trip which entries a peer lacks. The sender deals its entries into buckets by their digests and sends

@@ -7,9 +7,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.wire.Message.CatalogListing;
-import skycube.wire.Message.Definitions;
-import skycube.wire.Message.Hello;
+import skycube.wire.CatalogMessage.CatalogListing;
+import skycube.wire.CatalogMessage.Definitions;
+import skycube.wire.SessionMessage.Hello;
 
 /**
  * Sends the peer of one {@link Session} what it lacks of the catalog, and knows what it has stored. The entries go in

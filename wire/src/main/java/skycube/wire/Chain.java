@@ -12,8 +12,8 @@ public record Chain(long term, long serial) implements Comparable<Chain> {
         return term != other.term ? Long.compare(term, other.term) : Long.compare(serial, other.serial);
     }
 
-    public void write(ByteWriter out) {
-        out.signed(term).varint(serial);
+    public ByteWriter write(ByteWriter out) {
+        return out.signed(term).varint(serial);
     }
 
     public static Chain read(ByteReader in) {

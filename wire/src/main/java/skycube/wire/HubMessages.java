@@ -1,7 +1,7 @@
 package skycube.wire;
 
-import skycube.wire.Message.Consent;
-import skycube.wire.Message.HubState;
+import skycube.wire.FleetMessage.Consent;
+import skycube.wire.FleetMessage.HubState;
 import skycube.wire.vote.Proto;
 
 /** Turns what the hubs tell each other about votes into the bytes of {@code control.proto} and back. */

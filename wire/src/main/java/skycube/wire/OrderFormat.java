@@ -5,9 +5,9 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Name;
 import skycube.cube.Span;
-import skycube.wire.Message.Ask;
-import skycube.wire.Message.Orders;
-import skycube.wire.Message.Steer;
+import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Orders;
+import skycube.wire.OrderMessage.Steer;
 
 /** The body of {@link Orders}, before compression. */
 final class OrderFormat {

@@ -7,14 +7,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
-import skycube.wire.Message.CatalogListing;
-import skycube.wire.Message.CatalogSummary;
-import skycube.wire.Message.ChangesSent;
-import skycube.wire.Message.ChangesWanted;
-import skycube.wire.Message.Definitions;
-import skycube.wire.Message.Hello;
-import skycube.wire.Message.Pulse;
-import skycube.wire.Message.Stored;
+import skycube.wire.CatalogMessage.CatalogListing;
+import skycube.wire.CatalogMessage.CatalogSummary;
+import skycube.wire.CatalogMessage.ChangesSent;
+import skycube.wire.CatalogMessage.ChangesWanted;
+import skycube.wire.CatalogMessage.Definitions;
+import skycube.wire.CatalogMessage.Stored;
+import skycube.wire.SessionMessage.Hello;
+import skycube.wire.SessionMessage.Pulse;
 
 /**
  * What every connection does, between a site and a hub or between two hubs: it greets, shows that it is alive, and
@@ -93,7 +93,7 @@ public final class Session {
     public void setReachesOtherHub(boolean isReached, Now now) {
         if (isReached != reachesOtherHub) {
             reachesOtherHub = isReached;
-            send(new Message.OtherHub(isReached), now);
+            send(new SessionMessage.OtherHub(isReached), now);
         }
     }
 
@@ -152,10 +152,10 @@ public final class Session {
         switch (message) {
             case Hello hello -> onHello(hello);
             case Pulse() -> {}
-            case Message.OtherHub(boolean isReached) -> peerReachesOtherHub = isReached;
-            case Message.ElapsedTime(long millis) -> peersTime.onReading(millis, connection.heardAt());
-            case Message.Padding _ -> owesPaddingHeard = true;
-            case Message.PaddingHeard() -> isPaddingUnderWay = false;
+            case SessionMessage.OtherHub(boolean isReached) -> peerReachesOtherHub = isReached;
+            case SessionMessage.ElapsedTime(long millis) -> peersTime.onReading(millis, connection.heardAt());
+            case SessionMessage.Padding _ -> owesPaddingHeard = true;
+            case SessionMessage.PaddingHeard() -> isPaddingUnderWay = false;
             case CatalogSummary summary -> onSummary(summary);
             case CatalogListing listing -> sender.onListing(listing);
             case Definitions piece -> onPiece(piece);
@@ -218,7 +218,7 @@ public final class Session {
     public void tellElapsedTime(Now now) {
         if (now.since(toldTimeAt) >= PeerElapsedTime.READING_GAP_MILLIS) {
             toldTimeAt = now.elapsed();
-            send(new Message.ElapsedTime(now.elapsed()), now);
+            send(new SessionMessage.ElapsedTime(now.elapsed()), now);
         }
     }
 
@@ -230,7 +230,7 @@ public final class Session {
     /** Call it only while no other padding is under way. */
     public void sendPadding(int bytes, Now now) {
         isPaddingUnderWay = true;
-        send(new Message.Padding(new byte[bytes]), now);
+        send(new SessionMessage.Padding(new byte[bytes]), now);
     }
 
     public boolean isPaddingUnderWay() {
@@ -241,7 +241,7 @@ public final class Session {
     public void keepAlive(long everyMillis, Now now) {
         if (owesPaddingHeard) {
             owesPaddingHeard = false;
-            send(new Message.PaddingHeard(), now);
+            send(new SessionMessage.PaddingHeard(), now);
         }
         if (now.since(sentAt) >= everyMillis) {
             send(new Pulse(), now);

@@ -99,7 +99,8 @@ final class CatalogTest {
         var endless = new Definition(1, "q", "sql", new Series(5_000L << 30, 5_000, 0), 5_000, false, "", 0, false);
 
         for (Definition definition : List.of(neverRests, endless)) {
-            byte[] bytes = Messages.encode(new Message.Definitions(SignedEntry.unsigned(List.of(definition)), true));
+            byte[] bytes =
+                    Messages.encode(new CatalogMessage.Definitions(SignedEntry.unsigned(List.of(definition)), true));
             assertThatThrownBy(() -> Messages.decode(bytes)).isInstanceOf(CorruptException.class);
         }
     }
@@ -119,7 +120,7 @@ final class CatalogTest {
                 0,
                 Definition.NEVER,
                 Optional.of(rule));
-        var message = new Message.Definitions(SignedEntry.unsigned(List.of(definition)), true);
+        var message = new CatalogMessage.Definitions(SignedEntry.unsigned(List.of(definition)), true);
 
         assertThat(Messages.decode(Messages.encode(message))).isEqualTo(message);
     }

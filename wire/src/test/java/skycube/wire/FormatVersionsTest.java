@@ -12,7 +12,7 @@ class FormatVersionsTest {
 
     @Test
     void aLaterReleaseThatStillSpeaksThisVersionIsGreeted() {
-        var hello = (Message.Hello) Messages.decode(helloOf(new FormatVersions(NEWEST, NEWEST + 1)));
+        var hello = (SessionMessage.Hello) Messages.decode(helloOf(new FormatVersions(NEWEST, NEWEST + 1)));
 
         assertThat(FormatVersions.LINK.agreeWith(hello.versions())).isEqualTo(NEWEST);
         assertThat(hello.versions().agreeWith(FormatVersions.LINK)).isEqualTo(NEWEST);
@@ -34,6 +34,6 @@ class FormatVersionsTest {
     }
 
     private static byte[] helloOf(FormatVersions versions) {
-        return Messages.encode(new Message.Hello("fra", 1, 2, 3, false, versions));
+        return Messages.encode(new SessionMessage.Hello("fra", 1, 2, 3, false, versions));
     }
 }

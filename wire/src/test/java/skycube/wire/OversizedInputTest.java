@@ -29,7 +29,7 @@ class OversizedInputTest {
                 .flag(true)
                 .toArray();
 
-        assertThat(Messages.decode(message)).isEqualTo(new Message.Definitions(List.of(), true));
+        assertThat(Messages.decode(message)).isEqualTo(new CatalogMessage.Definitions(List.of(), true));
         assertThatThrownBy(() -> Messages.decodeFromSite(message)).isInstanceOf(CorruptException.class);
     }
 
@@ -42,7 +42,7 @@ class OversizedInputTest {
 
         assertThatThrownBy(() -> LogHistory.read(new ByteReader(out.toArray()))).isInstanceOf(CorruptException.class);
         assertThatThrownBy(() -> Messages.decodeFromSite(
-                        Messages.encode(new Message.CatalogSummary(Collections.nCopies(100_000, 1L)))))
+                        Messages.encode(new CatalogMessage.CatalogSummary(Collections.nCopies(100_000, 1L)))))
                 .isInstanceOf(CorruptException.class);
     }
 

@@ -101,7 +101,7 @@ final class SessionTest {
             run(hub, site, 300);
         }
         assertThat(site.session.unstored()).hasSize(CatalogSender.WINDOW_PIECES);
-        assertThatThrownBy(() -> site.session.handle(new Message.Definitions(List.of(), true)))
+        assertThatThrownBy(() -> site.session.handle(new CatalogMessage.Definitions(List.of(), true)))
                 .isInstanceOf(CorruptException.class);
 
         site.stores = true;
@@ -127,9 +127,9 @@ final class SessionTest {
     @Test
     void aPieceThatWouldTakeLongToLookThroughIsRefused() {
         Session session = new End(Catalog.EMPTY).session;
-        var crowded = new Message.Definitions(queries(0, 2_000, 1).signedEntries(), false);
+        var crowded = new CatalogMessage.Definitions(queries(0, 2_000, 1).signedEntries(), false);
         Fleet fleet = Fleet.draft(new Layout(Schema.CDN, List.of(), List.of()), 1);
-        var fleets = new Message.Definitions(SignedEntry.unsigned(List.of(fleet, fleet)), false);
+        var fleets = new CatalogMessage.Definitions(SignedEntry.unsigned(List.of(fleet, fleet)), false);
 
         assertThatThrownBy(() -> session.handle(crowded)).isInstanceOf(CorruptException.class);
         assertThatThrownBy(() -> session.handle(fleets)).isInstanceOf(CorruptException.class);

@@ -14,10 +14,11 @@ import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.site.log.ReplicatedLog;
+import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
-import skycube.wire.Message;
+import skycube.wire.FleetMessage;
 import skycube.wire.Messages;
 import skycube.wire.SchemaFormat;
 
@@ -72,7 +73,7 @@ final class SchemaCheck implements Endpoint {
         if (!hasAsked) {
             hasAsked = true;
             hubs.forEach(hub -> awaited.add(dialer.dial(hub)));
-            awaited.forEach(hub -> hub.send(Messages.encode(new Message.FleetWanted())));
+            awaited.forEach(hub -> hub.send(Messages.encode(new FleetMessage.FleetWanted())));
         } else if (awaited.isEmpty()) {
             clustersSchema.complete(Optional.empty());
         }
@@ -81,7 +82,7 @@ final class SchemaCheck implements Endpoint {
     @Override
     public void onMessage(Connection from, byte[] message, Now now) {
         try {
-            if (Messages.decode(message) instanceof Message.Definitions(var entries, var _)) {
+            if (Messages.decode(message) instanceof CatalogMessage.Definitions(var entries, var _)) {
                 if (!entries.isEmpty() && entries.getFirst().entry() instanceof Fleet fleet) {
                     clustersSchema.complete(Optional.of(fleet.schema()));
                 }

@@ -27,6 +27,7 @@ import skycube.cube.Series;
 import skycube.hub.Hub;
 import skycube.hub.model.StandingQuery;
 import skycube.wire.Catalog;
+import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
 import skycube.wire.Definition;
 import skycube.wire.DeletedIds;
@@ -34,6 +35,7 @@ import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
 import skycube.wire.Message;
 import skycube.wire.Messages;
+import skycube.wire.SessionMessage;
 import skycube.wire.SignedEntry;
 
 /** A thief with the key of the node fra-3 sends catalog entries to a real hub, over TLS. */
@@ -74,10 +76,10 @@ class StolenSiteKeyTest {
         Node thief = cluster.open("fra-3");
         thiefLoop.start(new Listener());
         link = thiefLoop.submit(_ -> thief.dialer(thiefLoop).dial("east")).join();
-        send(new Message.Hello("fra", 1, 1, 1, false));
+        send(new SessionMessage.Hello("fra", 1, 1, 1, false));
         Fleet first = Fleet.draft(cluster.topology().layout(), 1_000_000).founded(1);
         fleet = first.withFinalsMillis(2_000_000).succeeding(first, 2);
-        assertThat(offer(signedBy("west", fleet), signedBy("west", QUERY))).isInstanceOf(Message.Stored.class);
+        assertThat(offer(signedBy("west", fleet), signedBy("west", QUERY))).isInstanceOf(CatalogMessage.Stored.class);
     }
 
     @AfterEach
@@ -135,7 +137,7 @@ class StolenSiteKeyTest {
 
     private void assertRefused(SignedEntry... forged) throws Exception {
         assertThat(offer(forged))
-                .isEqualTo(new Message.Unproved(
+                .isEqualTo(new CatalogMessage.Unproved(
                         Stream.of(forged).map(SignedEntry::digest).toList()));
         assertThat(query()).contains(QUERY);
         assertThat(hub.fleet()).isEqualTo(fleet);
@@ -143,12 +145,12 @@ class StolenSiteKeyTest {
 
     /** Returns the hub's verdict. */
     private Message offer(SignedEntry... entries) throws InterruptedException {
-        send(new Message.Definitions(List.of(entries), true));
+        send(new CatalogMessage.Definitions(List.of(entries), true));
         while (true) {
             Message reply = replies.take();
-            if (reply instanceof Message.Stored
-                    || reply instanceof Message.Unproved
-                    || reply instanceof Message.Refused) {
+            if (reply instanceof CatalogMessage.Stored
+                    || reply instanceof CatalogMessage.Unproved
+                    || reply instanceof SessionMessage.Refused) {
                 return reply;
             }
         }
@@ -184,7 +186,7 @@ class StolenSiteKeyTest {
 
         @Override
         public void onClose(Connection connection, Now now) {
-            replies.add(new Message.Refused("the hub has hung up"));
+            replies.add(new SessionMessage.Refused("the hub has hung up"));
         }
 
         @Override

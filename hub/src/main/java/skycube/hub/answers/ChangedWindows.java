@@ -9,8 +9,8 @@ import skycube.cube.Span;
 import skycube.hub.claims.SentClaims;
 import skycube.hub.links.DiskLosses;
 import skycube.wire.Fleet;
+import skycube.wire.FleetMessage.HubState;
 import skycube.wire.FleetSite;
-import skycube.wire.Message.HubState;
 import skycube.wire.vote.Frontier;
 
 /**

@@ -6,8 +6,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteWriter;
-import skycube.wire.Message.FinalPart;
-import skycube.wire.Message.FinalWanted;
+import skycube.wire.CopyMessage.FinalPart;
+import skycube.wire.CopyMessage.FinalWanted;
 
 /**
  * Cuts a part of a final answer into messages for the other hub, and joins them there. Most parts fit one. Those that an

@@ -13,10 +13,10 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.links.Peer;
+import skycube.wire.CopyMessage.FinalPart;
+import skycube.wire.CopyMessage.FinalWanted;
 import skycube.wire.Fleet;
 import skycube.wire.LogThrottle;
-import skycube.wire.Message.FinalPart;
-import skycube.wire.Message.FinalWanted;
 
 /**
  * Copies final answers from the other hub: those that this one missed while it was away or has lost with its disk. That

@@ -17,7 +17,7 @@ import skycube.cube.Span;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
-import skycube.wire.Message;
+import skycube.wire.CopyMessage;
 import skycube.wire.Session;
 
 /**
@@ -145,7 +145,7 @@ final class FinalsRecovery {
         }
     }
 
-    void onHeldHours(Message.HeldHours hours) {
+    void onHeldHours(CopyMessage.HeldHours hours) {
         heldHours.onHeard(hours);
     }
 

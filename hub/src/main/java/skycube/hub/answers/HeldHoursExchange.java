@@ -7,7 +7,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.links.Peer;
-import skycube.wire.Message.HeldHours;
+import skycube.wire.CopyMessage.HeldHours;
 import skycube.wire.Session;
 
 /**

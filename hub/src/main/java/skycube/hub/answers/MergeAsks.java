@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import skycube.hub.ledger.WindowId;
-import skycube.wire.Message.Ask;
+import skycube.wire.OrderMessage.Ask;
 import skycube.wire.SendThreshold;
 
 /** What the {@link LargeFinalBuilder} needs of the sites: every group of a sealed window, whatever the plan. */

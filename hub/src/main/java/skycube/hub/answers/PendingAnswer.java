@@ -19,7 +19,7 @@ import skycube.hub.asks.Steering.Haste;
 import skycube.hub.ledger.Source;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.model.Lookup;
-import skycube.wire.Message.Ask;
+import skycube.wire.OrderMessage.Ask;
 
 /** One window of one plan, until its answer is final: when to evaluate it, what was last shown, and who waits. */
 final class PendingAnswer {

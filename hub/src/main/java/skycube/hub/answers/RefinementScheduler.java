@@ -12,7 +12,7 @@ import skycube.hub.ledger.WindowTotals;
 import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.Message.Ask;
+import skycube.wire.OrderMessage.Ask;
 import skycube.wire.SendThreshold;
 
 /** Decides when a pending answer's asks go out, and gives the other hub the first chance to make them needless. */

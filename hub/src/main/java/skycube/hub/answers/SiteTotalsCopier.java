@@ -11,8 +11,8 @@ import skycube.hub.ledger.IncomingSiteTotals;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.Peer;
-import skycube.wire.Message.SiteTotalsPart;
-import skycube.wire.Message.SiteTotalsWanted;
+import skycube.wire.CopyMessage.SiteTotalsPart;
+import skycube.wire.CopyMessage.SiteTotalsWanted;
 import skycube.wire.Plain;
 
 /**

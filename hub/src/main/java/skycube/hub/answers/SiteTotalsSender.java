@@ -5,8 +5,8 @@ import java.util.Deque;
 import skycube.hub.ledger.OutgoingSiteTotals;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
-import skycube.wire.Message.SiteTotalsPart;
-import skycube.wire.Message.SiteTotalsWanted;
+import skycube.wire.CopyMessage.SiteTotalsPart;
+import skycube.wire.CopyMessage.SiteTotalsWanted;
 import skycube.wire.Plain;
 
 /** Cuts the sites' totals that the other hub wants into parts. They take turns, so that a small copy does not wait for a flood's. */

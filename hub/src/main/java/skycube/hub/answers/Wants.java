@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import skycube.cube.Now;
-import skycube.wire.Message.Ask;
+import skycube.wire.OrderMessage.Ask;
 
 /**
  * What the last evaluation of a window wants from the sites. Nobody changes the map or the sets.

@@ -13,9 +13,9 @@ import java.util.function.BiPredicate;
 import skycube.cube.Now;
 import skycube.hub.ledger.WindowId;
 import skycube.wire.Chain;
-import skycube.wire.Message.Ask;
-import skycube.wire.Message.Orders;
-import skycube.wire.Message.Steer;
+import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Orders;
+import skycube.wire.OrderMessage.Steer;
 
 /** Gathers the orders for one site into few messages, and leaves out what several plans ask alike. */
 public final class OrderBook {

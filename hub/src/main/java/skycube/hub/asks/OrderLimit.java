@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.function.Function;
 import skycube.cube.Name;
 import skycube.cube.Range;
-import skycube.wire.Message.Ask;
-import skycube.wire.Message.Orders;
-import skycube.wire.Message.Steer;
+import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Orders;
+import skycube.wire.OrderMessage.Steer;
 
 /**
  * Keeps one message of orders within the link's limit, by leaving out the groups that do not fit. Producers choose how long

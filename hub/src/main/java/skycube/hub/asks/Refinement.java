@@ -19,7 +19,7 @@ import skycube.hub.ledger.WindowId;
 import skycube.sql.Groups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
-import skycube.wire.Message.Ask;
+import skycube.wire.OrderMessage.Ask;
 import skycube.wire.SendThreshold;
 
 /**

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import skycube.cube.Name;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.wire.Message.Steer;
+import skycube.wire.OrderMessage.Steer;
 import skycube.wire.SendThreshold;
 
 /** The wishes of all plans that share one view and window length at one site, and what that site has been told. */

@@ -9,7 +9,7 @@ import skycube.cube.Span;
 import skycube.hub.claims.SentClaims;
 import skycube.hub.links.Links;
 import skycube.wire.Fleet;
-import skycube.wire.Message.Consent;
+import skycube.wire.FleetMessage.Consent;
 import skycube.wire.vote.Claims;
 import skycube.wire.vote.Frontier;
 import skycube.wire.vote.Quorum;

@@ -8,8 +8,8 @@ import skycube.hub.links.Announcement;
 import skycube.hub.links.Links;
 import skycube.hub.model.HubParts;
 import skycube.wire.Fleet;
-import skycube.wire.Message;
-import skycube.wire.Message.HubState;
+import skycube.wire.FleetMessage;
+import skycube.wire.FleetMessage.HubState;
 
 /** Puts together the parts by which a hub takes part in the votes, and passes each message to the one that it concerns. */
 public final class FleetVoting {
@@ -133,12 +133,12 @@ public final class FleetVoting {
         claims.poll(check.isSure() && open.isEmpty(), now);
     }
 
-    private void onMessage(Message.AboutFleet message, Now now) {
+    private void onMessage(FleetMessage.AboutFleet message, Now now) {
         switch (message) {
-            case Message.Proposal proposal -> consent.onProposal(proposal);
-            case Message.Consent given -> consent.onConsent(given);
-            case Message.Rejection rejection -> consent.onRejection(rejection);
-            case Message.Removed(Fleet fleet) -> adopt(fleet, now);
+            case FleetMessage.Proposal proposal -> consent.onProposal(proposal);
+            case FleetMessage.Consent given -> consent.onConsent(given);
+            case FleetMessage.Rejection rejection -> consent.onRejection(rejection);
+            case FleetMessage.Removed(Fleet fleet) -> adopt(fleet, now);
             case HubState state -> {
                 peersState = Optional.of(state);
                 answers.onPeersState(state);

@@ -10,9 +10,9 @@ import skycube.hub.answers.Answers;
 import skycube.hub.fleet.OpenProposals.State;
 import skycube.hub.links.Links;
 import skycube.wire.Fleet;
-import skycube.wire.Message.Consent;
-import skycube.wire.Message.Proposal;
-import skycube.wire.Message.Rejection;
+import skycube.wire.FleetMessage.Consent;
+import skycube.wire.FleetMessage.Proposal;
+import skycube.wire.FleetMessage.Rejection;
 import skycube.wire.Session;
 
 /**

@@ -8,8 +8,8 @@ import skycube.cube.ByteWriter;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
+import skycube.wire.FleetMessage.Consent;
 import skycube.wire.HubMessages;
-import skycube.wire.Message.Consent;
 
 /**
  * The versions that may yet succeed the present one, as either hub has proposed them. Each may have been decided unknown to this

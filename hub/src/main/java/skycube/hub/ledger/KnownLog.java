@@ -6,9 +6,9 @@ import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.wire.FleetSite;
+import skycube.wire.FrameMessage.Origin;
 import skycube.wire.LogHistory;
 import skycube.wire.LogHistory.Epoch;
-import skycube.wire.Message.Origin;
 
 /**
  * The prefix of a site's log that the window store's totals come from. Totals of two histories must never be merged, so a new

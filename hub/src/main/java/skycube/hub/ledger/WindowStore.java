@@ -34,8 +34,8 @@ import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
+import skycube.wire.FrameMessage;
 import skycube.wire.LogHistory;
-import skycube.wire.Message;
 import skycube.wire.Report;
 
 /** Holds every site's totals. Reports take effect in memory and reach the disk in one step, {@link #commit}. */
@@ -58,7 +58,7 @@ public final class WindowStore {
             String site,
             Chain chain,
             long number,
-            Message.Progress progress,
+            FrameMessage.Progress progress,
             Optional<LogHistory> log,
             LongUnaryOperator cutAt,
             Frame frame) {}

@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import skycube.cube.Now;
 import skycube.hub.ledger.WindowId;
-import skycube.wire.Message;
+import skycube.wire.FrameMessage;
 import skycube.wire.Report;
 
 /**
@@ -84,7 +84,7 @@ public final class Backlog {
         pasts.keySet().removeIf(isInUse.negate());
     }
 
-    void onFrame(Message.Progress progress, long bytes, Now now) {
+    void onFrame(FrameMessage.Progress progress, long bytes, Now now) {
         long millis = now.since(frameAt);
         double kept = StrictMath.exp(-1.0 * millis / MEMORY_MILLIS);
         boolean wasBusy = loadedBytes > 0 && millis < MEMORY_MILLIS;

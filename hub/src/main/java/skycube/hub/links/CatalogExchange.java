@@ -14,7 +14,7 @@ import skycube.cube.Now;
 import skycube.hub.model.HubParts;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Catalog;
-import skycube.wire.Message;
+import skycube.wire.PeerMessage;
 import skycube.wire.Session;
 import skycube.wire.SignedEntry;
 
@@ -105,7 +105,7 @@ public final class CatalogExchange {
         connections.siteSessions().forEach(one -> entryCheck.confirm(one.session(), catalog, now));
     }
 
-    void onLogsHeard(Message.LogsHeard heard) {
+    void onLogsHeard(PeerMessage.LogsHeard heard) {
         logsHeardOn = heard.isLast() ? peer.session() : logsHeardOn;
     }
 

@@ -12,7 +12,7 @@ import skycube.cube.Schema;
 import skycube.hub.ledger.KnownLog;
 import skycube.hub.ledger.WindowStore;
 import skycube.wire.Chain;
-import skycube.wire.Message.EncodedFrame;
+import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.RateLimit;
 import skycube.wire.SchemaFormat;
 

@@ -13,7 +13,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
-import skycube.wire.Message;
+import skycube.wire.PeerMessage;
 import skycube.wire.Session;
 
 /**
@@ -32,7 +32,7 @@ public final class ClusterTime {
     private static final byte[] KEY = StoreTable.CLUSTER_TIME.prefix();
     private static final long TELL_MILLIS = 10_000;
 
-    private record PeerClock(Message.Clock told, long toldAt) {
+    private record PeerClock(PeerMessage.Clock told, long toldAt) {
         long time(Now now) {
             return told.time() + now.since(toldAt);
         }
@@ -158,11 +158,11 @@ public final class ClusterTime {
             toldAt = now.elapsed();
             List<TimeOpinion> opinions = opinions(now);
             boolean isBySites = !opinions.isEmpty() && !isOneAgainstThisClock(opinions, now);
-            otherHub.send(new Message.Clock(isBySites ? now(now) : now.wall(), isBySites, expiredBy), now);
+            otherHub.send(new PeerMessage.Clock(isBySites ? now(now) : now.wall(), isBySites, expiredBy), now);
         }
     }
 
-    void onPeerClock(Message.Clock told, long arrivedAt) {
+    void onPeerClock(PeerMessage.Clock told, long arrivedAt) {
         peer = Optional.of(new PeerClock(told, arrivedAt));
         noteEarlierExpiry(told.expiredBy());
     }

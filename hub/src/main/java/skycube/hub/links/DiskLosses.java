@@ -7,7 +7,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
-import skycube.wire.Message.DiskLostAt;
+import skycube.wire.PeerMessage.DiskLostAt;
 
 /**
  * When each hub last may have lost what only its disk held: it started after a reboot, found its disk empty or old, or was

@@ -6,11 +6,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
+import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
 import skycube.wire.Message;
 import skycube.wire.Messages;
 import skycube.wire.Session;
+import skycube.wire.SessionMessage;
 import skycube.wire.TopologyRefusedException;
 
 /**
@@ -43,13 +45,13 @@ final class DuplicateHubCheck {
 
     /** Only this very message stops a hub, so that no other does which was garbled on its way. */
     static void stopIfRefused(String self, Message message) {
-        if (message instanceof Message.Refused(String reason) && message.equals(refusalOf(self))) {
+        if (message instanceof SessionMessage.Refused(String reason) && message.equals(refusalOf(self))) {
             throw new TopologyRefusedException(reason);
         }
     }
 
-    private static Message.Refused refusalOf(String hub) {
-        return new Message.Refused(
+    private static SessionMessage.Refused refusalOf(String hub) {
+        return new SessionMessage.Refused(
                 "another process is running as the hub " + hub + ". Stop and disable the one that you"
                         + " do not want, which is usually on the machine that the hub was moved from");
     }
@@ -87,7 +89,7 @@ final class DuplicateHubCheck {
     }
 
     boolean showsDuplicate(Connection from, Message message) {
-        return isDisplaced(from) && message.equals(new Message.ChangesSent(REQUEST));
+        return isDisplaced(from) && message.equals(new CatalogMessage.ChangesSent(REQUEST));
     }
 
     /** The earlier process is hung up on, and dials again. */

@@ -6,8 +6,8 @@ import skycube.cube.Now;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Capacity;
 import skycube.wire.Catalog;
-import skycube.wire.Message;
-import skycube.wire.Message.FlowControl;
+import skycube.wire.FlowMessage;
+import skycube.wire.FlowMessage.FlowControl;
 
 /** Tells each site how fast it may send, which windows are full, and what it must keep. */
 final class FlowController {
@@ -66,10 +66,10 @@ final class FlowController {
     }
 
     /** The small groups of a sealed window go into tails, unless the final answer is made from its exact values instead. */
-    private List<Message.Full> fullAt(SiteReceiver receiver) {
+    private List<FlowMessage.Full> fullAt(SiteReceiver receiver) {
         return windowStore.full().stream()
                 .filter(id -> id.window().end() > receiver.progress().sealedBefore() || windowStore.hasHistograms(id))
-                .map(id -> new Message.Full(id.view(), id.window()))
+                .map(id -> new FlowMessage.Full(id.view(), id.window()))
                 .toList();
     }
 }

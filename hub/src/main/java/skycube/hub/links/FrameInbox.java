@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.wire.Frame;
 import skycube.wire.FrameCodec;
-import skycube.wire.Message.EncodedFrame;
+import skycube.wire.FrameMessage.EncodedFrame;
 
 /**
  * One site's frames that have come and are not yet applied. They are decoded and taken in <em>batches</em>: one large frame, or

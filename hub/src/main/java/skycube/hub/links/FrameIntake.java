@@ -10,10 +10,11 @@ import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.HubParts;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
+import skycube.wire.FrameMessage;
+import skycube.wire.FrameMessage.EncodedFrame;
+import skycube.wire.FrameMessage.Role;
 import skycube.wire.Message;
-import skycube.wire.Message.EncodedFrame;
-import skycube.wire.Message.Relayed;
-import skycube.wire.Message.Role;
+import skycube.wire.PeerMessage.Relayed;
 import skycube.wire.Session;
 
 /** Takes the sites' frames to disk in batches, relays them to the other hub, and acknowledges what is on disk. */
@@ -87,7 +88,7 @@ public final class FrameIntake {
                 .filter(receiver ->
                         !windowStore.knownLog(site).history().epochs().isEmpty())
                 .filter(receiver -> receiver.peerLog().heard().isPrefixOf(windowStore.knownLog(site)))
-                .map(_ -> new Message.LogWentBack(windowStore.newestSealOf(site)));
+                .map(_ -> new FrameMessage.LogWentBack(windowStore.newestSealOf(site)));
     }
 
     /** Applies some of the frames that have come, a batch from each site in turn. */

@@ -18,10 +18,10 @@ import skycube.hub.ledger.KnownLog;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
-import skycube.wire.Message.LogHeard;
-import skycube.wire.Message.LogsHeard;
-import skycube.wire.Message.PositionHeard;
-import skycube.wire.Message.PositionsHeard;
+import skycube.wire.PeerMessage.LogHeard;
+import skycube.wire.PeerMessage.LogsHeard;
+import skycube.wire.PeerMessage.PositionHeard;
+import skycube.wire.PeerMessage.PositionsHeard;
 import skycube.wire.Session;
 
 /**

@@ -11,8 +11,10 @@ import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.HubParts;
 import skycube.wire.Connection;
 import skycube.wire.Fleet;
+import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
 import skycube.wire.Message;
+import skycube.wire.PeerMessage;
 import skycube.wire.Session;
 
 /**
@@ -29,7 +31,7 @@ public final class Membership {
     private final LogExchange logs;
     private final DiskLosses diskLosses;
     private final TimeAway timeAway;
-    private final List<Message.AboutFleet> fleetMessages = new ArrayList<>();
+    private final List<FleetMessage.AboutFleet> fleetMessages = new ArrayList<>();
     private Set<String> postponedSites = Set.of();
 
     Membership(
@@ -51,8 +53,8 @@ public final class Membership {
     }
 
     /** What the other hub has said about changing the fleet since the last call. */
-    public List<Message.AboutFleet> takeFleetMessages() {
-        List<Message.AboutFleet> taken = List.copyOf(fleetMessages);
+    public List<FleetMessage.AboutFleet> takeFleetMessages() {
+        List<FleetMessage.AboutFleet> taken = List.copyOf(fleetMessages);
         fleetMessages.clear();
         return taken;
     }
@@ -129,7 +131,7 @@ public final class Membership {
 
     /** Takes the message if it came on the connection on which this hub asks that question. Returns whether it did. */
     boolean takeReplyToCheck(Connection from, Message message) {
-        if (check.isAskingOn(from) && message instanceof Message.Removed removed) {
+        if (check.isAskingOn(from) && message instanceof FleetMessage.Removed removed) {
             fleetMessages.add(removed);
         }
         return check.isAskingOn(from);
@@ -138,13 +140,13 @@ public final class Membership {
     /** Takes the other hub's message if it is about membership. Returns whether it did. */
     boolean takePeerMessage(Message message, Now now) {
         switch (message) {
-            case Message.AboutFleet about -> fleetMessages.add(about);
-            case Message.LogsHeard heard -> {
+            case FleetMessage.AboutFleet about -> fleetMessages.add(about);
+            case PeerMessage.LogsHeard heard -> {
                 catalogs.onLogsHeard(heard);
                 heard.logs().forEach(logs::onHeard);
             }
-            case Message.PositionsHeard(var positions) -> positions.forEach(logs::onHeard);
-            case Message.DiskLostAt word -> diskLosses.onPeersWord(word);
+            case PeerMessage.PositionsHeard(var positions) -> positions.forEach(logs::onHeard);
+            case PeerMessage.DiskLostAt word -> diskLosses.onPeersWord(word);
             default -> {
                 return false;
             }

@@ -8,8 +8,8 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.wire.Connection;
 import skycube.wire.Fleet;
+import skycube.wire.FleetMessage;
 import skycube.wire.Layout;
-import skycube.wire.Message;
 import skycube.wire.Messages;
 
 /**
@@ -67,7 +67,7 @@ final class MembershipCheck {
             from.close();
             return;
         }
-        from.send(Messages.encode(new Message.Removed(fleet)));
+        from.send(Messages.encode(new FleetMessage.Removed(fleet)));
         if (answered.put(from.peer(), from) instanceof Connection earlier) {
             earlier.close();
         } else {
@@ -77,7 +77,7 @@ final class MembershipCheck {
 
     private void ask(String hub) {
         asking = dialer.dial(hub);
-        asking.send(Messages.encode(new Message.MembershipWanted()));
+        asking.send(Messages.encode(new FleetMessage.MembershipWanted()));
     }
 
     private void stopAsking() {

@@ -8,16 +8,21 @@ import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.model.HubParts;
 import skycube.wire.Catalog;
+import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
+import skycube.wire.CopyMessage.FinalPart;
+import skycube.wire.CopyMessage.SiteTotalsPart;
+import skycube.wire.FleetMessage;
+import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.LogThrottle;
 import skycube.wire.Message;
-import skycube.wire.Message.EncodedFrame;
-import skycube.wire.Message.FinalPart;
-import skycube.wire.Message.Relayed;
-import skycube.wire.Message.SiteTotalsPart;
-import skycube.wire.Message.Taken;
 import skycube.wire.Messages;
+import skycube.wire.OrderMessage;
+import skycube.wire.PeerMessage;
+import skycube.wire.PeerMessage.Relayed;
+import skycube.wire.PeerMessage.Taken;
 import skycube.wire.Session;
+import skycube.wire.SessionMessage;
 
 /**
  * Decodes each message, checks that its sender may say it, and hands it to the part of the hub that it concerns. A site speaks
@@ -59,7 +64,7 @@ final class MessageRouter {
         boolean isPeer = peer.name().filter(from.peer()::equals).isPresent();
         try {
             Message message = isPeer ? Messages.decode(bytes) : Messages.decodeFromSite(bytes);
-            if (message instanceof Message.MembershipWanted) {
+            if (message instanceof FleetMessage.MembershipWanted) {
                 membership.onMembershipWanted(from, now);
             } else if (membership.takeReplyToCheck(from, message)) {
                 DuplicateHubCheck.stopIfRefused(parts.name(), message);
@@ -113,7 +118,7 @@ final class MessageRouter {
         }
         peer.refresh();
         session.tellElapsedTime(now); // The site's first frames follow the greeting at once.
-        if (message instanceof Message.Definitions) {
+        if (message instanceof CatalogMessage.Definitions) {
             catalogs.requireRoomForEntries(session.connection().peer());
         }
         return true;
@@ -121,16 +126,16 @@ final class MessageRouter {
 
     private void onSiteMessage(SiteSession from, Message message, Catalog catalog, AnswerListener listener, Now now) {
         switch (message) {
-            case Message.FleetWanted _ ->
+            case FleetMessage.FleetWanted _ ->
                 from.session()
                         .send(
-                                new Message.Definitions(
+                                new CatalogMessage.Definitions(
                                         catalog.signedFleet().stream().toList(), true),
                                 now);
             case EncodedFrame frame -> onFrame(from, frame, now);
-            case Message.FromVoter(var reply) -> voters.onReply(from.site(), reply);
-            case Relayed(var _, Message.FromVoter vote) -> peer.send(new Relayed(from.site(), vote), now);
-            case Message.Gone(long view, Span window) -> {
+            case FleetMessage.FromVoter(var reply) -> voters.onReply(from.site(), reply);
+            case Relayed(var _, FleetMessage.FromVoter vote) -> peer.send(new Relayed(from.site(), vote), now);
+            case OrderMessage.Gone(long view, Span window) -> {
                 // A refused log cannot speak for the records of the one that counts.
                 if (sites.find(from.site())
                         .filter(site -> site.fork().isEmpty())
@@ -151,21 +156,21 @@ final class MessageRouter {
         intake.onFrame(from.site(), frame, false, session.connection().messageArrivedAt(), now)
                 .ifPresent(reason -> {
                     intake.newsOfLostSeals(from.site()).ifPresent(news -> session.send(news, now));
-                    session.send(new Message.Refused(reason), now);
+                    session.send(new SessionMessage.Refused(reason), now);
                 });
     }
 
     private void onPeerMessage(Message message, long arrivedAt, AnswerListener listener, Now now) {
         switch (message) {
-            case Message.PresentSince since -> peer.presence().onMessage(since);
+            case PeerMessage.PresentSince since -> peer.presence().onMessage(since);
             case Relayed(String site, Message.ToSite reply) -> connections.sendTo(site, new Relayed(site, reply), now);
             case Relayed(String site, EncodedFrame frame) -> {
                 peer.onBulk(frame.frame().length, arrivedAt);
                 // The site hears of a refusal when it turns to this hub for want of acknowledgements.
                 var _ = intake.onFrame(site, frame, true, arrivedAt, now);
             }
-            case Relayed(String site, Message.FromVoter(var reply)) -> voters.onReply(site, reply);
-            case Message.Clock clock -> sites.time().onPeerClock(clock, arrivedAt);
+            case Relayed(String site, FleetMessage.FromVoter(var reply)) -> voters.onReply(site, reply);
+            case PeerMessage.Clock clock -> sites.time().onPeerClock(clock, arrivedAt);
             case Taken taken -> peer.onTaken(taken, now);
             default -> {
                 peer.onBulk(bulkBytesOf(message), arrivedAt);
@@ -184,7 +189,7 @@ final class MessageRouter {
 
     /** Chains of different sites have equal names, so one site's frames could pass for the next in another's chain. */
     private static void requireOwnCertificate(Connection from, Message message) {
-        if (message instanceof Message.Hello hello && !hello.sender().equals(from.peer())) {
+        if (message instanceof SessionMessage.Hello hello && !hello.sender().equals(from.peer())) {
             throw new CorruptException("it is a node of %s with a certificate of %s. Give that node its own certificate"
                     .formatted(hello.sender(), from.peer()));
         }

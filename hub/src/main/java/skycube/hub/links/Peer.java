@@ -13,7 +13,7 @@ import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.LinkControl;
 import skycube.wire.Message;
-import skycube.wire.Message.Taken;
+import skycube.wire.PeerMessage.Taken;
 import skycube.wire.Session;
 import skycube.wire.TopologyRefusedException;
 

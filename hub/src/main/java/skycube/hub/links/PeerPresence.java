@@ -2,7 +2,7 @@ package skycube.hub.links;
 
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.wire.Message;
+import skycube.wire.PeerMessage;
 import skycube.wire.Session;
 
 /**
@@ -23,7 +23,7 @@ public final class PeerPresence {
         return peers;
     }
 
-    void onMessage(Message.PresentSince message) {
+    void onMessage(PeerMessage.PresentSince message) {
         peers = message.millis();
     }
 
@@ -35,7 +35,7 @@ public final class PeerPresence {
     void poll(@Nullable Session session, Now now) {
         if (session != null && told != own) {
             told = own;
-            session.send(new Message.PresentSince(own), now);
+            session.send(new PeerMessage.PresentSince(own), now);
         }
     }
 }

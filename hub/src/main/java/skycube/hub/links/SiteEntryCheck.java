@@ -24,11 +24,11 @@ import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Catalog;
+import skycube.wire.CatalogMessage;
 import skycube.wire.Definition;
 import skycube.wire.DeletedIds;
 import skycube.wire.Fleet;
 import skycube.wire.LogThrottle;
-import skycube.wire.Message;
 import skycube.wire.Session;
 import skycube.wire.SignedEntry;
 
@@ -186,7 +186,9 @@ public final class SiteEntryCheck {
         String site = session.connection().peer();
         failedAt.put(site, now.elapsed());
         session.send(
-                new Message.Unproved(entries.stream().map(SignedEntry::digest).toList()), now);
+                new CatalogMessage.Unproved(
+                        entries.stream().map(SignedEntry::digest).toList()),
+                now);
         if (complaints.admits(site, now)) {
             LOG.warn(
                     "The site {} is written off, and has catalog entries that were lost with a hub's disk, such as {}. The hubs"
@@ -199,7 +201,9 @@ public final class SiteEntryCheck {
     private void reject(List<SignedEntry> forged, Session session, Now now) {
         String site = session.connection().peer();
         session.send(
-                new Message.Unproved(forged.stream().map(SignedEntry::digest).toList()), now);
+                new CatalogMessage.Unproved(
+                        forged.stream().map(SignedEntry::digest).toList()),
+                now);
         if (complaints.admits(site, now)) {
             LOG.error(
                     "The site {} has sent catalog entries that no hub has signed, such as {}. They are ignored, and it is"

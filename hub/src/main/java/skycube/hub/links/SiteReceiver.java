@@ -26,13 +26,13 @@ import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
 import skycube.wire.FrameCodec;
+import skycube.wire.FrameMessage.Ack;
+import skycube.wire.FrameMessage.EncodedFrame;
+import skycube.wire.FrameMessage.Lost;
+import skycube.wire.FrameMessage.Origin;
+import skycube.wire.FrameMessage.Progress;
+import skycube.wire.FrameMessage.Role;
 import skycube.wire.Message;
-import skycube.wire.Message.Ack;
-import skycube.wire.Message.EncodedFrame;
-import skycube.wire.Message.Lost;
-import skycube.wire.Message.Origin;
-import skycube.wire.Message.Progress;
-import skycube.wire.Message.Role;
 import skycube.wire.RateLimit;
 
 /** Follows one site's chain of frames, by whichever way they come, and carries the hub's replies. */

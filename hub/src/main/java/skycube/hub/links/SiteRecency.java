@@ -4,7 +4,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.links.FrameInbox.Waiting;
-import skycube.wire.Message.Progress;
+import skycube.wire.FrameMessage.Progress;
 import skycube.wire.PositionTimes;
 
 /** Says when one site was last heard, and how old its newest report is. All times are the hub's elapsed time. */

@@ -3,7 +3,7 @@ package skycube.hub.links;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.wire.Message.FlowControl;
+import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.Session;
 
 /** One connection from a site's leader, with what this hub has told it and when it last brought a frame. */

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import skycube.cube.Now;
 import skycube.hub.model.Answer;
 import skycube.wire.Frame;
-import skycube.wire.Message.Progress;
+import skycube.wire.FrameMessage.Progress;
 import skycube.wire.Report;
 
 /** Measures one site's frames: their bytes, which views they are spent on, what the link forces out, and what is yet to come. */

@@ -3,7 +3,8 @@ package skycube.hub.links;
 import java.util.ArrayList;
 import java.util.List;
 import skycube.cube.Now;
-import skycube.wire.Message;
+import skycube.wire.FleetMessage;
+import skycube.wire.PeerMessage;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
 
@@ -24,11 +25,11 @@ public final class VoterLinks {
 
     /** The request or its reply may be lost, so the caller repeats it. */
     public void send(String site, VoteRequest request, Now now) {
-        var message = new Message.ToVoter(request);
+        var message = new FleetMessage.ToVoter(request);
         if (isInDirectReach(site, now)) {
             connections.sendTo(site, message, now);
         } else {
-            connections.peer().send(new Message.Relayed(site, message), now);
+            connections.peer().send(new PeerMessage.Relayed(site, message), now);
         }
     }
 

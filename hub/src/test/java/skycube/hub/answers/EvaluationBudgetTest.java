@@ -22,7 +22,7 @@ import skycube.hub.model.WorkerPool;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.Layout;
-import skycube.wire.Message.Ask;
+import skycube.wire.OrderMessage.Ask;
 
 /** Many windows of a top list each have a few groups with long names. Together those are more than the heap. */
 final class EvaluationBudgetTest {

@@ -8,7 +8,7 @@ import skycube.cube.Span;
 import skycube.hub.ledger.WindowStore;
 import skycube.wire.Chain;
 import skycube.wire.Frame;
-import skycube.wire.Message.Progress;
+import skycube.wire.FrameMessage.Progress;
 import skycube.wire.Report;
 
 /** Makes the frame in which the site fra reports a whole window at once. */

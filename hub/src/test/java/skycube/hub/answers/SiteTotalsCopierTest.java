@@ -15,10 +15,10 @@ import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Capacity;
 import skycube.hub.model.WorkerPool;
 import skycube.sql.Plan;
+import skycube.wire.CopyMessage.SiteTotalsPart;
+import skycube.wire.CopyMessage.SiteTotalsWanted;
 import skycube.wire.Fleet;
 import skycube.wire.Layout;
-import skycube.wire.Message.SiteTotalsPart;
-import skycube.wire.Message.SiteTotalsWanted;
 import skycube.wire.Plain;
 
 /** A hub that missed frames can follow a reader's {@code after} in time only if the other hub gives it a copy of that site's totals. */

@@ -13,9 +13,9 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
 import skycube.wire.Chain;
-import skycube.wire.Message.Ask;
-import skycube.wire.Message.Orders;
 import skycube.wire.Messages;
+import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Orders;
 
 final class OrderBookTest {
     @Test

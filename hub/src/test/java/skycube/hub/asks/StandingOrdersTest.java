@@ -11,7 +11,7 @@ import skycube.cube.Name;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
-import skycube.wire.Message.Steer;
+import skycube.wire.OrderMessage.Steer;
 import skycube.wire.SendThreshold;
 
 final class StandingOrdersTest {

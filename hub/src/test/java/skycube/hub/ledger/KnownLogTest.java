@@ -3,9 +3,9 @@ package skycube.hub.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import skycube.wire.FrameMessage.Origin;
 import skycube.wire.LogHistory;
 import skycube.wire.LogHistory.Epoch;
-import skycube.wire.Message.Origin;
 
 /** Epoch n begins after position 100 n, at n seconds. */
 class KnownLogTest {

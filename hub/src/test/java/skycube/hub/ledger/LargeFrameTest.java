@@ -21,7 +21,7 @@ import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.Frame;
-import skycube.wire.Message;
+import skycube.wire.FrameMessage;
 import skycube.wire.Report;
 
 /** A frame that makes a window store store and load about as much as its whole heap. */
@@ -152,7 +152,7 @@ final class LargeFrameTest {
                 .map(window -> new Report.Status(window, isFirst, Report.Status.OPEN, 0, null, List.of()))
                 .toList();
         var report = new Report(1, SHAPE, 1, List.of(), false, List.of(new Report.Block(windows, totals)), statuses);
-        var progress = new Message.Progress(1, 0, 0, 0, 0, 0);
+        var progress = new FrameMessage.Progress(1, 0, 0, 0, 0, 0);
         var frame = new Frame(List.of(report));
         windowStore.commit(
                 List.of(new WindowStore.Arrival(

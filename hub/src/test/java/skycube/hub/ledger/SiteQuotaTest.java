@@ -26,9 +26,9 @@ import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
+import skycube.wire.FrameMessage;
 import skycube.wire.Layout;
 import skycube.wire.LogHistory;
-import skycube.wire.Message;
 import skycube.wire.Report;
 
 /** One site sends without end, whatever it is told. */
@@ -162,7 +162,7 @@ class SiteQuotaTest {
     }
 
     private void commit(String site, Report report) {
-        var progress = new Message.Progress(1, 0, 0, 0, 0, 0);
+        var progress = new FrameMessage.Progress(1, 0, 0, 0, 0, 0);
         windowStore.commit(
                 List.of(new WindowStore.Arrival(
                         site,

@@ -18,7 +18,7 @@ import skycube.hub.model.Capacity;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.Frame;
-import skycube.wire.Message;
+import skycube.wire.FrameMessage;
 import skycube.wire.Report;
 
 /** No window here comes near the limit on groups. */
@@ -78,7 +78,7 @@ final class WindowTotalsBudgetTest {
                 .map(window -> new Report.Status(window, true, Report.Status.OPEN, 0, null, List.of()))
                 .toList();
         var report = new Report(view, SHAPE, 1, List.of(), false, List.of(new Report.Block(windows, totals)), statuses);
-        var progress = new Message.Progress(1, 0, 0, 0, 0, 0);
+        var progress = new FrameMessage.Progress(1, 0, 0, 0, 0, 0);
         windowStore.commit(
                 List.of(new WindowStore.Arrival(
                         "fra", new Chain(1, 0), 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)))),

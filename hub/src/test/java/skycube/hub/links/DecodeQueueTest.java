@@ -12,10 +12,10 @@ import skycube.cube.Schema;
 import skycube.wire.Chain;
 import skycube.wire.Fleet;
 import skycube.wire.FrameCodec;
+import skycube.wire.FrameMessage.EncodedFrame;
+import skycube.wire.FrameMessage.Progress;
+import skycube.wire.FrameMessage.Role;
 import skycube.wire.Layout;
-import skycube.wire.Message.EncodedFrame;
-import skycube.wire.Message.Progress;
-import skycube.wire.Message.Role;
 
 final class DecodeQueueTest {
     private static final Now NOW = new Now(0, 0);

@@ -15,7 +15,7 @@ import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.Split;
 import skycube.wire.Frame;
-import skycube.wire.Message.Progress;
+import skycube.wire.FrameMessage.Progress;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;

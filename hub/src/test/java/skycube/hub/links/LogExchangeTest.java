@@ -7,9 +7,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.wire.Fleet;
 import skycube.wire.LogHistory;
-import skycube.wire.Message.LogHeard;
-import skycube.wire.Message.LogsHeard;
 import skycube.wire.Messages;
+import skycube.wire.PeerMessage.LogHeard;
+import skycube.wire.PeerMessage.LogsHeard;
 
 final class LogExchangeTest {
     @Test

@@ -10,13 +10,15 @@ import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.wire.Catalog;
+import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
+import skycube.wire.CopyMessage.FinalPart;
 import skycube.wire.Fleet;
 import skycube.wire.Layout;
 import skycube.wire.Message;
-import skycube.wire.Message.FinalPart;
-import skycube.wire.Message.Taken;
 import skycube.wire.Messages;
+import skycube.wire.PeerMessage.Taken;
+import skycube.wire.SessionMessage;
 
 final class PeerTest {
     private static final int BYTES = 10;
@@ -47,13 +49,14 @@ final class PeerTest {
         peer.sessionOn(first, Catalog.EMPTY, now);
         peer.sessionOn(second, Catalog.EMPTY, now);
 
-        assertThat(first.sent.getLast()).isInstanceOf(Message.ChangesWanted.class);
-        var reply = new Message.ChangesSent(((Message.ChangesWanted) first.sent.getLast()).request());
+        assertThat(first.sent.getLast()).isInstanceOf(CatalogMessage.ChangesWanted.class);
+        var reply = new CatalogMessage.ChangesSent(((CatalogMessage.ChangesWanted) first.sent.getLast()).request());
         peer.checkForDuplicate(first, reply, now);
 
-        assertThat(second.sent.getLast()).isInstanceOf(Message.Refused.class);
+        assertThat(second.sent.getLast()).isInstanceOf(SessionMessage.Refused.class);
         assertThat(peer.isUp()).isFalse();
-        assertThat(peer.checkForDuplicate(second, new Message.Pulse(), now)).isTrue();
+        assertThat(peer.checkForDuplicate(second, new SessionMessage.Pulse(), now))
+                .isTrue();
     }
 
     @Test
@@ -63,11 +66,11 @@ final class PeerTest {
         peer.sessionOn(before, Catalog.EMPTY, now);
         peer.sessionOn(after, Catalog.EMPTY, now);
 
-        assertThat(peer.checkForDuplicate(before, new Message.ChangesSent(1), now))
+        assertThat(peer.checkForDuplicate(before, new CatalogMessage.ChangesSent(1), now))
                 .isTrue();
 
         assertThat(peer.session().connection()).isSameAs(after);
-        assertThat(after.sent).noneMatch(Message.Refused.class::isInstance);
+        assertThat(after.sent).noneMatch(SessionMessage.Refused.class::isInstance);
     }
 
     @Test
@@ -89,11 +92,11 @@ final class PeerTest {
         var second = new LiveLink();
 
         dialer.onCallWithoutSession(second, 7, now);
-        dialer.session().handle(new Message.ChangesSent(6));
+        dialer.session().handle(new CatalogMessage.ChangesSent(6));
         dialer.poll(Catalog.EMPTY, now);
         assertThat(second.sent).as("a dead process can have sent that reply").isEmpty();
 
-        dialer.session().handle(new Message.ChangesSent(7));
+        dialer.session().handle(new CatalogMessage.ChangesSent(7));
         dialer.poll(Catalog.EMPTY, now);
         assertThatThrownBy(() -> DuplicateHubCheck.stopIfRefused("east", second.sent.getLast()))
                 .hasMessageContaining("another process");
@@ -107,7 +110,7 @@ final class PeerTest {
 
         dialer.onCallWithoutSession(call, 7, now);
         dialer.onClose(call, now);
-        dialer.session().handle(new Message.ChangesSent(7));
+        dialer.session().handle(new CatalogMessage.ChangesSent(7));
         dialer.poll(Catalog.EMPTY, now);
 
         assertThat(call.sent).isEmpty();
@@ -119,7 +122,7 @@ final class PeerTest {
         dialer.onFleet(Fleet.draft(file, 60_000), now);
         dialer.poll(Catalog.EMPTY, now);
         dialer.sessionOn(link, Catalog.EMPTY, now)
-                .handle(new Message.Hello("east", 0, Catalog.EMPTY.digest(), 0, false));
+                .handle(new SessionMessage.Hello("east", 0, Catalog.EMPTY.digest(), 0, false));
         dialer.refresh();
         return dialer;
     }

@@ -16,8 +16,8 @@ import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.FrameCodec;
+import skycube.wire.FrameMessage;
 import skycube.wire.Layout;
-import skycube.wire.Message;
 
 class SiteReceiverTest {
     private static final Now NOW = new Now(0, 0);
@@ -31,7 +31,7 @@ class SiteReceiverTest {
         IntStream.range(0, 40).forEach(number -> receiver.onFrame(encoded(0, number, frame), false, 0, 0, NOW));
 
         assertThat(receiver.hasFrames()).isFalse();
-        assertThat(receiver.takeReplies(NOW)).contains(new Message.Lost(new Chain(1, 0)));
+        assertThat(receiver.takeReplies(NOW)).contains(new FrameMessage.Lost(new Chain(1, 0)));
     }
 
     @Test
@@ -49,9 +49,9 @@ class SiteReceiverTest {
         receiver.acknowledge(later);
         assertThat(receiver.takeReplies(later))
                 .containsExactly(
-                        new Message.Ack(new Chain(1, 0), 1, false, 3_000),
-                        new Message.Ack(new Chain(1, 0), 2, false, 2_000),
-                        new Message.Ack(new Chain(1, 0), 3, false, 1_000));
+                        new FrameMessage.Ack(new Chain(1, 0), 1, false, 3_000),
+                        new FrameMessage.Ack(new Chain(1, 0), 2, false, 2_000),
+                        new FrameMessage.Ack(new Chain(1, 0), 3, false, 1_000));
     }
 
     @Test
@@ -87,12 +87,12 @@ class SiteReceiverTest {
                 .isBetween(100L, 5_000L);
     }
 
-    private static Message.EncodedFrame encoded(long chain, long number, byte[] frame) {
-        return new Message.EncodedFrame(
+    private static FrameMessage.EncodedFrame encoded(long chain, long number, byte[] frame) {
+        return new FrameMessage.EncodedFrame(
                 new Chain(1, chain),
                 number,
-                Message.Role.LEAD,
-                new Message.Progress(0, 0, 0, 0, 0, 0),
+                FrameMessage.Role.LEAD,
+                new FrameMessage.Progress(0, 0, 0, 0, 0, 0),
                 Optional.empty(),
                 frame);
     }

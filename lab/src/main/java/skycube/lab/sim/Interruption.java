@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import skycube.lab.sim.world.Network;
 import skycube.lab.sim.world.SimulatedHub;
-import skycube.wire.Message;
+import skycube.wire.FleetMessage;
 import skycube.wire.Messages;
 
 /** Makes a fault strike a hub or the hubs' link within a round trip of the next proposal between them. */
@@ -31,7 +31,7 @@ final class Interruption implements Network.Tap {
 
     @Override
     public void onSend(String from, String to, byte[] message, long now) {
-        if (hasStruck || !isHub(from) || !isHub(to) || !(Messages.decode(message) instanceof Message.Proposal)) {
+        if (hasStruck || !isHub(from) || !isHub(to) || !(Messages.decode(message) instanceof FleetMessage.Proposal)) {
             return;
         }
         hasStruck = true;

@@ -20,9 +20,9 @@ import skycube.lab.sim.world.Timeline;
 import skycube.site.Cube;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.ExpiredException;
+import skycube.wire.CopyMessage.FinalPart;
+import skycube.wire.CopyMessage.FinalWanted;
 import skycube.wire.Message;
-import skycube.wire.Message.FinalPart;
-import skycube.wire.Message.FinalWanted;
 import skycube.wire.Messages;
 
 /** A hub loses its disk after the sites have expired its windows, so only the other hub can supply their finals. */

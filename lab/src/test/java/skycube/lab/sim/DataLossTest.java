@@ -28,8 +28,8 @@ import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.Timeline;
 import skycube.site.SiteLog;
 import skycube.testing.KnownBug;
-import skycube.wire.Message;
 import skycube.wire.Messages;
+import skycube.wire.PeerMessage;
 
 /** The site s1 is put back to an old copy of its log. Times are seconds into the simulation. */
 @Execution(CONCURRENT)
@@ -324,7 +324,7 @@ class DataLossTest {
         runUntil(40);
         var hasSession = new AtomicBoolean();
         hubs.world().network().addTap((from, _, message, _) -> {
-            if (from.equals("east") && Messages.decode(message) instanceof Message.LogsHeard) {
+            if (from.equals("east") && Messages.decode(message) instanceof PeerMessage.LogsHeard) {
                 hasSession.set(true);
             }
         });

@@ -24,14 +24,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.hub.fleet.ChangeOutcome;
+import skycube.wire.CatalogMessage;
 import skycube.wire.Chain;
 import skycube.wire.Definition;
+import skycube.wire.FrameMessage;
+import skycube.wire.FrameMessage.EncodedFrame;
+import skycube.wire.FrameMessage.Progress;
 import skycube.wire.LogHistory;
 import skycube.wire.Message;
-import skycube.wire.Message.EncodedFrame;
-import skycube.wire.Message.Progress;
 import skycube.wire.Messages;
 import skycube.wire.SchemaFormat;
+import skycube.wire.SessionMessage;
 import skycube.wire.SignedEntry;
 
 /** One site lies about the time, its log or its catalog. */
@@ -102,9 +105,9 @@ class FalseClaimsTest {
             return new EncodedFrame(
                     new Chain(ids.get(), 0),
                     0,
-                    Message.Role.LEAD,
+                    FrameMessage.Role.LEAD,
                     facts.progress(),
-                    Optional.of(new Message.Origin(
+                    Optional.of(new FrameMessage.Origin(
                             SchemaFormat.digest(Schema.CDN, LyingSite.NAME), LogHistory.EMPTY.with(loss), 0)),
                     facts.frame());
         });
@@ -118,7 +121,8 @@ class FalseClaimsTest {
     void aCatalogThatNeverEndsDoesNotKeepAHubFromServing() {
         var hubs = new TwoHubs(liar, 1);
         liar.replaceMessages(message -> switch (message) {
-            case Message.Hello hello -> List.of(new Message.Hello(hello.sender(), hello.term(), 1, 1, true));
+            case SessionMessage.Hello hello ->
+                List.of(new SessionMessage.Hello(hello.sender(), hello.term(), 1, 1, true));
             case EncodedFrame facts -> List.of(facts);
             default -> List.of();
         });
@@ -136,7 +140,7 @@ class FalseClaimsTest {
     void aSiteThatSendsEntriesWithoutEndIsHungUpOn() {
         var hubs = new TwoHubs(liar, 1);
         var ids = new AtomicLong();
-        Supplier<Message> piece = () -> new Message.Definitions(
+        Supplier<Message> piece = () -> new CatalogMessage.Definitions(
                 SignedEntry.unsigned(List.of(new Definition(
                         ids.incrementAndGet(),
                         "q",
@@ -160,7 +164,9 @@ class FalseClaimsTest {
         hubs.run(20);
 
         // A hub that had kept the pieces would have gone on to check their proofs.
-        assertThat(heard).anyMatch(Message.Hello.class::isInstance).noneMatch(Message.Unproved.class::isInstance);
+        assertThat(heard)
+                .anyMatch(SessionMessage.Hello.class::isInstance)
+                .noneMatch(CatalogMessage.Unproved.class::isInstance);
     }
 
     private void shiftTime(long millis) {

@@ -17,7 +17,7 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
-import skycube.wire.Message;
+import skycube.wire.FleetMessage;
 import skycube.wire.Messages;
 import skycube.wire.VoteRequest;
 
@@ -62,7 +62,7 @@ class FinalClaimsTest {
         var claimedAt = new ArrayList<Long>();
         hubs.world().network().addTap((from, _, bytes, now) -> {
             if (from.equals("east")
-                    && Messages.decode(bytes) instanceof Message.ToVoter(VoteRequest.Claim claim)
+                    && Messages.decode(bytes) instanceof FleetMessage.ToVoter(VoteRequest.Claim claim)
                     && claim.claims().latestEnd() == at(40)) {
                 claimedAt.add(now);
             }
@@ -168,7 +168,7 @@ class FinalClaimsTest {
         hubs.runUntil(100);
         var bytes = new AtomicLong();
         hubs.world().network().addTap((_, to, message, _) -> {
-            if (to.equals("s0") && Messages.decode(message) instanceof Message.ToVoter(VoteRequest.Claim _)) {
+            if (to.equals("s0") && Messages.decode(message) instanceof FleetMessage.ToVoter(VoteRequest.Claim _)) {
                 bytes.addAndGet(message.length);
             }
         });

@@ -31,8 +31,8 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.Timeline;
 import skycube.wire.Definition;
+import skycube.wire.FleetMessage;
 import skycube.wire.Layout;
-import skycube.wire.Message;
 import skycube.wire.Messages;
 
 /** One test for each way in which an operator's action gave, or could give, a wrong final answer. */
@@ -267,7 +267,7 @@ class FleetChangesTest {
     void aProposerWhoseOtherHubDiesHasTheSitesEndTheDoubtAlsoAfterARestart() {
         hubs.world().network().addTap((from, _, message, _) -> {
             if (from.equals("east")
-                    && Messages.decode(message) instanceof Message.Proposal
+                    && Messages.decode(message) instanceof FleetMessage.Proposal
                     && hubs.machine(WEST).machine().isUp()) {
                 hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
             }
@@ -289,7 +289,7 @@ class FleetChangesTest {
     @Test
     void aWriteOffThatHoldsIsNotCalledUnchangedBecauseALaterOneIsInDoubt() {
         hubs.world().network().addTap((_, _, message, _) -> {
-            if (Messages.decode(message) instanceof Message.Proposal proposal
+            if (Messages.decode(message) instanceof FleetMessage.Proposal proposal
                     && proposal.next().version() == 3) {
                 hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
             }

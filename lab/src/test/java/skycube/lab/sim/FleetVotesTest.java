@@ -17,7 +17,7 @@ import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Disk;
-import skycube.wire.Message;
+import skycube.wire.FleetMessage;
 import skycube.wire.Messages;
 import skycube.wire.VoteRequest;
 
@@ -34,7 +34,7 @@ class FleetVotesTest {
         Class<?> last = isAccepted ? VoteRequest.Accept.class : VoteRequest.Fence.class;
         hubs.world().network().addTap((from, _, bytes, _) -> {
             if (from.equals("east")
-                    && Messages.decode(bytes) instanceof Message.ToVoter(var request)
+                    && Messages.decode(bytes) instanceof FleetMessage.ToVoter(var request)
                     && last.isInstance(request)) {
                 List.of("s0", "s2", "west")
                         .forEach(other -> hubs.world().network().cut(other, "east"));

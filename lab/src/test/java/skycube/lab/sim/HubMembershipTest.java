@@ -30,8 +30,8 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.Timeline;
 import skycube.wire.Fleet;
+import skycube.wire.FleetMessage;
 import skycube.wire.Layout;
-import skycube.wire.Message;
 import skycube.wire.Messages;
 import skycube.wire.VoteRequest;
 
@@ -200,7 +200,7 @@ class HubMembershipTest {
         runUntil(40);
         motions.lose(VoteRequest.Fence.class);
         hubs.world().network().addTap((_, _, message, _) -> {
-            if (Messages.decode(message) instanceof Message.Proposal
+            if (Messages.decode(message) instanceof FleetMessage.Proposal
                     && hubs.machine(WEST).machine().isUp()) {
                 hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
             }

@@ -26,7 +26,7 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.site.uplink.Uplink;
 import skycube.testing.KnownBug;
-import skycube.wire.Message;
+import skycube.wire.FleetMessage;
 import skycube.wire.VoteReply;
 import skycube.wire.vote.LogMark;
 import skycube.wire.vote.LogTrail;
@@ -138,8 +138,8 @@ class LogWitnessesTest {
         TwoHubs hubs = start(thief, 4);
         var invented = new TreeMap<>(Map.of("s1", new LogTrail(List.of(new LogMark(at(20), 1)))));
         thief.replaceMessages(message -> List.of(
-                message instanceof Message.FromVoter(VoteReply.Witnessed reply)
-                        ? new Message.FromVoter(new VoteReply.Witnessed(reply.id(), false, invented))
+                message instanceof FleetMessage.FromVoter(VoteReply.Witnessed reply)
+                        ? new FleetMessage.FromVoter(new VoteReply.Witnessed(reply.id(), false, invented))
                         : message));
         hubs.runUntil(60);
 

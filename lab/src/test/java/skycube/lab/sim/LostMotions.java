@@ -3,8 +3,10 @@ package skycube.lab.sim;
 import java.util.function.Predicate;
 import skycube.lab.sim.world.Seams;
 import skycube.wire.Endpoint;
+import skycube.wire.FleetMessage;
 import skycube.wire.Message;
 import skycube.wire.Messages;
+import skycube.wire.PeerMessage;
 import skycube.wire.VoteRequest;
 
 /** Keeps some requests for votes from the sites, while all else reaches them. */
@@ -30,8 +32,8 @@ final class LostMotions implements Seams {
 
     private boolean isLost(Message message) {
         return switch (message) {
-            case Message.Relayed relayed -> isLost(relayed.message());
-            case Message.ToVoter toVoter -> isLost.test(toVoter.request());
+            case PeerMessage.Relayed relayed -> isLost(relayed.message());
+            case FleetMessage.ToVoter toVoter -> isLost.test(toVoter.request());
             default -> false;
         };
     }

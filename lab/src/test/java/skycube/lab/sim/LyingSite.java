@@ -9,6 +9,7 @@ import skycube.site.uplink.Uplink;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.FrameCodec;
+import skycube.wire.FrameMessage;
 import skycube.wire.Message;
 import skycube.wire.Messages;
 import skycube.wire.Report;
@@ -31,8 +32,9 @@ final class LyingSite implements Seams {
         messageLie = lie;
     }
 
-    void changeFacts(UnaryOperator<Message.EncodedFrame> lie) {
-        replaceMessages(message -> List.of(message instanceof Message.EncodedFrame facts ? lie.apply(facts) : message));
+    void changeFacts(UnaryOperator<FrameMessage.EncodedFrame> lie) {
+        replaceMessages(
+                message -> List.of(message instanceof FrameMessage.EncodedFrame facts ? lie.apply(facts) : message));
     }
 
     /** It holds for the hubs that start from now on. */

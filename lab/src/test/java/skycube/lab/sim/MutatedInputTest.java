@@ -25,9 +25,10 @@ import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.wire.Endpoint;
+import skycube.wire.FrameMessage;
 import skycube.wire.GuardedEndpoint;
-import skycube.wire.Message;
 import skycube.wire.Messages;
+import skycube.wire.OrderMessage;
 
 /** Changed messages and stored items may make answers wrong, since nothing can prove them false. They must not stop a node. */
 @Execution(CONCURRENT)
@@ -74,7 +75,8 @@ class MutatedInputTest {
             public Endpoint endpoint(Endpoint real) {
                 var hasOrders = new AtomicBoolean();
                 Endpoint told = Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
-                    hasOrders.compareAndSet(false, Messages.decode((byte[]) arguments[1]) instanceof Message.Orders);
+                    hasOrders.compareAndSet(
+                            false, Messages.decode((byte[]) arguments[1]) instanceof OrderMessage.Orders);
                     return deliver.get();
                 });
                 Endpoint failing = Tampering.around(Endpoint.class, told, "poll", (_, poll) -> {
@@ -105,10 +107,10 @@ class MutatedInputTest {
             public Endpoint endpoint(Endpoint real) {
                 return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
                     if (isMutating
-                            && Messages.decode((byte[]) arguments[1]) instanceof Message.EncodedFrame facts
+                            && Messages.decode((byte[]) arguments[1]) instanceof FrameMessage.EncodedFrame facts
                             && facts.frame().length > 0) {
-                        var ahead = new Message.Progress(facts.progress().position(), 0, 0, 1L << 45, 250, 0);
-                        arguments[1] = Messages.encode(Tampering.replace(facts, Message.Progress.class, ahead));
+                        var ahead = new FrameMessage.Progress(facts.progress().position(), 0, 0, 1L << 45, 250, 0);
+                        arguments[1] = Messages.encode(Tampering.replace(facts, FrameMessage.Progress.class, ahead));
                         isMutating = false;
                     }
                     return deliver.get();

@@ -20,7 +20,9 @@ import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.sql.Row;
+import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
+import skycube.wire.FlowMessage;
 import skycube.wire.Layout;
 import skycube.wire.Message;
 import skycube.wire.Messages;
@@ -174,7 +176,7 @@ class RegionChangesTest {
         List<String> others = List.of("west", "s0", "s1", "s2");
         var isProposed = new AtomicBoolean();
         hubs.world().network().addTap((_, _, message, _) -> {
-            if (Messages.decode(message) instanceof Message.Proposal && !isProposed.getAndSet(true)) {
+            if (Messages.decode(message) instanceof FleetMessage.Proposal && !isProposed.getAndSet(true)) {
                 others.forEach(other -> hubs.world().network().cut(other, "east"));
             }
         });
@@ -208,9 +210,11 @@ class RegionChangesTest {
         var hasWholeCatalog = new AtomicBoolean(true);
         hubs.world().network().addTap((from, to, bytes, _) -> {
             Message message = Messages.decode(bytes);
-            if (message instanceof Message.Proposal && !isProposed.getAndSet(true)) {
+            if (message instanceof FleetMessage.Proposal && !isProposed.getAndSet(true)) {
                 hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
-            } else if (message instanceof Message.FlowControl flowControl && from.equals("east") && to.equals("s1")) {
+            } else if (message instanceof FlowMessage.FlowControl flowControl
+                    && from.equals("east")
+                    && to.equals("s1")) {
                 hasWholeCatalog.set(flowControl.knowsAllQueries());
             }
         });
@@ -231,7 +235,7 @@ class RegionChangesTest {
         put("by-region", "SELECT region, count(*) AS n FROM requests GROUP BY region", OptionalLong.empty());
         var from = new AtomicLong();
         hubs.world().network().addTap((_, _, message, _) -> {
-            if (Messages.decode(message) instanceof Message.Proposal proposal && from.get() == 0) {
+            if (Messages.decode(message) instanceof FleetMessage.Proposal proposal && from.get() == 0) {
                 from.set(proposal.next()
                         .site("s1")
                         .orElseThrow()

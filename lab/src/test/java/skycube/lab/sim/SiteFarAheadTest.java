@@ -17,7 +17,7 @@ import skycube.hub.model.Follower;
 import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Seams;
 import skycube.wire.Endpoint;
-import skycube.wire.Message;
+import skycube.wire.FrameMessage;
 import skycube.wire.Messages;
 
 /** The cluster's only site dates every frame three years ahead. */
@@ -34,17 +34,18 @@ class SiteFarAheadTest {
                 @Override
                 public Endpoint endpoint(Endpoint real) {
                     return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
-                        if (Messages.decode((byte[]) arguments[1]) instanceof Message.EncodedFrame facts
+                        if (Messages.decode((byte[]) arguments[1]) instanceof FrameMessage.EncodedFrame facts
                                 && aheadMillis > 0) {
-                            Message.Progress was = facts.progress();
-                            var ahead = new Message.Progress(
+                            FrameMessage.Progress was = facts.progress();
+                            var ahead = new FrameMessage.Progress(
                                     was.position(),
                                     0,
                                     was.sealedBefore() + aheadMillis,
                                     now().wall() + aheadMillis,
                                     250,
                                     0);
-                            arguments[1] = Messages.encode(Tampering.replace(facts, Message.Progress.class, ahead));
+                            arguments[1] =
+                                    Messages.encode(Tampering.replace(facts, FrameMessage.Progress.class, ahead));
                         }
                         return deliver.get();
                     });

@@ -23,8 +23,11 @@ import skycube.lab.sim.world.Timeline;
 import skycube.site.Cube;
 import skycube.site.uplink.Uplink;
 import skycube.wire.Endpoint;
+import skycube.wire.FrameMessage;
 import skycube.wire.Message;
 import skycube.wire.Messages;
+import skycube.wire.OrderMessage;
+import skycube.wire.PeerMessage;
 
 /** Whatever delays the batches of s0, an answer at west has all that are 15 s old, or names that site as missing. */
 @Execution(CONCURRENT)
@@ -183,7 +186,7 @@ class StaleAnswersTest implements Seams {
     @Override
     public Endpoint endpoint(Endpoint real) {
         return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
-            if (areFramesSlow && Messages.decode((byte[]) arguments[1]) instanceof Message.EncodedFrame) {
+            if (areFramesSlow && Messages.decode((byte[]) arguments[1]) instanceof FrameMessage.EncodedFrame) {
                 Now now = (Now) arguments[2];
                 arguments[2] = new Now(now.elapsed() + SLOW_MILLIS, now.wall() + SLOW_MILLIS);
                 timeline.after(SLOW_MILLIS, deliver::get);
@@ -197,7 +200,8 @@ class StaleAnswersTest implements Seams {
     }
 
     private static boolean isOrders(Message message) {
-        return (message instanceof Message.Relayed relayed ? relayed.message() : message) instanceof Message.Orders;
+        return (message instanceof PeerMessage.Relayed relayed ? relayed.message() : message)
+                instanceof OrderMessage.Orders;
     }
 
     private static Cube.Cut withoutIncrements(Cube.Cut cut) {

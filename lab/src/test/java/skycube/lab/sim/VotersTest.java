@@ -21,10 +21,12 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Seams;
 import skycube.wire.Fleet;
+import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
 import skycube.wire.Message;
 import skycube.wire.Messages;
 import skycube.wire.Motion;
+import skycube.wire.PeerMessage;
 import skycube.wire.VoteReply.Verdict;
 import skycube.wire.VoteReply.Vote;
 import skycube.wire.vote.Ballot;
@@ -50,7 +52,8 @@ class VotersTest {
         hubs.runUntil(40);
         var relayed = new AtomicLong();
         hubs.world().network().addTap((_, to, bytes, _) -> {
-            if (to.equals("west") && Messages.decode(bytes) instanceof Message.Relayed(var _, Message.FromVoter _)) {
+            if (to.equals("west")
+                    && Messages.decode(bytes) instanceof PeerMessage.Relayed(var _, FleetMessage.FromVoter _)) {
                 relayed.incrementAndGet();
             }
         });
@@ -164,7 +167,9 @@ class VotersTest {
 
     private static void changeVotes(LyingSite thief, UnaryOperator<Vote> lie) {
         thief.replaceMessages(message -> List.of(
-                message instanceof Message.FromVoter(Vote vote) ? new Message.FromVoter(lie.apply(vote)) : message));
+                message instanceof FleetMessage.FromVoter(Vote vote)
+                        ? new FleetMessage.FromVoter(lie.apply(vote))
+                        : message));
     }
 
     /** Both ways and with both hubs, in one minute of a query with windows of 5 s. */
@@ -185,8 +190,8 @@ class VotersTest {
     }
 
     private static boolean isAboutVote(Message message) {
-        return message instanceof Message.Relayed(var _, Message inner)
+        return message instanceof PeerMessage.Relayed(var _, Message inner)
                 ? isAboutVote(inner)
-                : message instanceof Message.ToVoter || message instanceof Message.FromVoter;
+                : message instanceof FleetMessage.ToVoter || message instanceof FleetMessage.FromVoter;
     }
 }

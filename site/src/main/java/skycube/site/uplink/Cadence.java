@@ -3,7 +3,7 @@ package skycube.site.uplink;
 import java.util.HashMap;
 import java.util.Map;
 import skycube.cube.Now;
-import skycube.wire.Message.Steer;
+import skycube.wire.OrderMessage.Steer;
 
 /** When a view's next report is due. Reporting less often is the first thing that a pressed view gives up. */
 final class Cadence {

@@ -20,7 +20,7 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.ExactValues;
 import skycube.site.Cube;
-import skycube.wire.Message.Steer;
+import skycube.wire.OrderMessage.Steer;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
@@ -95,7 +95,7 @@ final class Channel {
     /** About what its open windows that have just loaded would cost. In a new chain that may be a whole flood. */
     long openingBytes() {
         long cells = 0;
-        for (Outbox outbox : windows.all()) {
+        for (Outbox outbox : windows.outboxes().all()) {
             cells += outbox.isSealed() ? 0 : outbox.openingCells();
         }
         return topUpPrice.bytesOf(cells);
@@ -105,7 +105,7 @@ final class Channel {
         windows.demand(demands);
         cadence.refreshEvery(
                 demands.stream().mapToLong(Demand::refreshMillis).min().orElseThrow());
-        if (windows.lacksSeries(sealedBefore)) {
+        if (windows.follower().lacksSeries(sealedBefore)) {
             cadence.hurry();
         }
     }
@@ -120,27 +120,27 @@ final class Channel {
     }
 
     boolean isDue(Now now) {
-        return windows.hasDemands() && cadence.isDue(now);
+        return windows.follower().hasDemands() && cadence.isDue(now);
     }
 
     /** Whether it must be in the present round of refreshes, if the next may come so much later. */
     boolean isDueWithin(long millis, Now now) {
-        return windows.hasDemands() && (cadence.isDue(now) || !cadence.canWait(millis, now));
+        return windows.follower().hasDemands() && (cadence.isDue(now) || !cadence.canWait(millis, now));
     }
 
     /** About what its open windows will hold after the next refresh. */
     long openBytes() {
-        return bytesAfterRefresh(windows.open()).sum();
+        return bytesAfterRefresh(windows.outboxes().open()).sum();
     }
 
     /** The part of that which they hold only because they overlap. */
     long overlapBytes() {
-        return bytesAfterRefresh(windows.overlapping()).sum();
+        return bytesAfterRefresh(windows.outboxes().overlapping()).sum();
     }
 
     /** The part of {@link #openBytes} in windows that are open only because the seal is held. */
     long heldBytes() {
-        return bytesAfterRefresh(windows.held()).sum();
+        return bytesAfterRefresh(windows.outboxes().held()).sum();
     }
 
     boolean isInCut() {
@@ -154,7 +154,7 @@ final class Channel {
                     pending.computeIfAbsent(slice, _ -> new ArrayList<>()).add(increment));
         } else if (increments == null && continuous) {
             pending.clear();
-            windows.unfollow();
+            windows.follower().unfollow();
             cadence.hurry();
         }
         continuous = increments != null;
@@ -163,7 +163,7 @@ final class Channel {
     void poll(Windows.Room room, Consumer<Span> onGone, Now now) {
         if (windows.poll(room, onGone, now)) {
             hasNewSeries = true;
-            if (windows.hasPartialSeries()) {
+            if (windows.follower().hasPartialSeries()) {
                 cadence.hurry();
             }
         }
@@ -180,29 +180,31 @@ final class Channel {
     }
 
     long backlogBytes(Outbox outbox) {
-        return outbox.backlog() > 0 && windows.isReportable(outbox) ? 1 + topUpPrice.bytesOf(outbox.backlog()) : 0;
+        return outbox.backlog() > 0 && windows.follower().isReportable(outbox)
+                ? 1 + topUpPrice.bytesOf(outbox.backlog())
+                : 0;
     }
 
     void refresh(Cube.Cut cut, long cutAt, long maxBytes, Draft draft, Now now) {
         WorkTimer timer = draft.timer();
         long millisBefore = timer.frameMillis();
-        cadence.onReport(windows.open().anyMatch(Outbox::isPressed), cutAt, now);
+        cadence.onReport(windows.outboxes().open().anyMatch(Outbox::isPressed), cutAt, now);
         if (view.listsRecords()) {
             if (!listings.takeTurn(windows, cut.sealedBefore(), now)) {
                 return;
             }
-            windows.unfollow();
+            windows.follower().unfollow();
         }
-        windows.unfollowIfSealHasLeapt(cut.sealedBefore());
+        windows.follower().unfollowIfSealHasLeapt(cut.sealedBefore());
         int maxCells = refreshPrice.cellsWithin(maxBytes);
         List<Block> blocks = handOutIncrements(maxCells, () -> timer.hasMergeTime(millisBefore));
         position = cut.position();
-        windows.follow(cut.sealedBefore(), now);
-        windows.seal(cut.sealedBefore());
+        windows.follower().follow(cut.sealedBefore(), now);
+        windows.follower().seal(cut.sealedBefore());
         long bytes = report(blocks, List.of(), maxCells, timer::hasRoundTime, refreshPrice, draft, now);
         cadence.onWork(timer.frameMillis() - millisBefore);
         wantedBytes = bytes
-                + windows.all().stream()
+                + windows.outboxes().all().stream()
                         .filter(outbox -> !outbox.isSealed())
                         .mapToLong(this::backlogBytes)
                         .sum();
@@ -222,8 +224,8 @@ final class Channel {
     /** A present window that withholds something is taken to withhold what is pending as well. */
     private LongStream bytesAfterRefresh(Stream<Outbox> outboxes) {
         long pendingBytes = pendingIncrements().mapToLong(Partial::memoryBytes).sum();
-        return outboxes.mapToLong(outbox ->
-                outbox.memoryBytes() + (outbox.withheldGroups() > 0 && !windows.isHeld(outbox) ? pendingBytes : 0));
+        return outboxes.mapToLong(outbox -> outbox.memoryBytes()
+                + (outbox.withheldGroups() > 0 && !windows.outboxes().isHeld(outbox) ? pendingBytes : 0));
     }
 
     private long report(
@@ -235,11 +237,11 @@ final class Channel {
             Draft draft,
             Now now) {
         // A report speaks for every window of its series, so it cannot leave out one that has changed.
-        List<Series> series = windows.readySeries();
-        List<Outbox> named = windows.all().stream()
+        List<Series> series = windows.follower().readySeries();
+        List<Outbox> named = windows.outboxes().all().stream()
                 .filter(outbox -> chosen.contains(outbox)
                         || (outbox.isChanged() && series.stream().anyMatch(one -> one.has(outbox.window()))))
-                .filter(windows::isReportable)
+                .filter(windows.follower()::isReportable)
                 .toList();
         hasNewSeries = false;
         if (series.isEmpty() && named.isEmpty() && !hasReportedSeries) {
@@ -275,8 +277,8 @@ final class Channel {
             List<IndexedPartial> indexed = increments.stream()
                     .map(one -> new IndexedPartial(one, shape))
                     .toList();
-            for (Outbox outbox : windows.containing(slice)) {
-                if (fits && windows.isReportable(outbox) && outbox.passesOn(groups)) {
+            for (Outbox outbox : windows.follower().containing(slice)) {
+                if (fits && windows.follower().isReportable(outbox) && outbox.passesOn(groups)) {
                     passing.add(outbox);
                 } else {
                     indexed.forEach(increment -> outbox.add(increment, hasTime));
@@ -299,7 +301,11 @@ final class Channel {
                 .mapToLong(keys -> keys.keyBytes() - (long) LONG_KEY_BYTES * keys.size())
                 .sum();
         return excessBytes > 0
-                && excessBytes * windows.containing(pending.lastKey()).size() > MAX_SHARED_EXCESS_BYTES;
+                && excessBytes
+                                * windows.follower()
+                                        .containing(pending.lastKey())
+                                        .size()
+                        > MAX_SHARED_EXCESS_BYTES;
     }
 
     private Block share(List<Partial> increments, List<Outbox> outboxes) {

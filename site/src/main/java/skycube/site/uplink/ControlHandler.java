@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import skycube.cube.Now;
 import skycube.site.ControlLog;
 import skycube.wire.Catalog;
+import skycube.wire.FleetMessage;
 import skycube.wire.Message;
 import skycube.wire.Session;
 import skycube.wire.SignedEntry;
@@ -56,7 +57,7 @@ final class ControlHandler {
                 return now.since(vote.since) > VOTE_LIFE_MILLIS;
             }
             if (!vote.reply.isCompletedExceptionally()) {
-                vote.replyTo.accept(new Message.FromVoter(vote.reply.join()), now);
+                vote.replyTo.accept(new FleetMessage.FromVoter(vote.reply.join()), now);
             }
             return true;
         });

@@ -8,11 +8,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.wire.Chain;
+import skycube.wire.FrameMessage.Ack;
+import skycube.wire.FrameMessage.EncodedFrame;
+import skycube.wire.FrameMessage.Origin;
+import skycube.wire.FrameMessage.Role;
 import skycube.wire.LinkControl;
-import skycube.wire.Message.Ack;
-import skycube.wire.Message.EncodedFrame;
-import skycube.wire.Message.Origin;
-import skycube.wire.Message.Role;
 import skycube.wire.Session;
 
 /**

@@ -17,13 +17,13 @@ import skycube.cube.Schema;
 import skycube.cube.View;
 import skycube.cube.aggregate.ExactValues;
 import skycube.site.Cube;
+import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.FrameCodec;
-import skycube.wire.Message.Ask;
-import skycube.wire.Message.FlowControl;
-import skycube.wire.Message.Gone;
-import skycube.wire.Message.Orders;
-import skycube.wire.Message.Progress;
-import skycube.wire.Message.Steer;
+import skycube.wire.FrameMessage.Progress;
+import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Gone;
+import skycube.wire.OrderMessage.Orders;
+import skycube.wire.OrderMessage.Steer;
 import skycube.wire.PositionTimes;
 
 /**
@@ -156,7 +156,7 @@ final class FrameScheduler {
     /** The windows that end first go first, since their final answers wait for it. */
     private void mergeDeferred(Now now) {
         List<Outbox> behind = channels.values().stream()
-                .flatMap(channel -> channel.windows().all().stream())
+                .flatMap(channel -> channel.windows().outboxes().all().stream())
                 .filter(Outbox::hasDeferred)
                 .sorted(Comparator.comparingLong(outbox -> outbox.window().end()))
                 .toList();
@@ -174,7 +174,10 @@ final class FrameScheduler {
         outlooks.stream().mapToLong(FlowControl::pace).min().ifPresent(granted -> pace.set(granted, now));
         outlooks.stream().mapToLong(FlowControl::openPace).min().ifPresent(granted -> openPace.set(granted, now));
         for (FlowControl flowControl : outlooks) {
-            flowControl.full().forEach(full -> withView(full.view(), windows -> windows.onFull(full.window())));
+            flowControl
+                    .full()
+                    .forEach(full ->
+                            withView(full.view(), windows -> windows.outboxes().onFull(full.window())));
         }
     }
 
@@ -328,7 +331,7 @@ final class FrameScheduler {
     private List<Errand> errands() {
         var errands = new ArrayList<Errand>();
         for (Channel channel : channels.values()) {
-            for (Outbox outbox : channel.windows().all()) {
+            for (Outbox outbox : channel.windows().outboxes().all()) {
                 long bytes = channel.backlogBytes(outbox);
                 if (bytes > 0) {
                     errands.add(new Errand(channel, outbox, bytes, channel.urgentBytes(outbox)));

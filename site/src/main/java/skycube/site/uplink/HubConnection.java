@@ -12,11 +12,11 @@ import skycube.cube.Now;
 import skycube.wire.Catalog;
 import skycube.wire.Chain;
 import skycube.wire.Connection;
+import skycube.wire.FlowMessage.FlowControl;
+import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.LinkControl;
 import skycube.wire.LogThrottle;
 import skycube.wire.Message;
-import skycube.wire.Message.EncodedFrame;
-import skycube.wire.Message.FlowControl;
 import skycube.wire.Session;
 
 /** The site's connection to one hub, and the frames that are on it. */

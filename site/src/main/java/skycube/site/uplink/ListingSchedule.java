@@ -21,11 +21,12 @@ final class ListingSchedule {
 
     /** Whether to start the open windows over now. If so, it notes that they are. */
     boolean takeTurn(Windows windows, long sealedBefore, Now now) {
-        boolean isBusy = windows.isLoading() || windows.open().anyMatch(outbox -> outbox.backlog() > 0);
-        boolean isWanted = windows.lacksSeries(sealedBefore) || now.since(readAt) >= RENEWAL_MILLIS;
+        boolean isBusy =
+                windows.outboxes().isLoading() || windows.outboxes().open().anyMatch(outbox -> outbox.backlog() > 0);
+        boolean isWanted = windows.follower().lacksSeries(sealedBefore) || now.since(readAt) >= RENEWAL_MILLIS;
         if (isBusy
                 || !isWanted
-                || windows.firstUnsealed(sealedBefore).anyMatch(window -> isAboutToBeSealed(window, now))) {
+                || windows.follower().firstUnsealed(sealedBefore).anyMatch(window -> isAboutToBeSealed(window, now))) {
             return false;
         }
         readAt = now.elapsed();

@@ -46,7 +46,9 @@ final class LoadAdmission {
     /** Call it before each round of {@link #roomOf}. */
     void tidy(Collection<Channel> channels, Now now) {
         if (now.since(tidiedAt) < TIDY_MILLIS
-                && viewsOf(channels).noneMatch(view -> view.hasWaitingAsks() || view.isLoading())) {
+                && viewsOf(channels)
+                        .noneMatch(
+                                view -> view.hasWaitingAsks() || view.outboxes().isLoading())) {
             return;
         }
         tidiedAt = now.elapsed();
@@ -68,11 +70,12 @@ final class LoadAdmission {
         if (!isDiskShort) {
             return mayHoldAnother(view) ? Room.FOR_ANY : Room.FOR_UNCOVERED;
         }
-        if (view == turn || (!view.hasLargeWindows() && !view.isLoading() && mayHoldAnother(view))) {
+        if (view == turn
+                || (!view.outboxes().hasLargeWindows() && !view.outboxes().isLoading() && mayHoldAnother(view))) {
             return Room.FOR_ANY;
         }
         // No query demands exact values, and no open answer rests on them, so bounds on those are of no use.
-        return view.hasDemands() ? Room.FOR_BOUNDS : Room.FOR_NONE;
+        return view.follower().hasDemands() ? Room.FOR_BOUNDS : Room.FOR_NONE;
     }
 
     private void forgetIdle(List<Windows> views, Now now) {
@@ -89,13 +92,15 @@ final class LoadAdmission {
 
     /** Of the views that wait to load a large window, the one that did so longest ago. Null while one is loading. */
     private @Nullable Windows nextInTurn(List<Windows> views) {
-        List<Windows> large = views.stream().filter(Windows::hasLargeWindows).toList();
-        if (large.stream().anyMatch(Windows::isLoadingWhole)) {
+        List<Windows> large = views.stream()
+                .filter(windows -> windows.outboxes().hasLargeWindows())
+                .toList();
+        if (large.stream().anyMatch(windows -> windows.outboxes().isLoadingWhole())) {
             return null;
         }
         return large.stream()
-                .filter(view -> view.hasWaitingAsks() && !view.isLoading() && mayHoldAnother(view))
-                .min(Comparator.comparingLong(Windows::loadedWholeAt))
+                .filter(view -> view.hasWaitingAsks() && !view.outboxes().isLoading() && mayHoldAnother(view))
+                .min(Comparator.comparingLong(windows -> windows.outboxes().loadedWholeAt()))
                 .orElse(null);
     }
 
@@ -109,7 +114,7 @@ final class LoadAdmission {
 
     private static long sealedBytes(Windows view) {
         long bytes = 0;
-        for (Outbox outbox : view.all()) {
+        for (Outbox outbox : view.outboxes().all()) {
             bytes += outbox.isSealed() ? outbox.memoryBytes() : 0;
         }
         return bytes;

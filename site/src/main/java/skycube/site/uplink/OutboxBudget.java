@@ -31,7 +31,7 @@ public final class OutboxBudget {
     /** Whether the outboxes hold so little that another large window can be loaded beside them, however short the disk is. */
     boolean hasSpareRoom(Collection<Channel> channels) {
         return channels.stream()
-                        .flatMap(channel -> channel.windows().all().stream())
+                        .flatMap(channel -> channel.windows().outboxes().all().stream())
                         .mapToLong(Outbox::memoryBytes)
                         .sum()
                 <= roomBytes() / 2;
@@ -41,11 +41,11 @@ public final class OutboxBudget {
         long room = roomBytes();
         long overlapRoom = Math.min(heapBytes, room / 2);
         boolean isDiskShort = isDiskShort();
-        channels.forEach(channel -> channel.windows().limitLoads(isDiskShort, overlapRoom));
-        shed(channels, Channel::heldBytes, overlapRoom, windows -> windows.summarize(windows.held()));
-        shed(channels, Channel::overlapBytes, overlapRoom, windows -> windows.summarize(windows.overlapping()));
-        shed(channels, channel -> channel.windows().queuedBytes(), room / 2, Windows::forgetQueued);
-        shed(channels, Channel::openBytes, room, windows -> windows.summarize(windows.open()));
+        channels.forEach(channel -> channel.windows().outboxes().limitLoads(isDiskShort, overlapRoom));
+        shed(channels, Channel::heldBytes, overlapRoom, outboxes -> outboxes.summarize(outboxes.held()));
+        shed(channels, Channel::overlapBytes, overlapRoom, outboxes -> outboxes.summarize(outboxes.overlapping()));
+        shed(channels, channel -> channel.windows().outboxes().queuedBytes(), room / 2, Outboxes::forgetQueued);
+        shed(channels, Channel::openBytes, room, outboxes -> outboxes.summarize(outboxes.open()));
     }
 
     /** A table that doubles takes three times its size for a moment. */
@@ -54,7 +54,7 @@ public final class OutboxBudget {
     }
 
     private static void shed(
-            Collection<Channel> channels, ToLongFunction<Channel> bytesOf, long limit, Consumer<Windows> giveUp) {
+            Collection<Channel> channels, ToLongFunction<Channel> bytesOf, long limit, Consumer<Outboxes> giveUp) {
         long excess = channels.stream().mapToLong(bytesOf).sum() - limit;
         if (excess <= 0) {
             return;
@@ -64,7 +64,7 @@ public final class OutboxBudget {
                 .toList()) {
             if (excess > 0) {
                 excess -= bytesOf.applyAsLong(channel);
-                giveUp.accept(channel.windows());
+                giveUp.accept(channel.windows().outboxes());
             }
         }
     }

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import skycube.cube.Demand;
 import skycube.cube.Name;
-import skycube.wire.Message.Steer;
+import skycube.wire.OrderMessage.Steer;
 import skycube.wire.SendThreshold;
 
 /** What is wanted of one view's windows of one length: first by the queries' demands, then as the hub steers. */

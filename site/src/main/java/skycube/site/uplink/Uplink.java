@@ -23,25 +23,29 @@ import skycube.site.Cube;
 import skycube.site.RecordsBehindException;
 import skycube.site.log.state.CopyCheck;
 import skycube.wire.Catalog;
+import skycube.wire.CatalogMessage;
 import skycube.wire.Chain;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
+import skycube.wire.FleetMessage;
+import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.FrameCodec;
+import skycube.wire.FrameMessage;
+import skycube.wire.FrameMessage.Ack;
+import skycube.wire.FrameMessage.Lost;
+import skycube.wire.FrameMessage.Origin;
 import skycube.wire.Layout;
 import skycube.wire.LinkControl;
 import skycube.wire.LogHistory;
 import skycube.wire.LogThrottle;
 import skycube.wire.Message;
-import skycube.wire.Message.Ack;
-import skycube.wire.Message.FlowControl;
-import skycube.wire.Message.Lost;
-import skycube.wire.Message.Orders;
-import skycube.wire.Message.Origin;
-import skycube.wire.Message.Relayed;
 import skycube.wire.Messages;
+import skycube.wire.OrderMessage.Orders;
+import skycube.wire.PeerMessage.Relayed;
 import skycube.wire.SchemaFormat;
 import skycube.wire.Session;
+import skycube.wire.SessionMessage;
 
 /** A site's side of the wide-area protocol. It runs on every node, and speaks only while that node leads. */
 public final class Uplink implements Endpoint {
@@ -171,7 +175,7 @@ public final class Uplink implements Endpoint {
             Session session = line.dialing().sessionOn(from);
             try {
                 Message message = session == null ? null : Messages.decode(bytes);
-                if (message instanceof Message.Definitions(var entries, var _)) {
+                if (message instanceof CatalogMessage.Definitions(var entries, var _)) {
                     entries.forEach(signed -> noteSchema(signed.entry()));
                 }
                 if (session != null && message != null && !session.handle(message)) {
@@ -358,11 +362,12 @@ public final class Uplink implements Endpoint {
                 needs = HubNeeds.of(
                         lines.stream().filter(each -> each.isIn(catalog)).toList(), catalog);
             }
-            case Message.Unproved(var digests) -> control.onUnproved(digests);
-            case Message.ToVoter(var request) -> control.onRequest(request, line::sendVote, now);
-            case Message.LogWentBack(long lostSeal) -> copyCheck = copyCheck.with(CopyCheck.failed(history, lostSeal));
-            case Message.Refused(String reason) -> line.onRefused(reason, now);
-            case Relayed(String site, Message.ToVoter(var request)) ->
+            case CatalogMessage.Unproved(var digests) -> control.onUnproved(digests);
+            case FleetMessage.ToVoter(var request) -> control.onRequest(request, line::sendVote, now);
+            case FrameMessage.LogWentBack(long lostSeal) ->
+                copyCheck = copyCheck.with(CopyCheck.failed(history, lostSeal));
+            case SessionMessage.Refused(String reason) -> line.onRefused(reason, now);
+            case Relayed(String site, FleetMessage.ToVoter(var request)) ->
                 control.onRequest(request, (vote, later) -> line.sendVote(new Relayed(site, vote), later), now);
             case Relayed(var _, Message.ToSite inner) ->
                 lines.stream().filter(other -> other != line).forEach(other -> onReply(other, inner, now));
@@ -390,7 +395,8 @@ public final class Uplink implements Endpoint {
                 hub.abandon(chain);
                 inChain(chain).ifPresent(current -> current.delivery().onLost());
             }
-            case Message.ToVoter _ -> throw new IllegalArgumentException("a request for a vote is not about a chain");
+            case FleetMessage.ToVoter _ ->
+                throw new IllegalArgumentException("a request for a vote is not about a chain");
             case Orders orders ->
                 inChain(orders.chain()).ifPresent(current -> {
                     chainHasOrders = true;
@@ -470,7 +476,7 @@ public final class Uplink implements Endpoint {
                     // A deposed leader's cube may have moved on into the next epoch. The next poll ends the chain.
                     .filter(_ -> parts.history().get() == history)
                     .ifPresent(built -> {
-                        Message.Progress marked =
+                        FrameMessage.Progress marked =
                                 built.progress().with(parts.catalog().newestMark());
                         delivery.add(new FrameScheduler.Built(built.frame(), marked), now);
                         framesSent++;

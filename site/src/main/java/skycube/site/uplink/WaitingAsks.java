@@ -9,7 +9,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import skycube.cube.Span;
-import skycube.wire.Message.Ask;
+import skycube.wire.OrderMessage.Ask;
 
 /** The hubs' asks about one view's past windows that have yet to be loaded. */
 final class WaitingAsks {

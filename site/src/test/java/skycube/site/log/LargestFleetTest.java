@@ -14,11 +14,11 @@ import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.store.Checkpoint;
+import skycube.wire.CatalogMessage;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.Layout;
 import skycube.wire.LogHistory;
-import skycube.wire.Message;
 import skycube.wire.Messages;
 import skycube.wire.SettingHistory;
 import skycube.wire.SignedEntry;
@@ -42,7 +42,7 @@ class LargestFleetTest {
 
     @Test
     void itFitsInAMessage() {
-        var message = new Message.Definitions(SignedEntry.unsigned(List.of(fleet)), true);
+        var message = new CatalogMessage.Definitions(SignedEntry.unsigned(List.of(fleet)), true);
         byte[] bytes = Messages.encode(message);
 
         assertThat(fleet.regionChanges()).isEqualTo(Fleet.MAX_REGION_CHANGES);

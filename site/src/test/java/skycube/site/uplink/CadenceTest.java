@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
-import skycube.wire.Message.Steer;
+import skycube.wire.OrderMessage.Steer;
 
 final class CadenceTest {
     private static final long MINUTE = 60_000;

@@ -20,7 +20,7 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.Cube;
 import skycube.wire.FrameCodec;
-import skycube.wire.Message.Ask;
+import skycube.wire.OrderMessage.Ask;
 import skycube.wire.SendThreshold;
 
 final class ChannelTest {
@@ -73,8 +73,9 @@ final class ChannelTest {
             channel.refresh(new Cube.Cut(1, sealedBefore, Map.of()), 0, BYTES_PER_SECOND, draft, NOW);
         }
 
-        assertThat(channel.windows().all()).isEmpty();
-        assertThat(channel.windows().lacksSeries(Duration.ofDays(3).toMillis())).isFalse();
+        assertThat(channel.windows().outboxes().all()).isEmpty();
+        assertThat(channel.windows().follower().lacksSeries(Duration.ofDays(3).toMillis()))
+                .isFalse();
     }
 
     @Test
@@ -92,7 +93,11 @@ final class ChannelTest {
             channel.poll(Windows.Room.FOR_ANY, _ -> {}, now);
         }
 
-        assertThat(channel.windows().open().mapToLong(Outbox::withheldGroups).sum())
+        assertThat(channel.windows()
+                        .outboxes()
+                        .open()
+                        .mapToLong(Outbox::withheldGroups)
+                        .sum())
                 .isGreaterThan(200_000);
     }
 
@@ -102,7 +107,7 @@ final class ChannelTest {
         channel.windows().onAsk(ask, 0, SECOND.end(), NOW);
         channel.poll(Windows.Room.FOR_ANY, _ -> {}, NOW); // Begins to load it.
         channel.poll(Windows.Room.FOR_ANY, _ -> {}, NOW);
-        return List.copyOf(channel.windows().all()).getLast();
+        return List.copyOf(channel.windows().outboxes().all()).getLast();
     }
 
     /** Tops the window up in frames that are meant to take half a second. */

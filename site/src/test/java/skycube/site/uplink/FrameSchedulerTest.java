@@ -25,12 +25,12 @@ import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.wire.Chain;
+import skycube.wire.FlowMessage.FlowControl;
+import skycube.wire.FlowMessage.Full;
 import skycube.wire.FrameCodec;
-import skycube.wire.Message.Ask;
-import skycube.wire.Message.FlowControl;
-import skycube.wire.Message.Full;
-import skycube.wire.Message.Orders;
-import skycube.wire.Message.Steer;
+import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Orders;
+import skycube.wire.OrderMessage.Steer;
 import skycube.wire.Report;
 import skycube.wire.SendThreshold;
 

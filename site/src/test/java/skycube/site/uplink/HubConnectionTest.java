@@ -10,16 +10,20 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
+import skycube.wire.CatalogMessage;
 import skycube.wire.Chain;
 import skycube.wire.Connection;
+import skycube.wire.FlowMessage;
+import skycube.wire.FrameMessage;
 import skycube.wire.LinkBudget;
 import skycube.wire.LogHistory;
 import skycube.wire.Message;
 import skycube.wire.Session;
+import skycube.wire.SessionMessage;
 
 final class HubConnectionTest implements Connection {
-    private static final Message.Origin ORIGIN =
-            new Message.Origin(0, LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)), 0);
+    private static final FrameMessage.Origin ORIGIN =
+            new FrameMessage.Origin(0, LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)), 0);
     private static final Chain CHAIN = new Chain(1, 0);
 
     private final LinkBudget budget = new LinkBudget();
@@ -32,7 +36,7 @@ final class HubConnectionTest implements Connection {
     @BeforeEach
     void greet() {
         turn(0);
-        requireNonNull(line.dialing().sessionOn(this)).handle(new Message.Hello("east", 0, 0, 0, false));
+        requireNonNull(line.dialing().sessionOn(this)).handle(new SessionMessage.Hello("east", 0, 0, 0, false));
         turn(0);
     }
 
@@ -84,11 +88,11 @@ final class HubConnectionTest implements Connection {
             turn(50);
             turn(50);
             line.send(
-                    new Message.EncodedFrame(
+                    new FrameMessage.EncodedFrame(
                             CHAIN,
                             number + 1,
-                            Message.Role.LEAD,
-                            new Message.Progress(0, 0, 0, 0, 0, 0),
+                            FrameMessage.Role.LEAD,
+                            new FrameMessage.Progress(0, 0, 0, 0, 0, 0),
                             Optional.of(ORIGIN),
                             new byte[10]),
                     now());
@@ -142,11 +146,11 @@ final class HubConnectionTest implements Connection {
     @Test
     void onlyAReplyAfterASealShowsThatTheSiteHasTheCatalogOfThatTime() {
         Session session = requireNonNull(line.session());
-        line.onOutlook(session, new Message.FlowControl(true, 0, true, 1, 1, List.of()));
+        line.onOutlook(session, new FlowMessage.FlowControl(true, 0, true, 1, 1, List.of()));
 
-        session.handle(new Message.Pulse());
+        session.handle(new SessionMessage.Pulse());
         assertThat(line.confirmCatalog(5_000, now())).isZero();
-        session.handle(new Message.ChangesSent(5_000));
+        session.handle(new CatalogMessage.ChangesSent(5_000));
         assertThat(line.confirmCatalog(10_000, now())).isEqualTo(5_000);
     }
 
@@ -165,7 +169,7 @@ final class HubConnectionTest implements Connection {
         turn(millis);
         var other = new HubConnection("fra", "west", _ -> this, new TreeMap<>(), budget);
         other.poll(1, Catalog.EMPTY, false, now());
-        requireNonNull(other.dialing().sessionOn(this)).handle(new Message.Hello("west", 0, 0, 0, false));
+        requireNonNull(other.dialing().sessionOn(this)).handle(new SessionMessage.Hello("west", 0, 0, 0, false));
         other.poll(1, Catalog.EMPTY, false, now());
         return other;
     }
@@ -185,11 +189,11 @@ final class HubConnectionTest implements Connection {
     }
 
     private static Message frame(int number) {
-        return new Message.EncodedFrame(
+        return new FrameMessage.EncodedFrame(
                 CHAIN,
                 number,
-                Message.Role.LEAD,
-                new Message.Progress(0, 0, 0, 0, 0, 0),
+                FrameMessage.Role.LEAD,
+                new FrameMessage.Progress(0, 0, 0, 0, 0, 0),
                 Optional.of(ORIGIN),
                 new byte[100_000]);
     }

@@ -16,7 +16,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.Spill;
 import skycube.cube.View;
-import skycube.wire.Message.Ask;
+import skycube.wire.OrderMessage.Ask;
 
 /** Three views each owe a window, and the heap has room to load only one of those at a time. */
 class LoadAdmissionTest {
@@ -50,8 +50,8 @@ class LoadAdmissionTest {
         }
 
         assertThat(channels)
-                .noneMatch(channel -> channel.windows().isLoading())
-                .allMatch(channel -> channel.windows().all().size() == 1);
+                .noneMatch(channel -> channel.windows().outboxes().isLoading())
+                .allMatch(channel -> channel.windows().outboxes().all().size() == 1);
     }
 
     private void poll(Now now) {
@@ -71,7 +71,7 @@ class LoadAdmissionTest {
         var ask = new Ask(0, WINDOW, false, List.of(), List.of(), List.of());
         channels.stream()
                 .map(Channel::windows)
-                .filter(windows -> windows.all().isEmpty())
+                .filter(windows -> windows.outboxes().all().isEmpty())
                 .forEach(windows -> windows.onAsk(ask, 0, WINDOW.end(), now));
     }
 }

@@ -18,7 +18,7 @@ import skycube.cube.Schema;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.Split;
-import skycube.wire.Message.Ask;
+import skycube.wire.OrderMessage.Ask;
 import skycube.wire.Report.Status;
 import skycube.wire.SendThreshold;
 

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
-import skycube.wire.Message;
 import skycube.wire.Session;
+import skycube.wire.SessionMessage;
 
 /** The hub greets on every route, and sooner on the direct one. */
 final class RouteSelectorTest {
@@ -62,7 +62,7 @@ final class RouteSelectorTest {
         for (long end = time + millis; time < end; time += 50) {
             for (FakeConnection connection : dialed) {
                 if (time == connection.greetsAt && routes.sessionOn(connection) instanceof Session session) {
-                    session.handle(new Message.Hello("east", 0, 0, 0, false));
+                    session.handle(new SessionMessage.Hello("east", 0, 0, 0, false));
                 }
             }
             routes.poll(1, Catalog.EMPTY, false, isStalled, now());

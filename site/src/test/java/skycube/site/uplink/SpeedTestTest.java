@@ -8,8 +8,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
-import skycube.wire.Message;
 import skycube.wire.Session;
+import skycube.wire.SessionMessage;
 
 final class SpeedTestTest implements Connection {
     private static final long ROUND_TRIP_MILLIS = 300;
@@ -42,7 +42,7 @@ final class SpeedTestTest implements Connection {
     private long millisToShowFasterThan(long rate) {
         for (; time < MINUTE_MILLIS && !test.showsFasterThan(rate, session, new Now(time, 0)); time += 10) {
             if (time >= repliesAt) {
-                session.handle(new Message.PaddingHeard());
+                session.handle(new SessionMessage.PaddingHeard());
             }
         }
         return time;

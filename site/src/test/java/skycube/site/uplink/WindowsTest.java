@@ -28,7 +28,7 @@ import skycube.site.log.state.MemoryRecords;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.MemoryPaneStore;
 import skycube.site.views.SiteCube;
-import skycube.wire.Message.Ask;
+import skycube.wire.OrderMessage.Ask;
 import skycube.wire.Report;
 
 class WindowsTest {
@@ -51,14 +51,15 @@ class WindowsTest {
         windows.demand(List.of(demand(minutes), demand(hours)));
         var gone = new ArrayList<Span>();
 
-        windows.follow(SEALED, new Now(0, SEALED));
+        windows.follower().follow(SEALED, new Now(0, SEALED));
         runTasks();
         windows.poll(Windows.Room.FOR_ANY, gone::add, new Now(0, 0));
 
-        assertThat(windows.readySeries()).containsExactly(new Series(60 * MINUTE, MINUTE, KEPT_FROM), minutes);
-        assertThat(windows.lacksSeries(SEALED)).isFalse();
+        assertThat(windows.follower().readySeries())
+                .containsExactly(new Series(60 * MINUTE, MINUTE, KEPT_FROM), minutes);
+        assertThat(windows.follower().lacksSeries(SEALED)).isFalse();
         assertThat(gone).map(Span::start).containsExactly(START + 5 * MINUTE, START + 6 * MINUTE, START + 7 * MINUTE);
-        assertThat(windows.containing(SEALED))
+        assertThat(windows.follower().containing(SEALED))
                 .allMatch(outbox -> outbox.window().start() >= KEPT_FROM);
     }
 
@@ -70,15 +71,15 @@ class WindowsTest {
         });
         var windows = new Windows(cubeWith(new Horizon(START, KEPT_FROM, 0, 0, 0, START, 0)), VIEW, Schema.CDN);
         windows.demand(List.of(demand(hours)));
-        windows.follow(SEALED, new Now(0, SEALED));
+        windows.follower().follow(SEALED, new Now(0, SEALED));
         runTasks();
         windows.poll(Windows.Room.FOR_ANY, _ -> fail("the other node may have its totals"), new Now(0, 0));
-        assertThat(windows.containing(SEALED)).isEmpty();
+        assertThat(windows.follower().containing(SEALED)).isEmpty();
 
         windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(MINUTE, 0));
-        windows.follow(SEALED, new Now(0, SEALED));
+        windows.follower().follow(SEALED, new Now(0, SEALED));
 
-        assertThat(windows.containing(SEALED)).map(Outbox::window).containsExactly(hours.window(START));
+        assertThat(windows.follower().containing(SEALED)).map(Outbox::window).containsExactly(hours.window(START));
     }
 
     @Test
@@ -86,18 +87,18 @@ class WindowsTest {
         var sliding = new Series(2 * MINUTE, MINUTE, SEALED);
         var windows = new Windows(cubeWithExpiredRecords(), VIEW, Schema.CDN);
         windows.demand(List.of(new Demand(1, VIEW, sliding, SEALED + MINUTE, 5_000, true, 0, true)));
-        windows.follow(SEALED, new Now(0, SEALED));
+        windows.follower().follow(SEALED, new Now(0, SEALED));
         windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(0, 0));
 
         records.seal(2, SEALED + 2 * MINUTE, new Horizon(START, KEPT_FROM, 0, 0, 0));
-        windows.follow(SEALED + 2 * MINUTE, new Now(0, SEALED + 2 * MINUTE));
-        windows.seal(SEALED + 2 * MINUTE);
-        assertThat(windows.readySeries()).containsExactly(sliding);
+        windows.follower().follow(SEALED + 2 * MINUTE, new Now(0, SEALED + 2 * MINUTE));
+        windows.follower().seal(SEALED + 2 * MINUTE);
+        assertThat(windows.follower().readySeries()).containsExactly(sliding);
 
-        windows.follow(SEALED + 2 * MINUTE, new Now(0, SEALED + 2 * MINUTE));
+        windows.follower().follow(SEALED + 2 * MINUTE, new Now(0, SEALED + 2 * MINUTE));
         windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(0, 0));
-        assertThat(windows.readySeries()).isEmpty();
-        assertThat(windows.lacksSeries(SEALED + 2 * MINUTE)).isFalse();
+        assertThat(windows.follower().readySeries()).isEmpty();
+        assertThat(windows.follower().lacksSeries(SEALED + 2 * MINUTE)).isFalse();
     }
 
     @Test
@@ -131,15 +132,19 @@ class WindowsTest {
         var sliding = new Series(2 * MINUTE, 5_000, SEALED - MINUTE - 5_000);
         var windows = new Windows(cubeWithExpiredRecords(), VIEW, Schema.CDN);
         windows.demand(List.of(demand(sliding)));
-        windows.limitLoads(true, 1 << 20);
+        windows.outboxes().limitLoads(true, 1 << 20);
 
-        windows.follow(SEALED, new Now(0, SEALED));
+        windows.follower().follow(SEALED, new Now(0, SEALED));
         runTasks();
         windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(0, 0));
 
-        assertThat(windows.readySeries()).containsExactly(sliding);
-        assertThat(windows.overlapping().mapToLong(Outbox::memoryBytes).sum()).isLessThan(1 << 20);
-        Outbox oldest = windows.overlapping().findFirst().orElseThrow();
+        assertThat(windows.follower().readySeries()).containsExactly(sliding);
+        assertThat(windows.outboxes()
+                        .overlapping()
+                        .mapToLong(Outbox::memoryBytes)
+                        .sum())
+                .isLessThan(1 << 20);
+        Outbox oldest = windows.outboxes().overlapping().findFirst().orElseThrow();
         Report.Withheld bounds =
                 oldest.drain(1_000, true, 0, new ArrayList<>(), new Now(0, 0)).withheld();
         assertThat(bounds.totals()).containsExactly(12 * 1_001);
@@ -155,12 +160,12 @@ class WindowsTest {
         Windows windows = heldFor(15, minutes);
 
         followAndLoad(windows, now);
-        assertThat(windows.readySeries()).containsExactly(minutes.startingFrom(SEALED + 14 * MINUTE));
-        assertThat(windows.all()).hasSize(1);
+        assertThat(windows.follower().readySeries()).containsExactly(minutes.startingFrom(SEALED + 14 * MINUTE));
+        assertThat(windows.outboxes().all()).hasSize(1);
 
         followAndLoad(windows, now);
-        assertThat(windows.readySeries()).containsExactly(minutes);
-        assertThat(windows.all()).hasSize(15);
+        assertThat(windows.follower().readySeries()).containsExactly(minutes);
+        assertThat(windows.outboxes().all()).hasSize(15);
     }
 
     @Test
@@ -169,11 +174,11 @@ class WindowsTest {
         Windows windows = heldFor(15, minutes);
         followAndLoad(windows, new Now(0, SEALED));
 
-        windows.unfollowIfSealHasLeapt(SEALED + 15 * MINUTE);
-        assertThat(windows.all()).hasSize(15);
+        windows.follower().unfollowIfSealHasLeapt(SEALED + 15 * MINUTE);
+        assertThat(windows.outboxes().all()).hasSize(15);
 
-        windows.unfollowIfSealHasLeapt(SEALED + 27 * MINUTE);
-        assertThat(windows.readySeries()).isEmpty();
+        windows.follower().unfollowIfSealHasLeapt(SEALED + 27 * MINUTE);
+        assertThat(windows.follower().readySeries()).isEmpty();
     }
 
     @Test
@@ -182,13 +187,13 @@ class WindowsTest {
         var now = new Now(0, SEALED + 15 * MINUTE - 10_000);
         Windows windows = heldFor(15, minutes);
         followAndLoad(windows, now);
-        windows.follow(SEALED, now);
-        assertThat(windows.isLoading()).isTrue();
+        windows.follower().follow(SEALED, now);
+        assertThat(windows.outboxes().isLoading()).isTrue();
 
-        windows.follow(SEALED + 14 * MINUTE, now);
+        windows.follower().follow(SEALED + 14 * MINUTE, now);
 
-        assertThat(windows.isLoading()).isFalse();
-        assertThat(windows.all()).map(Outbox::window).containsExactly(minutes.window(SEALED + 14 * MINUTE));
+        assertThat(windows.outboxes().isLoading()).isFalse();
+        assertThat(windows.outboxes().all()).map(Outbox::window).containsExactly(minutes.window(SEALED + 14 * MINUTE));
     }
 
     @Test
@@ -200,7 +205,7 @@ class WindowsTest {
 
         new OutboxBudget(1 << 19, () -> 1L << 40).enforce(List.of(channel));
 
-        assertThat(channel.windows().all())
+        assertThat(channel.windows().outboxes().all())
                 .hasSize(15)
                 .allMatch(outbox -> outbox.isSummarized() == (outbox.window().end() < SEALED + 15 * MINUTE));
     }
@@ -224,7 +229,7 @@ class WindowsTest {
     }
 
     private void followAndLoad(Windows windows, Now now) {
-        windows.follow(SEALED, now);
+        windows.follower().follow(SEALED, now);
         runTasks();
         windows.poll(Windows.Room.FOR_ANY, _ -> {}, now);
     }

@@ -14,7 +14,7 @@ import skycube.cube.ByteWriter;
  *
  * @param regionsKnownThrough the site's catalog has every change of region that holds from this time or an earlier one
  * @param schemaConflict why no hub could count the site's records, if a hub has shown another schema
- * @param checkedEpoch see {@link skycube.wire.Message.Origin#checkedEpoch}
+ * @param checkedEpoch see {@link skycube.wire.FrameMessage.Origin#checkedEpoch}
  */
 public record FleetNews(
         long regionsKnownThrough, Optional<String> schemaConflict, long checkedEpoch, CopyCheck copyCheck) {

@@ -1,0 +1,46 @@
+package skycube.site.uplink;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import skycube.cube.Demand;
+import skycube.wire.OrderMessage.Steer;
+
+/** Holds one view's {@link SendPolicy} for each length of window. */
+final class SendPolicies {
+    private final Map<Long, SendPolicy> byLength = new TreeMap<>();
+
+    SendPolicy of(long length) {
+        return byLength.computeIfAbsent(length, _ -> new SendPolicy());
+    }
+
+    void demand(List<Demand> demands) {
+        demands.forEach(demand -> of(demand.windows().length()));
+        byLength.forEach((length, policy) -> policy.demand(demands.stream()
+                .filter(demand -> demand.windows().length() == length)
+                .toList()));
+    }
+
+    /** Drops the policies that neither a demand nor an outbox needs. */
+    void retain(List<Demand> demands, Collection<Outbox> outboxes) {
+        byLength.keySet()
+                .retainAll(Stream.concat(
+                                demands.stream().map(demand -> demand.windows().length()),
+                                outboxes.stream().map(outbox -> outbox.window().length()))
+                        .collect(Collectors.toSet()));
+    }
+
+    void onSteer(Steer steer, Collection<Outbox> outboxes) {
+        SendPolicy policy = byLength.get(steer.length());
+        if (policy != null) {
+            boolean finer = !policy.sieves(false).equals(steer.sieves());
+            policy.steer(steer);
+            outboxes.stream()
+                    .filter(outbox -> outbox.window().length() == steer.length())
+                    .forEach(outbox -> outbox.onSteer(steer.watch(), finer));
+        }
+    }
+}

@@ -1,0 +1,271 @@
+package skycube.site.uplink;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import skycube.cube.Demand;
+import skycube.cube.Now;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.site.Cube;
+
+/**
+ * Decides which series of one view's windows are <em>followed</em>. Such a series gets every increment, so a window of it that
+ * has no outbox has no records.
+ */
+final class SeriesFollower {
+    private static final long LONGEST_LEAP_MILLIS = 600_000;
+
+    /** A window that ended less than this ago may have batches that no hub has heard of. */
+    private static final long PRESENT_MILLIS = 15_000;
+
+    /** A change of leader holds the seal for less than this, together with the above. */
+    private static final long LONG_HOLD_MILLIS = 45_000;
+
+    private final Cube cube;
+    private final Outboxes outboxes;
+    private final List<FollowedSeries> followed = new ArrayList<>();
+    private List<Demand> demanded = List.of();
+
+    SeriesFollower(Cube cube, Outboxes outboxes) {
+        this.cube = cube;
+        this.outboxes = outboxes;
+    }
+
+    void demand(List<Demand> demands) {
+        demanded = demands.stream()
+                .sorted(Comparator.comparingLong(demand -> demand.windows().first()))
+                .toList();
+        dropUndemanded();
+    }
+
+    /** Forgets all series, and leaves their outboxes to the caller. */
+    void clear() {
+        followed.clear();
+    }
+
+    /** Marks the series whose first windows have loaded, and returns whether there were any. */
+    boolean markReady() {
+        boolean becameReady = false;
+        for (FollowedSeries one : followed) {
+            if (!one.ready && outboxes.loading().stream().noneMatch(one.series::has)) {
+                one.ready = true;
+                becameReady = true;
+            }
+        }
+        if (becameReady) {
+            dropSupersededParts();
+        }
+        return becameReady;
+    }
+
+    /** Whether a series waits for that window to load. */
+    boolean awaits(Span window) {
+        return followed.stream().anyMatch(one -> !one.ready && one.series.has(window));
+    }
+
+    /** Lets the series that wait for that window begin after it. */
+    void skipThrough(Span window) {
+        followed.stream().filter(one -> !one.ready && one.series.has(window)).forEach(one -> one.skipThrough(window));
+        forgetUnfollowed();
+    }
+
+    /** A series is followed until the last window that is demanded of it has been sealed and reported. */
+    private void dropUndemanded() {
+        if (followed.removeIf(one -> demanded.stream()
+                .noneMatch(
+                        demand -> hasSameRhythm(demand.windows(), one.series) && one.open.first() < demand.until()))) {
+            forgetUnfollowed();
+        }
+    }
+
+    /** The demands that still have a window which is not sealed. */
+    private List<Demand> unsealed(long sealedBefore) {
+        return demanded.stream()
+                .filter(demand -> demand.windows().endingAfter(sealedBefore).first() < demand.until())
+                .toList();
+    }
+
+    /** Of each demand, the first window that is not sealed. */
+    Stream<Span> firstUnsealed(long sealedBefore) {
+        return unsealed(sealedBefore).stream()
+                .map(demand -> demand.windows().endingAfter(sealedBefore))
+                .map(rest -> rest.window(rest.first()));
+    }
+
+    /** Whether some demand is not followed yet. */
+    boolean lacksSeries(long sealedBefore) {
+        return unsealed(sealedBefore).stream()
+                .anyMatch(demand -> isNew(demand.windows().endingAfter(sealedBefore)));
+    }
+
+    /** Starts to follow what is demanded. All increments up to the cube's latest cut must have been handed out. */
+    void follow(long sealedBefore, Now now) {
+        dropUndemanded();
+        long newestRecords = Arrays.stream(cube.openSlices()).max().orElse(sealedBefore);
+        long present = Math.min(now.wall(), newestRecords) - PRESENT_MILLIS;
+        boolean isHeld = present - sealedBefore > LONG_HOLD_MILLIS;
+        outboxes.holdUpTo(isHeld ? present : Long.MIN_VALUE);
+        if (!isHeld) {
+            stopLoadingHeldWindows();
+        }
+        for (Demand demand : unsealed(sealedBefore)) {
+            Series series = demand.windows().endingAfter(sealedBefore);
+            Series part = isHeld ? nextPartOf(series, demand.until(), present) : series;
+            if (isNew(part)) {
+                loadOpen(part, sealedBefore);
+                followed.add(new FollowedSeries(part, !part.equals(series)));
+            }
+        }
+    }
+
+    /** Whether the present windows of a series are ready, so that its old ones can follow. */
+    boolean hasPartialSeries() {
+        return followed.stream().anyMatch(one -> one.isPartial && one.ready);
+    }
+
+    /**
+     * While the seal is held, a series has many open windows, and a report speaks for it only once all have loaded. So the
+     * present ones are followed first, and the whole series once those are ready.
+     */
+    private Series nextPartOf(Series series, long until, long present) {
+        Series recent = series.endingAfter(present);
+        boolean isRecentReady = followed.stream().anyMatch(one -> one.ready && hasSameRhythm(series, one.series));
+        return isRecentReady || recent.first() > present || recent.first() >= until ? series : recent;
+    }
+
+    private void dropSupersededParts() {
+        List<FollowedSeries> ready = followed.stream().filter(one -> one.ready).toList();
+        followed.removeIf(part -> part.isPartial && ready.stream().anyMatch(other -> other.extendsBack(part)));
+    }
+
+    /** Once the hold has ended, the old windows load far sooner from their panes. The hubs ask for them. */
+    private void stopLoadingHeldWindows() {
+        if (!hasPartialSeries()) {
+            return;
+        }
+        List<FollowedSeries> late = followed.stream()
+                .filter(one ->
+                        !one.ready && followed.stream().anyMatch(part -> part.isPartial && one.extendsBack(part)))
+                .toList();
+        followed.removeAll(late);
+        List.copyOf(outboxes.all()).stream()
+                .filter(outbox -> late.stream().anyMatch(one -> one.series.has(outbox.window())))
+                .filter(outbox ->
+                        !isFollowed(outbox.window()) && (!outbox.isSealed() || outboxes.isLoading(outbox.window())))
+                .forEach(outboxes::forget);
+    }
+
+    private void loadOpen(Series series, long sealedBefore) {
+        List<Span> lacking = LongStream.concat(LongStream.of(sealedBefore - 1), Arrays.stream(cube.openSlices()))
+                .boxed()
+                .flatMap(series::containing)
+                .distinct()
+                .filter(window -> !isFollowed(window) && outboxes.find(window) == null)
+                .toList();
+        outboxes.loadOpen(lacking);
+    }
+
+    /**
+     * Gives up all that relies on an unbroken run of increments. Sealed windows do not, so their asks still get
+     * replies.
+     */
+    void unfollow() {
+        followed.clear();
+        List.copyOf(outboxes.all()).stream()
+                .filter(outbox -> !outbox.isSealed())
+                .forEach(outboxes::forget);
+    }
+
+    /**
+     * After a stop of days, following would make an outbox for every window in between. The hubs ask for a few at a time.
+     * After a hold the windows have their outboxes already, and to drop those would send all their totals again.
+     */
+    void unfollowIfSealHasLeapt(long sealedBefore) {
+        if (followed.stream().anyMatch(one -> lacksManyOutboxes(one.open, sealedBefore))) {
+            unfollow();
+        }
+    }
+
+    private boolean lacksManyOutboxes(Series series, long sealedBefore) {
+        return series.begunBy(sealedBefore - series.length())
+                .filter(window -> outboxes.find(window) == null)
+                .skip(1 + LONGEST_LEAP_MILLIS / series.slide())
+                .findAny()
+                .isPresent();
+    }
+
+    List<Series> readySeries() {
+        return followed.stream().filter(one -> one.ready).map(one -> one.series).toList();
+    }
+
+    /** The outboxes that an increment of that slice belongs in. */
+    List<Outbox> containing(long slice) {
+        return followed.stream()
+                .flatMap(one -> one.open.containing(slice))
+                .distinct()
+                .sorted()
+                .map(outboxes::of)
+                .toList();
+    }
+
+    /** Brings late counts, marks of silence and seals up to the cube's latest cut. */
+    void seal(long sealedBefore) {
+        for (FollowedSeries one : followed) {
+            one.open.begunBy(sealedBefore).forEach(window -> {
+                long late = cube.late(window);
+                int silent = cube.silence().markOf(window);
+                if (late > 0 || silent > 0 || window.end() <= sealedBefore) {
+                    outboxes.of(window).annotate(late, silent);
+                }
+                if (window.end() <= sealedBefore) {
+                    outboxes.of(window).seal(cube.sealPosition(window.end()));
+                }
+            });
+            one.open = one.open.endingAfter(sealedBefore);
+        }
+    }
+
+    /** Whether a report may speak of it: it has loaded, and the hub can tell which position it is true for. */
+    boolean isReportable(Outbox outbox) {
+        Span window = outbox.window();
+        if (outboxes.isLoading(window)) {
+            return false;
+        }
+        boolean awaited = false;
+        for (FollowedSeries one : followed) {
+            if (one.series.has(window) && one.ready) {
+                return true;
+            }
+            awaited |= one.series.has(window);
+        }
+        return !awaited;
+    }
+
+    boolean hasDemands() {
+        return !demanded.isEmpty();
+    }
+
+    /** An open window that is not followed would miss its increments. */
+    private void forgetUnfollowed() {
+        List.copyOf(outboxes.all()).stream()
+                .filter(outbox -> !outbox.isSealed() && !isFollowed(outbox.window()))
+                .forEach(outboxes::forget);
+    }
+
+    boolean isFollowed(Span window) {
+        return followed.stream().anyMatch(one -> one.open.has(window));
+    }
+
+    private boolean isNew(Series series) {
+        return followed.stream()
+                .noneMatch(one -> hasSameRhythm(series, one.series) && one.demanded.first() <= series.first());
+    }
+
+    private static boolean hasSameRhythm(Series a, Series b) {
+        return a.length() == b.length() && a.slide() == b.slide() && (a.first() - b.first()) % a.slide() == 0;
+    }
+}

@@ -1,0 +1,141 @@
+package skycube.wire;
+
+import java.util.Optional;
+import skycube.cube.Now;
+import skycube.wire.vote.LogMark;
+
+/** The messages that carry a site's chain of frames, and a hub's replies to them. {@link FrameMessageFormats} has their bytes. */
+public sealed interface FrameMessage extends Message {
+    /** What the hub that gets a frame directly is to do. The one that leads is the one that steers and asks first. */
+    enum Role {
+        LEAD,
+        LEAD_AND_RELAY,
+        FOLLOW
+    }
+
+    /**
+     * A coded frame.
+     *
+     * @param frame empty in a probe, which only asks whether all frames before {@code number} have come
+     * @param origin present in a chain's first frame, and only there
+     * @param waitedSeconds how long the site kept the frame before sending it, as it does for a hub that is away
+     * @param builtSince the frame was built at this time or later, by the receiver's elapsed time. It is {@link
+     *     Now#LONG_AGO} if the sender has not been told that time yet.
+     */
+    record EncodedFrame(
+            Chain chain,
+            long number,
+            Role role,
+            Progress progress,
+            Optional<Origin> origin,
+            int waitedSeconds,
+            long builtSince,
+            byte[] frame)
+            implements FrameMessage, FromSite {
+        public EncodedFrame(
+                Chain chain, long number, Role role, Progress progress, Optional<Origin> origin, byte[] frame) {
+            this(chain, number, role, progress, origin, 0, Now.LONG_AGO, frame);
+        }
+
+        /** The same frame for the other end of that session, whose elapsed time is not this end's. */
+        public EncodedFrame datedFor(Session session) {
+            return new EncodedFrame(
+                    chain, number, role, progress, origin, waitedSeconds, session.toPeersTime(builtSince), frame);
+        }
+    }
+
+    /**
+     * What a chain's facts are made from, so that a hub can refuse to merge them with facts of another kind.
+     *
+     * @param schemaDigest see {@link SchemaFormat#digest}
+     * @param log the site's log, {@linkplain LogHistory#abridged abridged} to its newest {@link #EPOCHS} epochs
+     * @param checkedEpoch the id of the newest epoch that began on copies, and through which every hub has followed the log
+     *     without missing a record; or 0. A hub that has lost its disk need not wait for the other to check it again.
+     */
+    record Origin(long schemaDigest, LogHistory log, long checkedEpoch) {
+        public static final int EPOCHS = 32;
+    }
+
+    /**
+     * How a site was doing when it built a frame.
+     *
+     * @param position of its latest cut; no report of a chain is older than its first frame's
+     * @param cutAgeMillis at most this long before, the site had saved no batch beyond that position
+     * @param clock the leader's, which crosses to the nearest second
+     * @param silentProducers how many producers with a lease have fallen silent
+     * @param mark the log's newest, which was read after the cut
+     */
+    record Progress(
+            long position,
+            long cutAgeMillis,
+            long sealedBefore,
+            long clock,
+            long kilobytesPerSecond,
+            long backlogKilobytes,
+            int silentProducers,
+            LogMark mark) {
+        public Progress(
+                long position,
+                long cutAgeMillis,
+                long sealedBefore,
+                long clock,
+                long kilobytesPerSecond,
+                long backlogKilobytes) {
+            this(position, cutAgeMillis, sealedBefore, clock, kilobytesPerSecond, backlogKilobytes, 0, LogMark.NONE);
+        }
+
+        public Progress(
+                long position,
+                long cutAgeMillis,
+                long sealedBefore,
+                long clock,
+                long kilobytesPerSecond,
+                long backlogKilobytes,
+                int silentProducers) {
+            this(
+                    position,
+                    cutAgeMillis,
+                    sealedBefore,
+                    clock,
+                    kilobytesPerSecond,
+                    backlogKilobytes,
+                    silentProducers,
+                    LogMark.NONE);
+        }
+
+        public Progress with(LogMark newest) {
+            return new Progress(
+                    position,
+                    cutAgeMillis,
+                    sealedBefore,
+                    clock,
+                    kilobytesPerSecond,
+                    backlogKilobytes,
+                    silentProducers,
+                    newest);
+        }
+    }
+
+    /**
+     * The hub has all frames before {@code next} on its disk.
+     *
+     * @param gap whether it has since been sent a later one, so that some were lost on the way
+     * @param waitedMillis how long ago the last of them reached the hub, which is no delay of the link's
+     */
+    record Ack(Chain chain, long next, boolean gap, long waitedMillis) implements FrameMessage, ToSite {
+        public Ack(Chain chain, long next, boolean gap) {
+            this(chain, next, gap, 0);
+        }
+    }
+
+    /** The hub cannot follow that chain, and needs a new one. */
+    record Lost(Chain chain) implements FrameMessage, ToSite {}
+
+    /**
+     * A hub sends this before it refuses a log that lacks what it has heard.
+     *
+     * @param sealedBefore how far the lost history had sealed, so that answers up to there can be final. It is the greatest long
+     *     if the hub cannot tell.
+     */
+    record LogWentBack(long sealedBefore) implements FrameMessage {}
+}

@@ -1,0 +1,64 @@
+package skycube.wire;
+
+import java.util.List;
+import java.util.stream.Stream;
+import skycube.cube.Name;
+import skycube.cube.Range;
+import skycube.cube.Span;
+
+/** The messages that tell a site which groups and windows a hub wants. {@link OrderMessageFormats} has their bytes. */
+public sealed interface OrderMessage extends Message {
+    /**
+     * What a hub wants. Orders may be lost; a hub that still lacks something says so again.
+     *
+     * @param seen the number of the first frame that the hub had not yet applied
+     */
+    record Orders(Chain chain, long seen, List<Steer> steers, List<Ask> asks) implements OrderMessage, ToSite {}
+
+    /**
+     * What to send of a view's windows of one length, from now on.
+     *
+     * @param sieves replace the earlier ones; with none, the site sends its largest groups
+     * @param anew whether to forget the watched groups first
+     * @param watch groups to keep current in every report
+     * @param unwatch by {@link #tagOf}; a clash of tags costs only a repeated order
+     * @param awaited whether an answer is running out of time for the replies, so that the site should make way for them
+     */
+    record Steer(
+            long view,
+            long length,
+            List<SendThreshold> sieves,
+            boolean anew,
+            List<Name> watch,
+            List<Integer> unwatch,
+            boolean awaited) {
+        /** How long {@code awaited} holds, if the order that ends it is lost or never given. */
+        public static final long AWAITED_MILLIS = 4_000;
+
+        public static int tagOf(Name group) {
+            return group.hashCode() * 0x9e3779b9 >>> 11;
+        }
+    }
+
+    /**
+     * What to send of one window, which need not be one that the site follows.
+     *
+     * @param restart whether the hub lacks this chain's earlier reports of the window
+     */
+    record Ask(
+            long view,
+            Span window,
+            boolean restart,
+            List<SendThreshold> sieves,
+            List<Name> groups,
+            List<Range> ranges) {
+        public long nameBytes() {
+            return Stream.concat(groups.stream(), ranges.stream().map(Range::group))
+                    .mapToLong(name -> name.bytes().length)
+                    .sum();
+        }
+    }
+
+    /** The site no longer has the records of a window that was asked for. */
+    record Gone(long view, Span window) implements OrderMessage, FromSite {}
+}

@@ -1,0 +1,28 @@
+package skycube.wire;
+
+import static skycube.wire.MessageFormat.format;
+import static skycube.wire.MessageFormat.pack;
+import static skycube.wire.MessageFormat.packed;
+import static skycube.wire.MessageFormat.unpack;
+import static skycube.wire.MessageFormat.writeWindow;
+
+import java.util.List;
+import skycube.wire.OrderMessage.Gone;
+import skycube.wire.OrderMessage.Orders;
+
+/** The bytes of each {@link OrderMessage}. */
+final class OrderMessageFormats {
+    static final List<MessageFormat<?>> ALL = List.of(
+            format(
+                    5,
+                    Gone.class,
+                    (m, out) -> writeWindow(m.view(), m.window(), out),
+                    in -> new Gone(in.fixed(), Plain.readSpan(in))),
+            packed(
+                    8,
+                    Orders.class,
+                    (m, out) -> pack(m.chain().write(out), body -> OrderFormat.write(m, body)),
+                    (in, maxBytes) -> OrderFormat.read(Chain.read(in), unpack(in, maxBytes))));
+
+    private OrderMessageFormats() {}
+}

@@ -1,0 +1,42 @@
+package skycube.wire;
+
+import java.util.List;
+
+/** The messages that the two hubs use to relay for sites, and to tell each other what they have heard. {@link PeerMessageFormats} has their bytes. */
+public sealed interface PeerMessage extends Message {
+    /** Between hubs: a message of a site, or one for it. */
+    record Relayed(String site, Message message) implements PeerMessage {}
+
+    /** Between hubs: how many bytes of this session have been dealt with, and how long ago the last of them came. */
+    record Taken(long bytes, long waitedMillis) implements PeerMessage {}
+
+    /** Between hubs: the sender has judged its alert rules without a break since then. The greatest long takes that back. */
+    record PresentSince(long millis) implements PeerMessage {}
+
+    /**
+     * Between hubs: how far the sender has heard each site's log, so that a hub which has heard less refuses a restored log
+     * too. It lists every site when a session begins, and later those whose history has changed.
+     *
+     * @param isLast false if the list goes on in the next message
+     */
+    record LogsHeard(List<LogHeard> logs, boolean isLast) implements PeerMessage {}
+
+    /** @param lossEpoch names the site's newest accepted loss that the sender has acted on, or is 0 */
+    record LogHeard(String site, LogHistory history, long position, long lossEpoch) {}
+
+    /** Between hubs: the sender has heard more of logs whose histories it has already sent on this session. */
+    record PositionsHeard(List<PositionHeard> positions) implements PeerMessage {}
+
+    record PositionHeard(String site, long position) {}
+
+    /**
+     * Between hubs, when a session begins and every few seconds: the sender's time, for a hub that has heard no site.
+     *
+     * @param isBySites false if it is only the sender's own clock
+     * @param expiredBy the finals of windows that ended by this time may have been deleted, and must not be made again
+     */
+    record Clock(long time, boolean isBySites, long expiredBy) implements PeerMessage {}
+
+    /** Between hubs: when the sender last went on with a disk that may have been empty or old, or the least long. */
+    record DiskLostAt(long time) implements PeerMessage {}
+}
