@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Follower;
 import skycube.hub.model.HubStatus;
@@ -199,6 +200,11 @@ public final class Alerting {
         @Override
         public void onAnswer(Answer answer) {
             runner.offer(answer);
+        }
+
+        @Override
+        public void onCopied(Span window) {
+            runner.onCopied(window);
         }
 
         @Override

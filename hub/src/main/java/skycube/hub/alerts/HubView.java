@@ -19,6 +19,11 @@ record HubView(long time, long returnedAt, long twinPresentSince, Map<String, Lo
         return new HubView(time, returnedAt, since, heardAt);
     }
 
+    /** The hub that makes a final answer judges it, so it counts as having been there for that window, whenever it started. */
+    HubView ofCopiedFinal() {
+        return withTwinPresentSince(Long.MIN_VALUE);
+    }
+
     /**
      * Whether the other hub was there for the window, and this one came back only after the next had ended. The other has then paged
      * for its rows, and may have resolved those pages since.

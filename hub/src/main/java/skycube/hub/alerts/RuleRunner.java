@@ -1,12 +1,15 @@
 package skycube.hub.alerts;
 
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.hub.model.Answer;
 
 /**
@@ -30,6 +33,9 @@ final class RuleRunner {
     private final Supplier<Rule> rule;
     private final Parts parts;
     private final AnswerInbox inbox = new AnswerInbox();
+    /** The windows whose final answers were copied from the other hub, until they are judged. */
+    private final Set<Span> copied = ConcurrentHashMap.newKeySet();
+
     private boolean isScheduled;
     private boolean isWoken;
     private boolean hasRun;
@@ -58,6 +64,10 @@ final class RuleRunner {
 
     synchronized boolean hasRun() {
         return hasRun;
+    }
+
+    void onCopied(Span window) {
+        copied.add(window);
     }
 
     synchronized void offer(Answer answer) {
@@ -117,7 +127,9 @@ final class RuleRunner {
         RuleState current = state != null ? state : load();
         HubView hub = parts.hub().get();
         if (answer != null) {
-            current.judge(answer, hub, parts.index().room());
+            boolean isCopy = answer.isFinal() && copied.remove(answer.window());
+            current.judge(
+                    answer, isCopy ? hub.ofCopiedFinal() : hub, parts.index().room());
         } else {
             current.fireDue(hub.time());
         }

@@ -45,6 +45,9 @@ final class Query {
     private final SharedPlan sharedPlan;
     private final Finals finals;
     private final List<Subscription> subscriptions = new ArrayList<>();
+    /** The newest window whose final answer was copied. A new follower is shown no older final unless it asks. */
+    private Optional<Span> newestCopy = Optional.empty();
+
     private final AnswerCache answerCache = new AnswerCache();
     /** The windows not yet opened: old ones, up to where the recent ones began, and those that have not begun. */
     private Series old;
@@ -235,6 +238,7 @@ final class Query {
         subscriptions.add(subscription);
         follower.onBegin(neededFrom());
         if (from.isEmpty()) {
+            newestCopy.ifPresent(follower::onCopied);
             newestFinal(time).ifPresent(answer -> subscription.show(Shown.ofFinal(answer)));
             pendingAnswers().forEach(subscription::showCurrent);
         }
@@ -250,6 +254,11 @@ final class Query {
         subscriptions.removeIf(subscription -> !subscription.follower().isOpen());
         answerCache.poll(hasFollowers(), now);
         subscriptions.forEach(subscription -> subscription.serve(now));
+    }
+
+    void onCopied(Span window) {
+        newestCopy = newestCopy.filter(newest -> newest.end() > window.end()).or(() -> Optional.of(window));
+        subscriptions.forEach(subscription -> subscription.follower().onCopied(window));
     }
 
     void publish(Shown shown) {

@@ -1,5 +1,7 @@
 package skycube.hub.model;
 
+import skycube.cube.Span;
+
 /** Takes a query's answers. It must not block. */
 public interface Follower {
     /**
@@ -10,6 +12,9 @@ public interface Follower {
 
     /** It comes before any answer. All windows that start before that time are final already. */
     default void onBegin(long unfinishedFrom) {}
+
+    /** The window's final answer, which follows, was copied from the other hub and not made here. */
+    default void onCopied(Span window) {}
 
     void onAnswer(Answer answer);
 

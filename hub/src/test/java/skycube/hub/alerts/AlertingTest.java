@@ -18,7 +18,6 @@ import skycube.cube.Series;
 import skycube.hub.MemoryStore;
 import skycube.hub.model.Follower;
 import skycube.hub.model.HubStatus;
-import skycube.testing.KnownBug;
 import skycube.wire.AlertRule;
 import skycube.wire.Definition;
 
@@ -53,11 +52,14 @@ class AlertingTest implements AnswerFeed {
     }
 
     @Test
-    @KnownBug(value = "a hub that has restarted does not say what it had judged before", failsWith = "the alerts")
     void norIfTheOtherHasRestartedSinceItResolvedTheAlert() {
         twinPresentSince = 70_000;
+        Alerting alerting = startAt(100);
 
-        assertThat(alertsAfterOldFinals(startAt(100))).as("the alerts").isEmpty();
+        followers.getLast().onCopied(window(4).build().window());
+        followers.getLast().onCopied(window(3).build().window());
+
+        assertThat(alertsAfterOldFinals(alerting)).as("the alerts").isEmpty();
     }
 
     @Test

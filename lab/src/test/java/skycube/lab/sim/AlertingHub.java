@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import skycube.app.alerts.HubFeed;
 import skycube.cube.Now;
 import skycube.cube.Schema;
+import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.alerts.Alerting;
 import skycube.hub.alerts.AnswerFeed;
@@ -194,6 +195,11 @@ final class AlertingHub {
                             timeline.after(0, () -> witness.onOffered(name, answer));
                             follower.onAnswer(withRows(
                                     answer, new WitnessedRows(answer.rows(), () -> witness.onRead(name, answer))));
+                        }
+
+                        @Override
+                        public void onCopied(Span window) {
+                            follower.onCopied(window);
                         }
 
                         @Override

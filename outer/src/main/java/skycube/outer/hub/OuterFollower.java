@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Follower;
@@ -198,6 +199,11 @@ final class OuterFollower {
                     reportSettled();
                 }
             });
+        }
+
+        @Override
+        public void onCopied(Span window) {
+            follower.onCopied(window);
         }
 
         @Override
