@@ -15,6 +15,7 @@ import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Replay;
 import skycube.lab.traffic.Source;
 import skycube.lab.traffic.Traffic;
+import skycube.wire.Frame;
 import skycube.wire.FrameCodec;
 import skycube.wire.PlainCodec;
 import skycube.wire.Report;
@@ -51,8 +52,18 @@ public final class CodecsCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--replay", paramLabel = "FILE", description = "Take the records of this NDJSON file instead.")
     private @Nullable Path replay;
 
+    @Option(
+            names = "--frames",
+            paramLabel = "FILE",
+            description = "Take the frames that `trial --record` wrote instead.")
+    private @Nullable Path recording;
+
     @Override
     public Integer call() throws IOException {
+        if (recording != null) {
+            playBack(Recording.read(recording));
+            return 0;
+        }
         if (minutes < 2 || rate < 1) {
             throw new Failure("--minutes must be 2 or more, and --rate 1 or more");
         }
@@ -73,6 +84,12 @@ public final class CodecsCommand implements Subcommand, Callable<Integer> {
         }
         print(roles, trials);
         return 0;
+    }
+
+    private static void playBack(List<Frame> frames) {
+        System.out.printf("%-9s %s%n", "codec", Playback.HEADER);
+        CODECS.forEach(
+                codec -> System.out.printf("%-9s %s%n", codec.getKey(), Playback.measure(codec.getValue(), frames)));
     }
 
     private Source source() throws IOException {

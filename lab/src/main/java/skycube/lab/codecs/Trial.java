@@ -57,7 +57,7 @@ final class Trial {
         return samples.stream().mapToLong(nanos).sorted().toArray()[samples.size() / 2] / 1e6;
     }
 
-    private static List<Long> fingerprints(Report report) {
+    static List<Long> fingerprints(Report report) {
         return report.blocks().stream()
                 .map(Block::totals)
                 .flatMap(totals -> Stream.concat(Stream.of(totals.groups()), totals.histograms().stream()))

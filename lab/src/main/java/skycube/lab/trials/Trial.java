@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import skycube.cube.Demand;
 import skycube.hub.Hub;
@@ -23,6 +24,7 @@ import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
+import skycube.wire.FrameCodec;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
@@ -36,6 +38,7 @@ final class Trial implements Seams {
 
     private final Setup setup;
     private final Findings findings;
+    private final UnaryOperator<FrameCodec> firstSitesCodec;
     private final Map<String, Plan> plans = new HashMap<>();
 
     private final World world;
@@ -44,6 +47,11 @@ final class Trial implements Seams {
     private final Map<String, Hub> followed = new HashMap<>();
 
     Trial(Setup setup, Findings findings) {
+        this(setup, findings, UnaryOperator.identity());
+    }
+
+    Trial(Setup setup, Findings findings, UnaryOperator<FrameCodec> firstSitesCodec) {
+        this.firstSitesCodec = firstSitesCodec;
         this.setup = setup;
         this.findings = findings;
         world = new World(setup.layout(), HUB_MEMORY_BYTES, new SplittableRandom(setup.seed()), this);
@@ -83,7 +91,9 @@ final class Trial implements Seams {
                 parts.history(),
                 parts.dialer(),
                 parts.tunnels(),
-                parts.codec(),
+                parts.site().equals(setup.layout().sites().getFirst())
+                        ? firstSitesCodec.apply(parts.codec())
+                        : parts.codec(),
                 setup.design().control(timeline::now),
                 parts.random(),
                 UPLINK_MEMORY_BYTES,

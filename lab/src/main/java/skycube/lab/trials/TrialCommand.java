@@ -19,10 +19,12 @@ import skycube.app.Failure;
 import skycube.app.Subcommand;
 import skycube.lab.audit.Findings;
 import skycube.lab.client.Fault;
+import skycube.lab.codecs.Recording;
 import skycube.lab.light.Reel;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Queries;
 import skycube.lab.traffic.Query;
+import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 
 @Command(
@@ -102,15 +104,26 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--out", paramLabel = "DIR", description = "A folder for each trial's seconds, as CSV.")
     private @Nullable Path out;
 
+    @Option(
+            names = "--record",
+            paramLabel = "FILE",
+            description = "Appends the first site's frames to this file, for `codecs --frames`.")
+    private @Nullable Path recording;
+
     @Override
     public Integer call() {
         var findings = new Findings();
         List<Setup> setups = setups();
         System.out.println(Score.HEADER);
         setups.stream()
-                .gather(Gatherers.mapConcurrent(atOnce, setup -> report(setup, new Trial(setup, findings).run())))
+                .gather(Gatherers.mapConcurrent(
+                        atOnce, setup -> report(setup, new Trial(setup, findings, this::recorded).run())))
                 .forEachOrdered(System.out::print);
         return findings.print(System.out);
+    }
+
+    private FrameCodec recorded(FrameCodec codec) {
+        return recording == null ? codec : new Recording(codec, recording);
     }
 
     private String report(Setup setup, Score score) {
