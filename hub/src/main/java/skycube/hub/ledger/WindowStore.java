@@ -20,7 +20,6 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
-import skycube.cube.ByteWriter;
 import skycube.cube.Fold;
 import skycube.cube.Keys;
 import skycube.cube.Now;
@@ -29,7 +28,6 @@ import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.model.Capacity;
 import skycube.hub.model.Store;
-import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
@@ -40,10 +38,6 @@ import skycube.wire.Report;
 
 /** Holds every site's totals. Reports take effect in memory and reach the disk in one step, {@link #commit}. */
 public final class WindowStore {
-    private static final StoreTable KNOWN_LOGS = StoreTable.KNOWN_LOGS;
-    /** A known log's position is also stored alone, with its seal, so that a frame does not write all the log's epochs again. */
-    private static final StoreTable POSITIONS = StoreTable.KNOWN_POSITIONS;
-
     /** The other hub may still be asking about a window that is final here. */
     public static final long LINGER_MILLIS = 20_000;
 
@@ -79,10 +73,7 @@ public final class WindowStore {
     private final long heapBytes;
 
     private final SortedMap<Long, SortedMap<String, CoverageTracker>> coverageTracker = new TreeMap<>();
-    private final Map<String, KnownLog> logs = new TreeMap<>();
-    private final Map<String, Long> seals = new TreeMap<>();
-    /** Those that were on disk at the start. An earlier release stored none. */
-    private final Map<String, Long> storedSeals = new TreeMap<>();
+    private final KnownLogs logs;
 
     public WindowStore(Store store, WorkerPool workerPool, Capacity capacity, Now now) {
         this.store = store;
@@ -96,22 +87,11 @@ public final class WindowStore {
             var in = new ByteReader(Arrays.copyOfRange(key, 1, key.length));
             coverageTracker.computeIfAbsent(in.fixed(), _ -> new TreeMap<>()).put(in.text(), CoverageTracker.of(value));
         });
-        store.scan(KNOWN_LOGS.prefix(), (_, value) -> {
-            var in = new ByteReader(value);
-            logs.put(in.text(), KnownLog.read(in));
-        });
-        store.scan(POSITIONS.prefix(), (_, value) -> {
-            var in = new ByteReader(value);
-            String site = in.text();
-            logs.put(site, knownLog(site).at(in.varint()));
-            if (in.remaining() > 0) {
-                storedSeals.put(site, in.signed());
-            }
-        });
+        logs = new KnownLogs(store);
     }
 
     public KnownLog knownLog(String site) {
-        return logs.getOrDefault(site, KnownLog.NONE);
+        return logs.of(site);
     }
 
     /** Forgets all totals of the site if it has lost data since they came. Returns whether it did. */
@@ -126,7 +106,7 @@ public final class WindowStore {
         dropCoverageMarks(name);
         windowCache.forEach(windowTotals -> removeSiteTotals(windowTotals, name));
         recountQuota();
-        store.write(know(name, KnownLog.after(site.losses().getLast())));
+        store.write(logs.know(name, KnownLog.after(site.losses().getLast())));
         store.sync();
         return true;
     }
@@ -194,7 +174,7 @@ public final class WindowStore {
                         place,
                         through.getAsLong(),
                         marks.cutAt(id.window()),
-                        marks.isSlowed(id.window(), seals.getOrDefault(place.site(), Long.MAX_VALUE)),
+                        marks.isSlowed(id.window(), logs.heardSealOf(place.site())),
                         siteTotals));
     }
 
@@ -211,7 +191,7 @@ public final class WindowStore {
 
     /** How far the site had sealed by the last frame that is stored, or the greatest long if that is not known. */
     public long newestSealOf(String site) {
-        return seals.getOrDefault(site, storedSeals.getOrDefault(site, Long.MAX_VALUE));
+        return logs.newestSealOf(site);
     }
 
     /** Tails hold no histograms, so such a window is of no use to a merge on disk. */
@@ -280,12 +260,7 @@ public final class WindowStore {
                                         view, coverageTracker.computeIfAbsent(view, _ -> new TreeMap<>()), shared))
                         .add(arrival, report);
             }
-            seals.put(arrival.site(), arrival.progress().sealedBefore());
-            KnownLog log = knownLog(arrival.site());
-            know(
-                            arrival.site(),
-                            log.advancedTo(arrival.log(), arrival.progress().position()))
-                    .forEach(changes);
+            logs.onArrival(arrival).forEach(changes);
         }
         List<ViewReportApplier> views = List.copyOf(byView.values());
         windowCache.leaveRoomFor(quota.coverageMarkBytes()
@@ -369,8 +344,9 @@ public final class WindowStore {
 
     private void dropAbandoned(long view, Consumer<Store.Change> changes) {
         for (String site : List.copyOf(marksOf(view).keySet())) {
-            Long sealedBefore = seals.get(site);
-            if (sealedBefore != null && requireNonNull(marksOf(view).get(site)).isAbandoned(sealedBefore)) {
+            long sealedBefore = logs.heardSealOf(site);
+            if (sealedBefore != Long.MAX_VALUE
+                    && requireNonNull(marksOf(view).get(site)).isAbandoned(sealedBefore)) {
                 marksOf(view).remove(site);
                 changes.accept(new Store.Delete(CoverageTracker.keyOf(view, site)));
             }
@@ -379,19 +355,5 @@ public final class WindowStore {
 
     private SortedMap<String, CoverageTracker> marksOf(long view) {
         return coverageTracker.getOrDefault(view, Collections.emptySortedMap());
-    }
-
-    private List<Store.Change> know(String site, KnownLog log) {
-        boolean hasOnlyMoved = knownLog(site).at(log.position()).equals(log);
-        logs.put(site, log);
-        Store.Put position =
-                putOfSite(POSITIONS, site, out -> out.varint(log.position()).signed(newestSealOf(site)));
-        return hasOnlyMoved ? List.of(position) : List.of(putOfSite(KNOWN_LOGS, site, log::write), position);
-    }
-
-    private static Store.Put putOfSite(StoreTable table, String site, Consumer<ByteWriter> value) {
-        var out = new ByteWriter().text(site);
-        value.accept(out);
-        return new Store.Put(table.key().text(site).toArray(), out.toArray());
     }
 }
