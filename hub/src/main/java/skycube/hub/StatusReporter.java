@@ -46,7 +46,7 @@ record StatusReporter(
                 links.peer().name(),
                 links.peer().isUp(),
                 registry.byName().size(),
-                answers.views(),
+                answers.plans().views(),
                 sites);
     }
 

@@ -10,7 +10,7 @@ public final class Dialing {
     /** A hub says something this often, so silence soon tells a dead way from a slow one. */
     public static final long HUB_PULSE_MILLIS = 1_500;
 
-    public static final long HUB_SILENCE_MILLIS = 4_000;
+    public static final long HUB_SILENCE_MILLIS = FreshnessBudget.HUB_SILENCE_MILLIS;
 
     private static final Logger LOG = LoggerFactory.getLogger(Dialing.class);
     private static final long HANDSHAKE_MILLIS = 6_000;

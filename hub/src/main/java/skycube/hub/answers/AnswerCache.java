@@ -26,7 +26,7 @@ final class AnswerCache {
     }
 
     /** Must come before anyone else is shown the answer, or a reader could go back from it. */
-    void put(Shown shown) {
+    void put(AnswerVersion shown) {
         byStart.put(shown.answer().window().start(), new Item(shown.answer(), shown.freshness(), now));
     }
 

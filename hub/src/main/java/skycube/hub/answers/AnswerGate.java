@@ -55,6 +55,11 @@ final class AnswerGate {
                 && wasAskedWhileAway(pending);
     }
 
+    void onEvaluated(PendingAnswer pending, AnswerVersion result, Now now) {
+        pending.setMayLackReports(result.asOf(now).answer().missing().stream()
+                .anyMatch(site -> links.sites().get(site).isSpeaking(now)));
+    }
+
     void onCaughtUp(Now now) {
         isCatchingUp = false;
         caughtUpAt = now.elapsed();
@@ -97,13 +102,13 @@ final class AnswerGate {
 
     /** Whether the open answer waits for the other hub to say if the window is final. */
     boolean awaitsPeer(PendingAnswer pending) {
-        return mayHaveMissedFinal(pending) || (pending.isKeptBack() && mayFallToPeersFinal(pending));
+        return mayHaveMissedFinal(pending) || (pending.answer().isKeptBack() && mayFallToPeersFinal(pending));
     }
 
     /** That final would be copied, and could fall short of an open answer that had counted the site's new log. */
     private boolean mayFallToPeersFinal(PendingAnswer pending) {
         return links.peer().name().isPresent()
-                && !pending.wasDeniedByPeer()
+                && !pending.inquiry().wasDenied()
                 && pending.sharedPlan().sitesIn(pending.window()).stream()
                         .anyMatch(site -> site.countsIn(pending.window())
                                 && links.membership().mayBeFinalFromLostRecords(site.name(), pending.window()));
@@ -112,7 +117,7 @@ final class AnswerGate {
     /** Whether the window ended while this hub was away, and the other hub is in reach and has yet to say if it is final. */
     private boolean mayHaveMissedFinal(PendingAnswer pending) {
         return pending.window().end() <= awayUntil
-                && !pending.wasDeniedByPeer()
+                && !pending.inquiry().wasDenied()
                 && links.peer().isUp()
                 && wasAskedWhileAway(pending);
     }

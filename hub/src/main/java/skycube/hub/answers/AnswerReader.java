@@ -3,29 +3,88 @@ package skycube.hub.answers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.links.LinkState;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
 import skycube.hub.model.Lookup;
 import skycube.wire.Definition;
 
 /** Finds one window's answer for a reader: in the stored finals, or in the window's {@link PendingAnswer}, which it opens if need be. */
-final class AnswerReader {
+public final class AnswerReader {
     private final SharedPlans sharedPlans;
     private final Finals finals;
     private final WindowExpiry expiry;
     private final LinkState links;
+    private final AnswerClock clock;
 
-    AnswerReader(SharedPlans sharedPlans, Finals finals, WindowExpiry expiry, LinkState links) {
+    AnswerReader(SharedPlans sharedPlans, Finals finals, WindowExpiry expiry, LinkState links, AnswerClock clock) {
+        this.clock = clock;
         this.sharedPlans = sharedPlans;
         this.finals = finals;
         this.expiry = expiry;
         this.links = links;
     }
 
-    CompletableFuture<Lookup> read(Definition definition, long start, @Nullable Revision revision, long time, Now now) {
+    public CompletableFuture<Lookup> read(Definition definition, long start, @Nullable String after, Now now) {
+        Revision revision = after == null ? null : Revision.parse(after);
+        if (revision != null && revision.start() != start) {
+            throw new IllegalArgumentException("that is a revision of the window that starts at " + revision.start());
+        }
+        long time = clock.read(now); // The last turn may have been long.
+        return find(definition, start, revision, time, now);
+    }
+
+    public boolean follow(Definition definition, OptionalLong from, @Nullable String after, Follower follower) {
+        Revision revision = after == null ? null : Revision.parse(after);
+        Optional<Query> query = sharedPlans.query(definition);
+        query.ifPresent(found -> found.follow(follower, from, revision, clock.time()));
+        return query.isPresent();
+    }
+
+    /** Any thread may call it. */
+    public Optional<Answer> peek(Definition definition, long start, Now now) {
+        return sharedPlans
+                .query(definition)
+                .flatMap(query -> query.answerCache().get(start, now));
+    }
+
+    /** Whether the definition's first window has its final answer, or never will. */
+    public boolean isOver(Definition definition) {
+        Span window = definition.windows().window(definition.windows().first());
+        return sharedPlans
+                .query(definition)
+                .filter(query -> query.hasUnopened(window)
+                        || query.sharedPlan().pendingAnswers().containsKey(window))
+                .isEmpty();
+    }
+
+    /** The answer for the definition's first window, if it is up to date and not final. */
+    public Optional<Answer> openAnswer(Definition definition) {
+        Span window = definition.windows().window(definition.windows().first());
+        return sharedPlans
+                .query(definition)
+                .map(query -> query.sharedPlan().pendingAnswers().get(window))
+                .flatMap(pending -> pending.answer().current())
+                .map(AnswerVersion::answer);
+    }
+
+    /** The sites that no longer have the records of the definition's first window. */
+    public Set<String> sitesThatLack(Definition definition) {
+        return sharedPlans
+                .query(definition)
+                .map(query -> query.sharedPlan().pendingAnswers().get(query.firstWindow()))
+                .map(pending -> pending.inquiry().expiredAt())
+                .orElse(Set.of());
+    }
+
+    private CompletableFuture<Lookup> find(
+            Definition definition, long start, @Nullable Revision revision, long time, Now now) {
         Query query = sharedPlans.query(definition).orElse(null);
         Span window = definition.windows().window(start);
         if (query == null || !definition.windows().has(window)) {
@@ -47,7 +106,7 @@ final class AnswerReader {
         query.holdFinal(window);
         return query.sharedPlan()
                 .finalAnswer(window, finals)
-                .map(answer -> Shown.ofFinal(answer).asFinalAfter(after))
+                .map(answer -> AnswerVersion.ofFinal(answer).asFinalAfter(after))
                 .or(() -> {
                     if (window.start() > time) {
                         return Optional.of(

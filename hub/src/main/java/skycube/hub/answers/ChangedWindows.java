@@ -51,21 +51,21 @@ final class ChangedWindows {
     /** Whether the other hub has yet to say that it has no final of the window from an earlier version of the fleet. */
     private boolean awaitsPeer(PendingAnswer pending) {
         return fleet.hubs().size() > 1
-                && pending.needsPeersWord()
-                && (pending.isUnsettledAtPeer()
+                && pending.inquiry().isRequired()
+                && (pending.inquiry().isUnsettled()
                         || peer.filter(state -> state.fleetDigest() == fleetDigest)
                                 .isEmpty());
     }
 
     /** Whether the window may be made final under the present fleet. One of an earlier release has yet to be given its claims. */
     boolean isFree(PendingAnswer pending) {
-        return !pending.needsPeersWord()
+        return !pending.inquiry().isRequired()
                 || (fleet.voting().isPresent() && !awaitsPeer(pending) && !isClaimedByLostHub(pending));
     }
 
     /** Whether a hub that is gone, or has lost its disk, may have shown another final than the window would get now. */
     private boolean isClaimedByLostHub(PendingAnswer pending) {
-        return pending.needsPeersWord()
+        return pending.inquiry().isRequired()
                 && fleet.claims().byClaimant().entrySet().stream()
                         .anyMatch(claim -> !isPresent(claim.getKey()) && covers(claim.getValue(), pending));
     }
@@ -81,7 +81,7 @@ final class ChangedWindows {
      * Call {@link #syncNotes} before the answer is shown.
      */
     List<FleetSite> sitesToLeaveOut(PendingAnswer pending) {
-        List<FleetSite> sites = !pending.needsPeersWord()
+        List<FleetSite> sites = !pending.inquiry().isRequired()
                 ? List.of()
                 : pending.sharedPlan().sitesIn(pending.window()).stream()
                         .filter(site -> site.lostDataAfter(pending.window()))

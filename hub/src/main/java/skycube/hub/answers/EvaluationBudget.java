@@ -36,17 +36,24 @@ final class EvaluationBudget {
     private final int mergesAtOnce;
     private final long workBytes;
     private final long keptBytes;
+    private final long orderBytes;
     private final Map<PendingAnswer, Long> inWork = new HashMap<>();
     private long bytesInWork;
 
     EvaluationBudget(Capacity capacity) {
         workBytes = capacity.heapBytes() / 6;
         keptBytes = capacity.heapBytes() / 4;
+        orderBytes = capacity.heapBytes() / 16;
         mergesAtOnce = Math.clamp(capacity.heapBytes() / HEAP_BYTES_PER_MERGE, 1, MOST_MERGES);
     }
 
     int mergesAtOnce() {
         return mergesAtOnce;
+    }
+
+    /** What the names in one site's orders may take. */
+    long orderBytes() {
+        return orderBytes;
     }
 
     /** About the most that an evaluation of that answer holds. */
@@ -94,7 +101,7 @@ final class EvaluationBudget {
 
     /** Takes back the room of the evaluations that have ended. */
     void reclaim() {
-        inWork.keySet().removeIf(pending -> !pending.isEvaluating() || !pending.isOpen());
+        inWork.keySet().removeIf(pending -> !pending.schedule().isEvaluating() || !pending.isOpen());
         bytesInWork = inWork.values().stream().mapToLong(Long::longValue).sum();
     }
 
@@ -103,7 +110,7 @@ final class EvaluationBudget {
         record Kept(PendingAnswer pending, long bytes) {}
         List<Kept> all = sharedPlans.stream()
                 .flatMap(sharedPlan -> sharedPlan.pendingAnswers().values().stream())
-                .map(pending -> new Kept(pending, pending.keptBytes(shown -> ownKeyBytes(shown, pending, windowStore))))
+                .map(pending -> new Kept(pending, keptBytesOf(pending, windowStore)))
                 .toList();
         long excess = all.stream().mapToLong(Kept::bytes).sum() - keptBytes;
         if (excess > 0) {
@@ -118,8 +125,13 @@ final class EvaluationBudget {
         }
     }
 
+    private static long keptBytesOf(PendingAnswer pending, WindowStore windowStore) {
+        return pending.asks().nameBytes()
+                + pending.answer().keptBytes(kept -> kept.memoryBytes() + ownKeyBytes(kept, pending, windowStore));
+    }
+
     /** An answer's keys cost nothing while its window's totals have them too. */
-    private static long ownKeyBytes(Shown shown, PendingAnswer pending, WindowStore windowStore) {
+    private static long ownKeyBytes(AnswerVersion shown, PendingAnswer pending, WindowStore windowStore) {
         return shown.keys()
                 .filter(keys -> keys.keyBytes() > FEW_KEY_BYTES && !windowStore.sharesKeys(pending.windowId(), keys))
                 .map(Keys::heapBytes)

@@ -65,12 +65,12 @@ final class FinalPublisher {
      * Whether an evaluation with that roll may give the final answer. The workers may call it while the hub's thread waits for
      * them. A site's seal shows that a window has ended, and a window without sites has only the time to go by.
      */
-    boolean mayBeFinal(PendingAnswer pending, Evaluation.Roll roll) {
+    boolean mayBeFinal(PendingAnswer pending, Roll roll) {
         long end = pending.window().end();
         pending.setFinalDeferred(
                 end > latestTime || (roll.contributions().isEmpty() && end > endedBy) || isBlocked(pending));
         return !pending.isFinalDeferred()
-                && !pending.isClaimOverdue()
+                && !waiting.isOverdue(pending)
                 && roll.unreachable().isEmpty();
     }
 
@@ -83,7 +83,7 @@ final class FinalPublisher {
     }
 
     /** Takes a finished answer, in the form of {@link Finals#encode}. A later {@link #poll} shows it, or has it made again. */
-    void offer(PendingAnswer pending, Evaluation.Roll roll, List<Store.Change> encoded, Now now) {
+    void offer(PendingAnswer pending, Roll roll, List<Store.Change> encoded, Now now) {
         if (roll.fleetVersion() == fleet.version()) {
             waiting.add(needOf(roll, pending), new Offer(pending, encoded), now);
         } else {
@@ -95,7 +95,7 @@ final class FinalPublisher {
      * For an answer that is too large to offer whole: whether its parts may be written now. If not, the window is evaluated
      * again when they may. The writer syncs the last part, and calls {@link #show}.
      */
-    boolean mayStore(PendingAnswer pending, Evaluation.Roll roll, Now now) {
+    boolean mayStore(PendingAnswer pending, Roll roll, Now now) {
         boolean mayStore =
                 roll.fleetVersion() == fleet.version() && !isBlocked(pending) && isClaimed(needOf(roll, pending));
         if (!mayStore) {
@@ -131,7 +131,7 @@ final class FinalPublisher {
     void show(PendingAnswer pending) {
         SharedPlan sharedPlan = pending.sharedPlan();
         if (sharedPlan.pendingAnswers().remove(pending.window(), pending)) {
-            Shown answer = Shown.ofFinal(
+            AnswerVersion answer = AnswerVersion.ofFinal(
                     sharedPlan.finalAnswer(pending.window(), finals).orElseThrow());
             sharedPlan.publish(answer);
             pending.closeWith(answer);
@@ -157,7 +157,7 @@ final class FinalPublisher {
                         window.end() > links.membership().finalsHeldAfter(site).orElse(Long.MAX_VALUE));
     }
 
-    private static Need needOf(Evaluation.Roll roll, PendingAnswer pending) {
+    private static Need needOf(Roll roll, PendingAnswer pending) {
         return new Need(
                 roll.contributions().stream().map(SiteContribution::site).toList(),
                 pending.window().end());

@@ -216,7 +216,7 @@ final class FinalsCopier {
     /** An earlier version may have cut the other hub's answer into other parts, which must not mix with this hub's own. */
     private static boolean isBeingAssembled(Copy copy) {
         return copy.sharedPlan.pendingAnswers().get(copy.key.window) instanceof PendingAnswer pending
-                && pending.isBeingAssembled();
+                && pending.merge().isUnderWay();
     }
 
     /** A request that only waits its turn behind others is not lost. */

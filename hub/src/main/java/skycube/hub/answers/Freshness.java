@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import skycube.cube.Now;
+import skycube.wire.FreshnessBudget;
 
 /**
  * How long an open answer may be given as it is. Once it may lack a batch that a site saved 15 s ago, it names that site as
@@ -12,8 +13,6 @@ import skycube.cube.Now;
  */
 final class Freshness {
     static final Freshness UNLIMITED = new Freshness(Map.of());
-
-    static final long LIMIT_MILLIS = 15_000;
 
     private final SortedMap<String, Long> cutAt;
     private final long endsAt;
@@ -28,7 +27,7 @@ final class Freshness {
         this.hasNamedSites = hasNamedSites;
         this.cutAt = new TreeMap<>(cutAt);
         endsAt = cutAt.values().stream()
-                .mapToLong(time -> time + LIMIT_MILLIS)
+                .mapToLong(time -> time + FreshnessBudget.LIMIT_MILLIS)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
@@ -40,7 +39,7 @@ final class Freshness {
 
     List<String> overdueSites(Now now) {
         return cutAt.entrySet().stream()
-                .filter(site -> now.since(site.getValue()) >= LIMIT_MILLIS)
+                .filter(site -> now.since(site.getValue()) >= FreshnessBudget.LIMIT_MILLIS)
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -43,7 +43,7 @@ final class LargeFinalBuilder {
     private record Job(
             int slot,
             PendingAnswer pending,
-            Evaluation.Roll roll,
+            Roll roll,
             List<Coverage> sites,
             FinalRows rows,
             FinalParts.Writer writer) {}
@@ -86,7 +86,7 @@ final class LargeFinalBuilder {
      *
      * @param windowTotals those of {@link PendingAnswer#mergedWindowId}
      */
-    void consider(PendingAnswer pending, WindowTotals windowTotals, Evaluation.Roll roll) {
+    void consider(PendingAnswer pending, WindowTotals windowTotals, Roll roll) {
         List<SiteContribution> contributions = roll.contributions();
         if (hasAllTotals(roll) && mayBegin(pending)) {
             freeMergeSlot()
@@ -101,14 +101,14 @@ final class LargeFinalBuilder {
         }
     }
 
-    static boolean hasAllTotals(Evaluation.Roll roll) {
+    static boolean hasAllTotals(Roll roll) {
         return !roll.contributions().isEmpty()
                 && roll.unheard().isEmpty()
                 && roll.contributions().stream().allMatch(SiteContribution::hasSentAll);
     }
 
     /** Stores exact rows over complete sites as the final answer. If it must wait, the window is evaluated again later. */
-    void store(PendingAnswer pending, Rows rows, Evaluation.Roll roll) {
+    void store(PendingAnswer pending, Rows rows, Roll roll) {
         if (!mayBegin(pending)) {
             return;
         }
@@ -125,8 +125,8 @@ final class LargeFinalBuilder {
             return Optional.empty();
         }
         waitingToMerge.removeIf(pending -> !pending.isOpen());
-        Optional<PendingAnswer> next =
-                waitingToMerge.stream().min(Comparator.comparingLong(PendingAnswer::groupsToMerge));
+        Optional<PendingAnswer> next = waitingToMerge.stream()
+                .min(Comparator.comparingLong(pending -> pending.merge().groups()));
         next.ifPresent(waitingToMerge::remove);
         return next;
     }
@@ -134,7 +134,7 @@ final class LargeFinalBuilder {
     /** About how long the merges take that those answers need. */
     long millisToMerge(Stream<PendingAnswer> pendingAnswers) {
         LongSummaryStatistics groups =
-                pendingAnswers.mapToLong(PendingAnswer::groupsToMerge).summaryStatistics();
+                pendingAnswers.mapToLong(pending -> pending.merge().groups()).summaryStatistics();
         return Math.ceilDiv(Math.max(groups.getMax(), groups.getSum() / mergesAtOnce), GROUPS_PER_MILLISECOND);
     }
 
@@ -146,7 +146,7 @@ final class LargeFinalBuilder {
     }
 
     private boolean mayBegin(PendingAnswer pending) {
-        return !pending.isMergePaused() && jobs.values().stream().noneMatch(job -> job.pending == pending);
+        return !pending.merge().isPaused() && jobs.values().stream().noneMatch(job -> job.pending == pending);
     }
 
     private OptionalInt freeMergeSlot() {
@@ -155,19 +155,20 @@ final class LargeFinalBuilder {
                 .findFirst();
     }
 
-    private void begin(int slot, PendingAnswer pending, Evaluation.Roll roll, FinalRows rows) {
+    private void begin(int slot, PendingAnswer pending, Roll roll, FinalRows rows) {
         Job job = jobOf(slot, pending, roll, rows);
         jobs.put(slot, job);
-        pending.setBeingAssembled(true);
+        pending.merge().setUnderWay(true);
         goOn(job);
     }
 
     private void goOn(Job job) {
         PendingAnswer pending = job.pending;
         workerPool.later(
-                () -> workerPool.attempt(pending.window(), () -> nextStep(job), pending.mergeFailures()::noteCause),
+                () -> workerPool.attempt(
+                        pending.window(), () -> nextStep(job), pending.merge().failures()::noteCause),
                 (attempt, now) -> attempt.ifPresentOrElse(step -> onStep(job, step), () -> {
-                    pending.onMergeFailed(now);
+                    pending.merge().onFailed(now);
                     end(job);
                 }));
     }
@@ -216,7 +217,7 @@ final class LargeFinalBuilder {
     }
 
     private void end(Job ended) {
-        ended.pending.setBeingAssembled(false);
+        ended.pending.merge().setUnderWay(false);
         jobs.remove(ended.slot);
         abandonedSlots.remove(ended.slot);
         if (ended.slot == STORING_SLOT) {
@@ -225,7 +226,7 @@ final class LargeFinalBuilder {
         }
     }
 
-    private static Job jobOf(int slot, PendingAnswer pending, Evaluation.Roll roll, FinalRows rows) {
+    private static Job jobOf(int slot, PendingAnswer pending, Roll roll, FinalRows rows) {
         List<Coverage> sites = roll.contributions().stream()
                 .map(contribution -> new Coverage(
                         contribution.site(),

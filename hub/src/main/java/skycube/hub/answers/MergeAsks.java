@@ -12,7 +12,7 @@ final class MergeAsks {
     private MergeAsks() {}
 
     /** By site, for those that have yet to send all that the merge needs. */
-    static Map<String, Ask> of(WindowId windowId, Evaluation.Roll roll) {
+    static Map<String, Ask> of(WindowId windowId, Roll roll) {
         var asks = new TreeMap<String, Ask>();
         roll.unheard().forEach(site -> asks.put(site, forAll(windowId, true)));
         roll.contributions().stream()

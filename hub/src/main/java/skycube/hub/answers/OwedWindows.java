@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.LongFunction;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.Backlog;
+import skycube.hub.model.SiteNumbers;
 
 /**
  * Counts, at one moment, the windows that wait for each site although it should have completed them. Windows that wait for
@@ -26,10 +27,10 @@ final class OwedWindows {
         var unsentByWindow = new HashMap<WindowId, BitSet>();
         for (PendingAnswer pending : ended) {
             BitSet due = dueByEnd.computeIfAbsent(pending.window().end(), dueSites::apply);
-            countBySites.merge(SiteNumbers.both(pending.wants().sites(), due), 1, Integer::sum);
+            countBySites.merge(SiteNumbers.both(pending.asks().sites(), due), 1, Integer::sum);
             unsentByWindow
                     .computeIfAbsent(pending.windowId(), _ -> new BitSet())
-                    .or(SiteNumbers.both(pending.wants().sitesToRestart(), due));
+                    .or(SiteNumbers.both(pending.asks().sitesToRestart(), due));
         }
         countBySites.forEach((sites, count) -> sites.stream().forEach(site -> counts.merge(site, count, Integer::sum)));
         var windowsBySites = new HashMap<BitSet, List<WindowId>>();

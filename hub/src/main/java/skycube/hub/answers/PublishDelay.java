@@ -2,6 +2,7 @@ package skycube.hub.answers;
 
 import skycube.cube.Now;
 import skycube.hub.asks.Focus.Blur;
+import skycube.wire.FreshnessBudget;
 
 /**
  * How long a blurred answer is kept back for the sites' replies, which usually sharpen it. Readers have the answer
@@ -9,8 +10,6 @@ import skycube.hub.asks.Focus.Blur;
  */
 final class PublishDelay {
     private static final long ROUND_TRIP_MILLIS = 900;
-    /** Each site's frame may blur it anew, and starts that time over, but only up to this. */
-    private static final long LONGEST_MILLIS = 2_000;
     /** Bounds wider than promised are worth a longer wait, until a batch has gone uncovered for this long. */
     private static final long STALEST_MILLIS = 13_500;
     /** A backlog is a sign of busy nodes as well, which need more slack. */
@@ -47,7 +46,8 @@ final class PublishDelay {
 
     /** Whether readers who have asked should now have the answer before this one. */
     boolean hasWaited(Now now) {
-        return now.since(since) >= LONGEST_MILLIS || (!behindBacklog && now.since(advancedAt) >= ROUND_TRIP_MILLIS);
+        return now.since(since) >= FreshnessBudget.HOLD_MILLIS
+                || (!behindBacklog && now.since(advancedAt) >= ROUND_TRIP_MILLIS);
     }
 
     /** Whether the answer that readers have lacks a batch that is about to miss the 15 s, or has missed them. */
@@ -57,7 +57,7 @@ final class PublishDelay {
 
     /** Not even the shortest wait goes on once the time is out, unless the 15 s had been missed before it began. */
     boolean isOver(Now now) {
-        if (isOutOfTime(now) && since - staleSince < Freshness.LIMIT_MILLIS) {
+        if (isOutOfTime(now) && since - staleSince < FreshnessBudget.LIMIT_MILLIS) {
             return true;
         }
         return switch (blur) {

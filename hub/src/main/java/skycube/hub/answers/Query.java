@@ -239,7 +239,7 @@ final class Query {
         follower.onBegin(neededFrom());
         if (from.isEmpty()) {
             newestCopy.ifPresent(follower::onCopied);
-            newestFinal(time).ifPresent(answer -> subscription.show(Shown.ofFinal(answer)));
+            newestFinal(time).ifPresent(answer -> subscription.show(AnswerVersion.ofFinal(answer)));
             pendingAnswers().forEach(subscription::showCurrent);
         }
     }
@@ -261,7 +261,7 @@ final class Query {
         subscriptions.forEach(subscription -> subscription.follower().onCopied(window));
     }
 
-    void publish(Shown shown) {
+    void publish(AnswerVersion shown) {
         subscriptions.forEach(subscription -> subscription.publish(shown));
     }
 
@@ -304,7 +304,7 @@ final class Query {
                 >= MAX_OPEN * sharedPlan.queries().size();
         return OLD_AT_ONCE
                 - opened.stream()
-                        .filter(pending -> isCrowded || !pending.isInArrears())
+                        .filter(pending -> isCrowded || !pending.answer().isInArrears())
                         .limit(OLD_AT_ONCE)
                         .count();
     }

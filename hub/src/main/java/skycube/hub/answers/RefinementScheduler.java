@@ -68,18 +68,18 @@ final class RefinementScheduler {
     private void chase(PendingAnswer pending, Map<String, Integer> inWork, long time, Now now) {
         SharedPlan sharedPlan = pending.sharedPlan();
         boolean overdue = time - pending.window().end() > OVERDUE_MILLIS;
-        if (pending.isCopyDue(now)
-                && (overdue || pending.awaitsPeer() || gate.awaitsPeer(pending))
+        if (pending.inquiry().isDue(now)
+                && (overdue || pending.inquiry().isAwaited() || gate.awaitsPeer(pending))
                 && copier.begin(sharedPlan, pending.window(), urgencyOf(pending), now)) {
-            pending.onCopyTried(now);
+            pending.inquiry().onTried(now);
         }
         makeUpForLacks(pending, now);
-        if ((time < pending.window().end() && !pending.isSharpened(now))
+        if ((time < pending.window().end() && !pending.missedFrames().isSharpened(now))
                 || copier.isCopying(sharedPlan, pending.window())) {
             return;
         }
         boolean tailsWait = doTailsWait(pending, time);
-        pending.wants().bySite().forEach((site, want) -> {
+        pending.asks().bySite().forEach((site, want) -> {
             SiteReceiver receiver = links.sites().get(site);
             if (receiver.isSpeaking(now)
                     && !(tailsWait && !want.ask.restart() && want.ask.sieves().contains(SendThreshold.OPEN))
@@ -89,18 +89,18 @@ final class RefinementScheduler {
                         receiver,
                         pending,
                         want,
-                        overdue && !pending.wasCopyTried() && links.peer().isUp(),
+                        overdue && !pending.inquiry().wasTried() && links.peer().isUp(),
                         now);
             }
         });
     }
 
     private static FinalsCopier.Urgency urgencyOf(PendingAnswer pending) {
-        return pending.hasReaders() ? FinalsCopier.Urgency.READER : FinalsCopier.Urgency.OPEN_WINDOW;
+        return pending.answer().hasReaders() ? FinalsCopier.Urgency.READER : FinalsCopier.Urgency.OPEN_WINDOW;
     }
 
     private boolean doTailsWait(PendingAnswer pending, long time) {
-        boolean hasStraggler = pending.wants().bySite().values().stream()
+        boolean hasStraggler = pending.asks().bySite().values().stream()
                 .anyMatch(want -> want.ask.restart()
                         && want.ask.view() == pending.windowId().view());
         return windowStore.full().contains(pending.windowId())
@@ -109,7 +109,7 @@ final class RefinementScheduler {
 
     /** Frames that a reader waits for, and that will not come: the other hub has them, or else the sites must send all. */
     private void makeUpForLacks(PendingAnswer pending, Now now) {
-        pending.lacks(now).entrySet().removeIf(lack -> {
+        pending.missedFrames().bySite(now).entrySet().removeIf(lack -> {
             SiteReceiver receiver = links.sites().get(lack.getKey());
             SiteTotals siteTotals = siteTotalsOf(receiver, pending.windowId());
             if (siteTotals != null
@@ -153,10 +153,12 @@ final class RefinementScheduler {
 
     /** Whether this hub wants what the other has no reason to ask for: more for a reader, or what it missed while away. */
     private boolean isOwnNeed(PendingAnswer pending, Now now) {
-        return pending.isSharpened(now) || (gate.awaitsReports(pending) && pending.wasDeniedByPeer());
+        return pending.missedFrames().isSharpened(now)
+                || (gate.awaitsReports(pending) && pending.inquiry().wasDenied());
     }
 
-    private void send(SiteReceiver receiver, PendingAnswer pending, Wants.Want want, boolean mayBeCopied, Now now) {
+    private void send(
+            SiteReceiver receiver, PendingAnswer pending, SiteAsks.TimedAsk want, boolean mayBeCopied, Now now) {
         long waited = now.since(Math.max(want.since, receiver.chainBeganAt()));
         boolean waits = mayBeCopied
                 ? waited < 2 * PATIENCE_MILLIS && !receiver.leads()

@@ -20,6 +20,7 @@ import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
+import skycube.hub.model.SiteNumbers;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
@@ -256,7 +257,7 @@ final class SharedPlan {
         news.named().stream()
                 .map(pendingAnswers::get)
                 .filter(Objects::nonNull)
-                .forEach(news.unfinished() ? PendingAnswer::touchLightly : PendingAnswer::touch);
+                .forEach(news.unfinished() ? pending -> pending.schedule().onTrickle() : PendingAnswer::touch);
         for (PendingAnswer pending : pendingAnswers
                 .tailMap(new Span(Long.MIN_VALUE, news.grownFrom()))
                 .values()) {
@@ -269,7 +270,7 @@ final class SharedPlan {
     /** It says nothing of other windows: the site's roll-up may answer an older one that begins and ends on a minute. */
     void onGone(String site, Span window) {
         if (restsOn(site, window) && pendingAnswers.get(window) instanceof PendingAnswer pending) {
-            pending.onExpiredAt(site);
+            pending.inquiry().onExpiredAt(site);
         }
     }
 
@@ -327,7 +328,7 @@ final class SharedPlan {
                 .forEach(query -> query.answerCache().remove(window.start()));
     }
 
-    void publish(Shown shown) {
+    void publish(AnswerVersion shown) {
         List<Query> concerned = queries.stream()
                 .filter(query -> query.windows().has(shown.answer().window()))
                 .toList();

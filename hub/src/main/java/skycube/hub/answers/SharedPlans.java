@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -20,9 +21,11 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Series;
 import skycube.cube.Shape;
+import skycube.cube.View;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.KnownViews;
 import skycube.hub.model.Lookup;
+import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.hub.model.Suspension;
@@ -31,7 +34,7 @@ import skycube.wire.Definition;
 import skycube.wire.Fleet;
 
 /** The catalog's queries, compiled and sorted by plan and view. It notes on disk how far each has become final. */
-final class SharedPlans implements KnownViews {
+public final class SharedPlans implements KnownViews {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPlans.class);
     private static final StoreTable PROGRESS = StoreTable.QUERY_PROGRESS;
 
@@ -44,10 +47,11 @@ final class SharedPlans implements KnownViews {
     private final Map<Long, List<SharedPlan>> byView = new HashMap<>();
     private final Map<Long, Long> savedProgress = new HashMap<>();
     private final Set<Long> unfit = new HashSet<>();
-    private final SiteNumbers siteNumbers = new SiteNumbers();
+    private final SiteNumbers siteNumbers;
     private Fleet fleet;
 
-    SharedPlans(Fleet fleet, Store store, Finals finals) {
+    SharedPlans(Fleet fleet, Store store, Finals finals, SiteNumbers siteNumbers) {
+        this.siteNumbers = siteNumbers;
         this.fleet = fleet;
         this.store = store;
         this.finals = finals;
@@ -59,6 +63,10 @@ final class SharedPlans implements KnownViews {
 
     Collection<Query> queries() {
         return queries.values();
+    }
+
+    Stream<PendingAnswer> pendingAnswers() {
+        return all().stream().flatMap(plan -> plan.pendingAnswers().values().stream());
     }
 
     Optional<SharedPlan> ofPlan(long fingerprint) {
@@ -85,7 +93,7 @@ final class SharedPlans implements KnownViews {
                 .sum();
     }
 
-    int views() {
+    public int views() {
         return (int) all().stream()
                 .map(sharedPlan -> sharedPlan.plan().view())
                 .distinct()
@@ -96,7 +104,29 @@ final class SharedPlans implements KnownViews {
         return Optional.ofNullable(queries.get(definition.id()));
     }
 
-    Optional<Suspension> suspensionOf(Definition definition) {
+    public Optional<Plan> planOf(Definition definition) {
+        return query(definition).map(query -> query.sharedPlan().plan());
+    }
+
+    /** The ids under which sites report that query's view. */
+    public Set<Long> viewsOf(Definition definition) {
+        return query(definition).map(query -> query.sharedPlan().views()).orElse(Set.of());
+    }
+
+    public Stream<View> viewsOfQueries(Predicate<Definition> kind) {
+        return queries().stream()
+                .filter(query -> kind.test(query.definition()))
+                .map(query -> query.sharedPlan().plan().view());
+    }
+
+    public List<Definition> usersOf(long view) {
+        return ofView(view).stream()
+                .flatMap(sharedPlan -> sharedPlan.queries().stream())
+                .map(Query::definition)
+                .toList();
+    }
+
+    public Optional<Suspension> suspensionOf(Definition definition) {
         return unfit.contains(definition.id())
                 ? Optional.of(new Suspension("this hub cannot compile it, as its log tells", List.of()))
                 : query(definition).flatMap(Query::suspension);

@@ -13,6 +13,7 @@ import skycube.hub.links.Backlog;
 import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.Keeping;
+import skycube.hub.model.SiteNumbers;
 import skycube.wire.FleetSite;
 import skycube.wire.Layout;
 
@@ -27,15 +28,15 @@ final class SiteNeeds {
     private final SharedPlans sharedPlans;
     private final SiteNumbers numbers;
     private final LinkState links;
-    private final Evaluator evaluator;
+    private final LargeFinals largeFinals;
     private final Map<String, Long> latenessMillis;
 
     private Map<String, Long> neededFrom = Map.of();
 
-    SiteNeeds(SharedPlans sharedPlans, LinkState links, Evaluator evaluator, Layout file) {
+    SiteNeeds(SharedPlans sharedPlans, LinkState links, LargeFinals largeFinals, Layout file) {
         this.sharedPlans = sharedPlans;
         this.links = links;
-        this.evaluator = evaluator;
+        this.largeFinals = largeFinals;
         numbers = sharedPlans.siteNumbers();
         latenessMillis =
                 file.sites().stream().collect(Collectors.toMap(Layout.Site::name, Layout.Site::latenessMillis));
@@ -89,18 +90,16 @@ final class SiteNeeds {
     }
 
     private Function<String, Backlog.Debt> debts(long time, Now now) {
-        List<PendingAnswer> all = sharedPlans.all().stream()
-                .flatMap(sharedPlan -> sharedPlan.pendingAnswers().values().stream())
-                .toList();
+        List<PendingAnswer> all = sharedPlans.pendingAnswers().toList();
         var owed = new OwedWindows(
                 all.stream().filter(pending -> pending.window().end() <= time).toList(),
                 end -> setOf(links.sites().all().stream().filter(site -> isDue(site, time - end, now))));
         List<PendingAnswer> toMerge =
-                all.stream().filter(pending -> pending.groupsToMerge() > 0).toList();
+                all.stream().filter(pending -> pending.merge().groups() > 0).toList();
         return site -> new Backlog.Debt(
                 owed.count(numbers.of(site)),
                 owed.unsent(numbers.of(site)),
-                evaluator.millisToMerge(
+                largeFinals.millisToMerge(
                         toMerge.stream().filter(pending -> pending.sharedPlan().restsOn(site, pending.window()))));
     }
 

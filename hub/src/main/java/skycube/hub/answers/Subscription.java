@@ -55,13 +55,13 @@ final class Subscription {
     }
 
     /** Shows a new answer, unless the replay has yet to get to its window. */
-    void publish(Shown shown) {
+    void publish(AnswerVersion shown) {
         if (!awaitsReplay(shown.answer().window())) {
             show(shown);
         }
     }
 
-    void show(Shown shown) {
+    void show(AnswerVersion shown) {
         Span window = shown.answer().window();
         if (window.start() < from || query.hasRenounced(window)) {
             return;
@@ -81,7 +81,7 @@ final class Subscription {
 
     /** Shows the window's present answer, or has one made. */
     void showCurrent(PendingAnswer pending) {
-        pending.current().ifPresentOrElse(this::show, pending::touch);
+        pending.answer().current().ifPresentOrElse(this::show, pending::touch);
     }
 
     /** Lets it be shown the windows that have begun by then, which may have been final before it came. */
@@ -99,14 +99,14 @@ final class Subscription {
                             this::showCurrent,
                             () -> sharedPlan
                                     .finalAnswer(window, finals)
-                                    .map(Shown::ofFinal)
+                                    .map(AnswerVersion::ofFinal)
                                     .ifPresent(this::show));
         }
         settle();
         if (after != null
                 && sharedPlan.pendingAnswers().get(query.windows().window(after.start()))
                         instanceof PendingAnswer awaited) {
-            awaited.await(after, now);
+            awaited.answer().await(after, now);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import skycube.cube.Span;
+import skycube.hub.model.SiteNumbers;
 import skycube.wire.FleetSite;
 
 /**

@@ -3,9 +3,11 @@ package skycube.hub.answers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import skycube.cube.Now;
 import skycube.hub.model.Store;
@@ -30,6 +32,13 @@ final class WaitingFinals {
     /** Those that are not yet overdue, the oldest first. */
     private final Deque<Arrival> arrivals = new ArrayDeque<>();
 
+    private final Set<PendingAnswer> overdue = new HashSet<>();
+
+    /** Whether its claim has taken so long that readers get the exact answer before it is final. */
+    boolean isOverdue(PendingAnswer pending) {
+        return overdue.contains(pending);
+    }
+
     void add(Need need, Offer offer, Now now) {
         if (byNeed.computeIfAbsent(need, _ -> new LinkedHashMap<>()).put(offer.pending, offer) == null) {
             arrivals.add(new Arrival(offer.pending, need, now.elapsed()));
@@ -44,7 +53,7 @@ final class WaitingFinals {
                 taken.addAll(offers.values());
             }
         }
-        taken.forEach(offer -> offer.pending.setClaimOverdue(false));
+        taken.forEach(offer -> overdue.remove(offer.pending));
         return taken;
     }
 
@@ -54,7 +63,7 @@ final class WaitingFinals {
             Arrival late = arrivals.remove();
             if (byNeed.get(late.need) instanceof Map<PendingAnswer, Offer> offers
                     && offers.computeIfPresent(late.pending, (pending, _) -> new Offer(pending, List.of())) != null) {
-                late.pending.setClaimOverdue(true);
+                overdue.add(late.pending);
                 late.pending.touch();
             }
         }
@@ -62,6 +71,7 @@ final class WaitingFinals {
 
     /** Forgets the windows that were copied, given up or deleted meanwhile. */
     void dropClosed() {
+        overdue.removeIf(pending -> !pending.isOpen());
         byNeed.values().forEach(offers -> offers.keySet().removeIf(pending -> !pending.isOpen()));
         byNeed.values().removeIf(Map::isEmpty);
     }

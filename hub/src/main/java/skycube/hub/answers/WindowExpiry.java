@@ -55,10 +55,11 @@ final class WindowExpiry {
      */
     boolean giveUpLost() {
         boolean isOnlyHub = links.peer().name().isEmpty();
-        List<PendingAnswer> lost = sharedPlans.all().stream()
-                .flatMap(sharedPlan -> sharedPlan.pendingAnswers().values().stream())
+        List<PendingAnswer> lost = sharedPlans
+                .pendingAnswers()
                 .filter(pending -> (changed.isLost(pending) && isOwedByStandingQuery(pending))
-                        || (pending.isExpiredAtSite() && (isOnlyHub || pending.isLostAtPeer())))
+                        || (pending.inquiry().isExpiredAtSite()
+                                && (isOnlyHub || pending.inquiry().isLost())))
                 .toList();
         giveUp(lost, GONE);
         return !lost.isEmpty();

@@ -286,12 +286,12 @@ public final class Registrar {
             return CompletableFuture.completedFuture(new Lookup.NotYet(refusal));
         }
         return waits.await(
-                        () -> answers.isOver(once)
+                        () -> answers.reader().isOver(once)
                                 || (listsRecords && hasOpenLines(once))
                                 || isAbandoned.getAsBoolean(),
                         timeoutMillis,
                         now)
-                .thenCompose(_ -> answers.read(once, span.start(), null, polledAt.get()))
+                .thenCompose(_ -> answers.reader().read(once, span.start(), null, polledAt.get()))
                 .thenApply(lookup -> lookup instanceof Lookup.Found(Answer answer)
                                 && !answer.missing().isEmpty()
                         ? new Lookup.Found(explainMissing(once, answer))
@@ -302,7 +302,7 @@ public final class Registrar {
 
     private Answer explainMissing(Definition once, Answer answer) {
         Set<String> inReach = links.connections().sitesInReach(polledAt.get()).collect(Collectors.toSet());
-        Set<String> expired = answers.sitesThatLack(once);
+        Set<String> expired = answers.reader().sitesThatLack(once);
         return answer.withMissingBecause(answer.missing().stream()
                 .collect(Collectors.toMap(
                         site -> site,
@@ -313,7 +313,8 @@ public final class Registrar {
 
     /** Whether every site has sent its log lines, and one has done so without waiting for its seal. To wait on would have them sent again. */
     private boolean hasOpenLines(Definition once) {
-        return answers.openAnswer(once)
+        return answers.reader()
+                .openAnswer(once)
                 .filter(answer -> answer.exact() && answer.missing().isEmpty())
                 .filter(answer -> answer.sites().stream().anyMatch(site -> !site.complete()))
                 .isPresent();
@@ -322,10 +323,11 @@ public final class Registrar {
     /** The view and its cost are those of all the query's parts together. */
     public StandingQuery standing(String name, Definition definition) {
         List<Definition> ownParts = definition.parts();
-        List<Plan> plans =
-                ownParts.stream().flatMap(part -> answers.planOf(part).stream()).toList();
+        List<Plan> plans = ownParts.stream()
+                .flatMap(part -> answers.plans().planOf(part).stream())
+                .toList();
         Set<Long> reportedAs = ownParts.stream()
-                .flatMap(part -> answers.viewsOf(part).stream())
+                .flatMap(part -> answers.plans().viewsOf(part).stream())
                 .collect(Collectors.toSet());
         var bytes = new TreeMap<String, Long>();
         links.sites().all().stream()
@@ -337,7 +339,7 @@ public final class Registrar {
                                 .mapToLong(id -> receiver.traffic().bytesPerMinute(id, polledAt.get()))
                                 .sum()));
         long sharers = plans.stream()
-                .flatMap(plan -> answers.usersOf(plan.view().id()).stream())
+                .flatMap(plan -> answers.plans().usersOf(plan.view().id()).stream())
                 .filter(user -> !ownParts.contains(user))
                 .distinct()
                 .count();
@@ -348,7 +350,7 @@ public final class Registrar {
                 (int) sharers,
                 bytes,
                 ownParts.stream()
-                        .flatMap(part -> answers.suspensionOf(part).stream())
+                        .flatMap(part -> answers.plans().suspensionOf(part).stream())
                         .findFirst());
     }
 
@@ -401,7 +403,7 @@ public final class Registrar {
         return IntStream.range(0, views.size())
                 .mapToObj(part -> ConditionBudget.refusal(
                         Stream.concat(
-                                answers.viewsOfQueries(known -> known.isLookBack() == wanted.isLookBack()),
+                                answers.plans().viewsOfQueries(known -> known.isLookBack() == wanted.isLookBack()),
                                 views.stream().limit(part)),
                         views.get(part)))
                 .flatMap(Optional::stream)

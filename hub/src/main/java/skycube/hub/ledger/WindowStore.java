@@ -27,6 +27,7 @@ import skycube.cube.Place;
 import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.model.Capacity;
+import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
@@ -71,6 +72,7 @@ public final class WindowStore {
     private final WindowTotalsBudget budget;
     private final SiteQuota quota;
     private final long heapBytes;
+    private final SiteNumbers siteNumbers = new SiteNumbers();
 
     private final SortedMap<Long, SortedMap<String, CoverageTracker>> coverageTracker = new TreeMap<>();
     private final KnownLogs logs;
@@ -88,6 +90,11 @@ public final class WindowStore {
             coverageTracker.computeIfAbsent(in.fixed(), _ -> new TreeMap<>()).put(in.text(), CoverageTracker.of(value));
         });
         logs = new KnownLogs(store);
+    }
+
+    /** The numbers by which all parts of the hub know the sites. */
+    public SiteNumbers siteNumbers() {
+        return siteNumbers;
     }
 
     public KnownLog knownLog(String site) {

@@ -5,12 +5,13 @@ import skycube.cube.Span;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.links.FrameInbox.Waiting;
 import skycube.wire.FrameMessage.Progress;
+import skycube.wire.FreshnessBudget;
 import skycube.wire.PositionTimes;
 
 /** Says when one site was last heard, and how old its newest report is. All times are the hub's elapsed time. */
 public final class SiteRecency {
     /** The contract's time after which a site is missing. */
-    static final long UNREACHABLE_MILLIS = 15_000;
+    static final long UNREACHABLE_MILLIS = FreshnessBudget.LIMIT_MILLIS;
     /** A frame that was built this shortly before the hub woke is as good as a later one. */
     private static final long FRESH_MILLIS = 2_000;
 

@@ -76,14 +76,18 @@ final class EvaluationBudgetTest {
         budget.trim(List.of(sharedPlan), windowStore, NOW);
 
         long asking = pendingAnswers.stream()
-                .filter(one -> !one.wants().bySite().isEmpty())
+                .filter(one -> !one.asks().bySite().isEmpty())
                 .count();
         assertThat(asking * NAMES * NAME_BYTES).isBetween(1L, CAPACITY.heapBytes() / 4);
-        assertThat(pendingAnswers).allMatch(one -> !one.wants().bySite().isEmpty() || one.isDue(new Now(5_000, 0)));
+        assertThat(pendingAnswers)
+                .allMatch(
+                        one -> !one.asks().bySite().isEmpty() || one.schedule().isDue(false, new Now(5_000, 0)));
     }
 
     private long shown() {
-        return pendingAnswers.stream().filter(one -> one.current().isPresent()).count();
+        return pendingAnswers.stream()
+                .filter(one -> one.answer().current().isPresent())
+                .count();
     }
 
     private WindowTotals report(PendingAnswer pending) {
@@ -95,10 +99,10 @@ final class EvaluationBudgetTest {
     private void show(PendingAnswer pending) {
         WindowTotals windowTotals = report(pending);
         var contribution = windowStore.contribution(new Place("fra", "europe"), pending.windowId(), windowTotals);
-        var roll = new Evaluation.Roll(
+        var roll = new Roll(
                 1, contribution.stream().toList(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of());
-        pending.onEvaluating();
-        Shown shown = Evaluation.gather(pending, Schema.CDN, windowTotals, roll, false)
+        pending.schedule().onBegun();
+        AnswerVersion shown = Evaluation.gather(pending, Schema.CDN, windowTotals, roll, false)
                 .conclude()
                 .shown();
         pending.onEvaluated(shown, roll, Blur.NONE, false, 0, NOW);

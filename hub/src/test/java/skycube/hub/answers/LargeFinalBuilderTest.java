@@ -434,14 +434,14 @@ final class LargeFinalBuilderTest {
                 .getFirst();
     }
 
-    private Evaluation.Roll roll(String... sites) {
+    private Roll roll(String... sites) {
         WindowTotals windowTotals = windowStore.totalsOf(pending.windowId());
         List<SiteContribution> contributions = Stream.of(sites)
                 .map(site -> windowStore
                         .contribution(new Place(site, "europe"), pending.windowId(), windowTotals)
                         .orElseThrow())
                 .toList();
-        return new Evaluation.Roll(1, contributions, List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of());
+        return new Roll(1, contributions, List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of());
     }
 
     private void consider(String... sites) {

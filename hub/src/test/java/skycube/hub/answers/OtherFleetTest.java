@@ -47,8 +47,8 @@ final class OtherFleetTest {
                 AFTER_WRITE_OFF,
                 FinalParts.beginHeading(0, 1, List.of(new Coverage("fra", 9, true, 0, Set.of(), false, 0)))
                         .toArray());
-        Shown answer =
-                Shown.ofFinal(sharedPlan.finalAnswer(AFTER_WRITE_OFF, finals).orElseThrow());
+        AnswerVersion answer = AnswerVersion.ofFinal(
+                sharedPlan.finalAnswer(AFTER_WRITE_OFF, finals).orElseThrow());
 
         assertThat(answer.asFinalAfter(revision("fra", 9))).isInstanceOf(Lookup.Found.class);
         assertThat(answer.asFinalAfter(revision("syd", 9))).isInstanceOf(Lookup.Found.class);

@@ -3,12 +3,13 @@ package skycube.site.uplink;
 import java.util.HashMap;
 import java.util.Map;
 import skycube.cube.Now;
+import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Steer;
 
 /** When a view's next report is due. Reporting less often is the first thing that a pressed view gives up. */
 final class Cadence {
     /** Leaves half of the promised 15 s for a failover. */
-    private static final long LONGEST_MILLIS = 7_500;
+    private static final long LONGEST_MILLIS = FreshnessBudget.REPORT_GAP_MILLIS;
     /**
      * Just before a slice ends, at all sites together. A report that spans a window's end needs a block for each side,
      * and two halves cost far more than a whole and a sliver. The price is that a seal waits some seconds for its

@@ -12,6 +12,7 @@ import skycube.wire.FrameMessage.Ack;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.FrameMessage.Origin;
 import skycube.wire.FrameMessage.Role;
+import skycube.wire.FreshnessBudget;
 import skycube.wire.LinkControl;
 import skycube.wire.Session;
 
@@ -28,7 +29,7 @@ final class Delivery {
     private static final long KEPT_BYTES = 1_000_000;
 
     /** Longer than the other hub takes over sixty sites' frames, which all come at once. */
-    private static final long RELAY_LAG_MILLIS = 3_000;
+    private static final long RELAY_LAG_MILLIS = FreshnessBudget.RELAY_LAG_MILLIS;
 
     private static final long RELAY_REST_MILLIS = 20_000;
     private static final long PROBE_MILLIS = 2_000;

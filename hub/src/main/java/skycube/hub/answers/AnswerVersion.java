@@ -18,9 +18,9 @@ import skycube.sql.Listing;
  * @param rowsExact whether every listed row is exact, in a query with LIMIT or HAVING
  * @param staleSince from when on it may lack some reachable site's batches, by this hub's elapsed time
  */
-record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSince, Freshness freshness) {
-    static Shown ofFinal(Answer answer) {
-        return new Shown(answer, Revision.ofFinal(answer.window()), true, Now.LONG_AGO, Freshness.UNLIMITED);
+record AnswerVersion(Answer answer, Revision revision, boolean rowsExact, long staleSince, Freshness freshness) {
+    static AnswerVersion ofFinal(Answer answer) {
+        return new AnswerVersion(answer, Revision.ofFinal(answer.window()), true, Now.LONG_AGO, Freshness.UNLIMITED);
     }
 
     /** What keeping it costs, beside the {@link #keys}. */
@@ -33,12 +33,12 @@ record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSinc
         return answer.rows().listing().map(Listing::keys);
     }
 
-    Shown remembering(Shown earlier) {
-        return new Shown(answer, revision.remembering(earlier.revision), rowsExact, staleSince, freshness);
+    AnswerVersion remembering(AnswerVersion earlier) {
+        return new AnswerVersion(answer, revision.remembering(earlier.revision), rowsExact, staleSince, freshness);
     }
 
     /** The same answer, with the sites that are overdue by then named as missing. */
-    Shown asOf(Now now) {
+    AnswerVersion asOf(Now now) {
         if (!freshness.hasEnded(now)) {
             return this;
         }
@@ -46,7 +46,8 @@ record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSinc
         List<String> missing = Stream.concat(answer.missing().stream(), overdue.stream())
                 .sorted()
                 .toList();
-        return new Shown(answer.withMissing(missing), revision, rowsExact, staleSince, freshness.without(overdue));
+        return new AnswerVersion(
+                answer.withMissing(missing), revision, rowsExact, staleSince, freshness.without(overdue));
     }
 
     Revision owedOf(Revision after) {

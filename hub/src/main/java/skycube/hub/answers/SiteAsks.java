@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import skycube.cube.Now;
+import skycube.hub.model.SiteNumbers;
 import skycube.wire.OrderMessage.Ask;
 
 /**
@@ -13,32 +14,34 @@ import skycube.wire.OrderMessage.Ask;
  * @param sitesToRestart those of them that must report the window from its beginning
  * @param nameBytes what the names in the asks cost
  */
-record Wants(Map<String, Want> bySite, BitSet sites, BitSet sitesToRestart, long nameBytes) {
-    static final Wants NONE = new Wants(Map.of(), new BitSet(), new BitSet(), 0);
+record SiteAsks(Map<String, TimedAsk> bySite, BitSet sites, BitSet sitesToRestart, long nameBytes) {
+    static final SiteAsks NONE = new SiteAsks(Map.of(), new BitSet(), new BitSet(), 0);
 
     /** An ask, and when it was first wanted and last sent. */
-    static final class Want {
+    static final class TimedAsk {
         final Ask ask;
         final long since;
         long sentAt = Now.LONG_AGO;
 
-        Want(Ask ask, Now now) {
+        TimedAsk(Ask ask, Now now) {
             this.ask = ask;
             this.since = now.elapsed();
         }
     }
 
     /** An ask that has not changed keeps its times. */
-    Wants replacedBy(Map<String, Ask> asks, SiteNumbers numbers, Now now) {
-        var next = new TreeMap<String, Want>();
+    SiteAsks replacedBy(Map<String, Ask> asks, SiteNumbers numbers, Now now) {
+        var next = new TreeMap<String, TimedAsk>();
         var asked = new BitSet();
         var toRestart = new BitSet();
         asks.forEach((site, ask) -> {
-            next.put(site, bySite.get(site) instanceof Want old && old.ask.equals(ask) ? old : new Want(ask, now));
+            next.put(
+                    site,
+                    bySite.get(site) instanceof TimedAsk old && old.ask.equals(ask) ? old : new TimedAsk(ask, now));
             asked.set(numbers.of(site));
             toRestart.set(numbers.of(site), ask.restart());
         });
-        return new Wants(
+        return new SiteAsks(
                 next,
                 asked,
                 toRestart,

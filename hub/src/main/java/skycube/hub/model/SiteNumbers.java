@@ -1,4 +1,4 @@
-package skycube.hub.answers;
+package skycube.hub.model;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,28 +11,28 @@ import java.util.stream.Stream;
  * Numbers the sites, so that a set of them is a few words to compare or combine. A site keeps its number for as long as the
  * process runs. Only the hub's thread uses this.
  */
-final class SiteNumbers {
+public final class SiteNumbers {
     private final Map<String, Integer> numbers = new HashMap<>();
     private final List<String> names = new ArrayList<>();
 
-    int of(String site) {
+    public int of(String site) {
         return numbers.computeIfAbsent(site, _ -> {
             names.add(site);
             return names.size() - 1;
         });
     }
 
-    BitSet setOf(Stream<String> sites) {
+    public BitSet setOf(Stream<String> sites) {
         var set = new BitSet();
         sites.forEach(site -> set.set(of(site)));
         return set;
     }
 
-    Stream<String> namesOf(BitSet set) {
+    public Stream<String> namesOf(BitSet set) {
         return set.stream().mapToObj(names::get);
     }
 
-    static BitSet both(BitSet one, BitSet other) {
+    public static BitSet both(BitSet one, BitSet other) {
         var both = (BitSet) one.clone();
         both.and(other);
         return both;

@@ -1,0 +1,51 @@
+package skycube.hub.answers;
+
+import java.util.function.LongConsumer;
+import skycube.cube.Now;
+import skycube.hub.links.SiteRoster;
+
+/** The cluster's time, as it was last read. It tells which windows have begun and ended. */
+final class AnswerClock {
+    /** The time moves by less than this when it changes from one sound clock to another. */
+    private static final long LEAP_MILLIS = 30_000;
+
+    private final SiteRoster sites;
+    private final LongConsumer onCorrected;
+    private long time;
+    private long readAt;
+    private boolean wasInDoubt = true;
+
+    /** @param onCorrected is given the new time when the one before it turns out to have been wrong */
+    AnswerClock(SiteRoster sites, LongConsumer onCorrected) {
+        this.sites = sites;
+        this.onCorrected = onCorrected;
+    }
+
+    long time() {
+        return time;
+    }
+
+    /** A time that goes back has been wrong. So has one that leaps ahead after no site was heard. */
+    long read(Now now) {
+        long expected = time + now.since(readAt);
+        time = sites.time().now(now);
+        readAt = now.elapsed();
+        if (time < expected - LEAP_MILLIS || (wasInDoubt && time > expected + LEAP_MILLIS)) {
+            onCorrected.accept(time);
+        }
+        return time;
+    }
+
+    /** Whether no site spoke at the last {@link #reviewDoubt}, so that the time may have been far behind. */
+    boolean wasInDoubt() {
+        return wasInDoubt;
+    }
+
+    void reviewDoubt(Now now) {
+        wasInDoubt = !hearsAnySite(now);
+    }
+
+    boolean hearsAnySite(Now now) {
+        return sites.active().stream().anyMatch(receiver -> receiver.isSpeaking(now));
+    }
+}

@@ -1,0 +1,52 @@
+package skycube.hub.answers;
+
+import skycube.cube.Now;
+
+/** How far the {@link LargeFinalBuilder} has come with one window. */
+final class MergeProgress {
+    /** They are counted apart from those of evaluations, since each new merge follows an evaluation that has succeeded. */
+    private final FailureStreak failures = new FailureStreak();
+
+    /** When the pause after a failed merge ends, for as long as it lasts. */
+    private long pausedUntil = Long.MAX_VALUE;
+
+    private long groups;
+    private boolean isUnderWay;
+
+    boolean isUnderWay() {
+        return isUnderWay;
+    }
+
+    void setUnderWay(boolean isInHand) {
+        isUnderWay = isInHand;
+    }
+
+    /** About how many groups must be merged on disk for the final answer; 0 if it needs no merge. */
+    long groups() {
+        return groups;
+    }
+
+    void setGroups(long count) {
+        groups = count;
+    }
+
+    FailureStreak failures() {
+        return failures;
+    }
+
+    /** The open answer can still be read. The merge is tried again after a pause. */
+    void onFailed(Now now) {
+        pausedUntil = now.elapsed() + failures.onFailure(now);
+    }
+
+    boolean isPaused() {
+        return pausedUntil != Long.MAX_VALUE;
+    }
+
+    /** Ends a pause that is over, and returns whether it did. */
+    boolean resumeIfDue(Now now) {
+        boolean isDue = now.elapsed() >= pausedUntil;
+        pausedUntil = isDue ? Long.MAX_VALUE : pausedUntil;
+        return isDue;
+    }
+}

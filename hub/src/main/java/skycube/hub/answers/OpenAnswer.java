@@ -1,0 +1,232 @@
+package skycube.hub.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.hub.asks.Focus.Blur;
+import skycube.hub.model.Lookup;
+
+/** What the readers of one window are given until its answer is final, and those of them who wait. */
+final class OpenAnswer {
+    /** In a long outage there are thousands of windows, and each answer pins its window's keys. */
+    private static final long FORGET_MILLIS = 30_000;
+
+    /** A reader waits this long for an answer that is kept back, which covers the sites' next reports or a copy. */
+    private static final long READER_WAIT_MILLIS = 5_000;
+
+    private record Reader(@Nullable Revision after, long since, CompletableFuture<Lookup> reply) {}
+
+    /** What has become of the newest evaluation. Each new one can lead from any of these states to any other. */
+    private sealed interface State {}
+
+    /** Readers have it, unless there has been none or it was forgotten. */
+    private record Published() implements State {}
+
+    /** It waits for the sites' replies to sharpen it, and readers have the answer before it. */
+    private record Held(AnswerVersion next, PublishDelay delay) implements State {}
+
+    /** The {@link AnswerGate} forbids showing it, and readers have nothing. */
+    private record KeptBack(String reason) implements State {}
+
+    private final PendingAnswer pending;
+    private final List<Reader> readers = new ArrayList<>();
+    private State state = new Published();
+    private @Nullable AnswerVersion shown;
+    private long shownAt;
+
+    /** When it was last seen to lack only sites that were out of reach. Their backlog is under no limit of 15 s. */
+    private long arrearsAt = Now.LONG_AGO;
+
+    OpenAnswer(PendingAnswer pending) {
+        this.pending = pending;
+    }
+
+    /** The answer that readers have, if nothing has happened that it lacks. */
+    Optional<AnswerVersion> current() {
+        return pending.schedule().isCurrent() && !isHeld() ? Optional.ofNullable(shown) : Optional.empty();
+    }
+
+    boolean isHeld() {
+        return state instanceof Held;
+    }
+
+    boolean isKeptBack() {
+        return state instanceof KeptBack;
+    }
+
+    boolean hasReaders() {
+        return !readers.isEmpty();
+    }
+
+    /** Whether the answer that readers have is exact. */
+    boolean wasExact() {
+        return shown != null && shown.answer().exact();
+    }
+
+    boolean isRunningOut(Now now) {
+        return shown != null && PublishDelay.isRunningOut(shown.staleSince(), now);
+    }
+
+    /** Whether it has been seen to lack only sites that were out of reach. */
+    boolean isInArrears() {
+        return arrearsAt != Now.LONG_AGO;
+    }
+
+    /** The sum over the answers that it keeps. */
+    long keptBytes(ToLongFunction<AnswerVersion> bytesOf) {
+        return (shown == null ? 0 : bytesOf.applyAsLong(shown))
+                + (state instanceof Held held ? bytesOf.applyAsLong(held.next) : 0);
+    }
+
+    /** A followed answer is kept fresh, so a reader need not wait for a new one. */
+    CompletableFuture<Lookup> read(@Nullable Revision after, Now now) {
+        nameOverdueSites(now);
+        var reader = new Reader(after, now.elapsed(), new CompletableFuture<>());
+        if (shown != null && (current().isPresent() || (pending.isFollowed() && shown.follows(after)))) {
+            reply(reader, shown, now);
+        } else {
+            readers.add(reader);
+            if (!pending.schedule().isEvaluating() && !isHeld()) {
+                pending.touch();
+            }
+        }
+        return reader.reply;
+    }
+
+    /** A reader waits for an answer that follows that revision. */
+    void await(Revision after, Now now) {
+        if (shown != null) {
+            pending.missedFrames().await(shown, after, now);
+        }
+    }
+
+    /** Shows the result, or holds it for as long as its blur is worth. */
+    void offer(AnswerVersion result, Roll roll, Blur blur, boolean isBehindBacklog, Now now) {
+        Held earlier = state instanceof Held held ? held : null;
+        if (isInArrears() && roll.hasOpenReportAfter(arrearsAt)) {
+            arrearsAt = Now.LONG_AGO;
+        }
+        PublishDelay delay = earlier != null ? earlier.delay : newDelay(now);
+        if (!roll.unreachable().isEmpty() && roll.isSettled()) {
+            arrearsAt = now.elapsed();
+        }
+        delay.onEvaluated(
+                blur, earlier == null || !earlier.next.revision().covers(result.revision()), isBehindBacklog, now);
+        AnswerVersion latest = earlier != null ? earlier.next : shown;
+        state = new Held(latest == null ? result : result.remembering(latest), delay);
+        // The 15 s come before narrow bounds, but the backlog of a site that has just returned is not under them.
+        boolean bringsSitesBack = shown != null
+                && delay.isOutOfTime(now)
+                && shown.freshness().hasNamedSites()
+                && !result.freshness().hasEnded(now);
+        if (bringsSitesBack || delay.isOver(now)) {
+            release(now);
+        }
+    }
+
+    void keepBack(String reason) {
+        shown = null;
+        state = new KeptBack(reason);
+    }
+
+    /** Whatever kept the answer back is over. Those who wait are given the last answer, if there is one. */
+    void serveLastAnswer(Now now) {
+        state = isKeptBack() ? new Published() : state;
+        if (shown != null) {
+            serveReaders(shown, now);
+        }
+    }
+
+    /** Drops the answers without showing one that is held. */
+    void forget() {
+        shown = null;
+        state = isHeld() ? new Published() : state;
+    }
+
+    /** Shows the newest answer if it was held, and then lets go of it. */
+    void evict(Now now) {
+        release(now);
+        shown = null;
+        pending.sharedPlan().withdraw(pending.window());
+    }
+
+    void poll(Now now) {
+        nameOverdueSites(now);
+        switch (state) {
+            case KeptBack(String reason) -> {
+                while (hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {
+                    readers.removeFirst().reply.complete(new Lookup.NotYet(reason));
+                }
+            }
+            case Held held -> {
+                PublishDelay delay = held.delay;
+                if (delay.isOver(now) || (shown == null && hasReaders() && delay.hasWaited(now))) {
+                    release(now);
+                } else if (delay.hasWaited(now)) {
+                    serveLastAnswer(now);
+                }
+            }
+            case Published _ -> {}
+        }
+        if (now.since(shownAt) > FORGET_MILLIS) {
+            shown = null;
+        }
+    }
+
+    /** Gives each reader who waits the outcome for the revision that it has seen. */
+    void dismissReaders(Function<Optional<Revision>, Lookup> outcome) {
+        readers.forEach(reader -> reader.reply.complete(outcome.apply(Optional.ofNullable(reader.after))));
+        readers.clear();
+    }
+
+    private PublishDelay newDelay(Now now) {
+        long staleSince = shown == null ? Now.LONG_AGO : shown.staleSince();
+        return new PublishDelay(isInArrears() ? now.elapsed() : staleSince, now);
+    }
+
+    /** An answer that has grown too old makes way for the one that is held, or else says so. */
+    private void nameOverdueSites(Now now) {
+        if (shown == null || !shown.freshness().hasEnded(now)) {
+            return;
+        }
+        if (isHeld()) {
+            release(now);
+        } else {
+            shown = shown.asOf(now);
+            pending.sharedPlan().publish(shown);
+        }
+    }
+
+    private void release(Now now) {
+        if (state instanceof Held held) {
+            AnswerVersion result = held.next.asOf(now);
+            state = new Published();
+            shown = result;
+            shownAt = now.elapsed();
+            pending.sharedPlan().publish(result);
+            serveReaders(result, now);
+        }
+    }
+
+    private void serveReaders(AnswerVersion result, Now now) {
+        List<Reader> waiting = List.copyOf(readers);
+        readers.clear();
+        waiting.forEach(reader -> reply(reader, result, now));
+    }
+
+    private void reply(Reader reader, AnswerVersion result, Now now) {
+        if (result.follows(reader.after)) {
+            reader.reply.complete(new Lookup.Found(result.answer()));
+        } else {
+            await(requireNonNull(reader.after), now);
+            reader.reply.complete(new Lookup.NotYet("this hub has not yet caught up with that revision"));
+        }
+    }
+}

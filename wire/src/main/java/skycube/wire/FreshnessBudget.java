@@ -1,0 +1,39 @@
+package skycube.wire;
+
+/**
+ * Shows how the 15 s from a batch's receipt to the answers that cover it are spent. Every timer that a batch can wait for on its
+ * way is here. A fault on the way adds one of the detours, and a hold gets only the time that the rest have left.
+ *
+ * <pre>
+ * step                                        usually   at most
+ * the site's next report of the view          5 s       7.5 s   REPORT_GAP
+ * building, sending and syncing its frame     0.5 s
+ * the hub's next evaluation of the window     0.25 s    2.5 s   EVALUATION_GAP
+ * holding the answer for replies              0         2 s     HOLD
+ *
+ * detour
+ * the site finds that its hub is silent                 4 s     HUB_SILENCE
+ * the site finds that the relay lags                    3 s     RELAY_LAG
+ * </pre>
+ */
+public final class FreshnessBudget {
+    /** The promise. An answer that may lack an older batch of a site names that site as missing. */
+    public static final long LIMIT_MILLIS = 15_000;
+
+    /** A view is reported at least this often, whatever its refresh and however pressed its link. */
+    public static final long REPORT_GAP_MILLIS = LIMIT_MILLIS / 2;
+
+    /** A window that has news is evaluated at least this often, however costly it is and however many frames wait. */
+    public static final long EVALUATION_GAP_MILLIS = 2_500;
+
+    /** How long an answer may wait for replies that would narrow its bounds. */
+    public static final long HOLD_MILLIS = 2_000;
+
+    /** A site turns to the other hub when its own has been silent for this long. */
+    public static final long HUB_SILENCE_MILLIS = 4_000;
+
+    /** A site sends to both hubs when the relay between them is this far behind. */
+    public static final long RELAY_LAG_MILLIS = 3_000;
+
+    private FreshnessBudget() {}
+}
