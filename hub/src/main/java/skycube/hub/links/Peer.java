@@ -1,17 +1,16 @@
 package skycube.hub.links;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.wire.BulkReceiver;
+import skycube.wire.BulkSender;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
 import skycube.wire.Fleet;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
-import skycube.wire.LinkControl;
 import skycube.wire.Message;
 import skycube.wire.PeerMessage.Taken;
 import skycube.wire.Session;
@@ -35,24 +34,18 @@ public final class Peer {
     /** A trickle of frames never fills a queue that was sized for a faster link, however far it falls behind. */
     private static final long OVERDUE_MILLIS = 5_000;
 
-    private record Sent(long at, long upToBytes, LinkControl.Flight flight) {}
-
     private final Layout file;
     private final String self;
     private final Connection.Dialer dialer;
     private final LinkBudget budget = new LinkBudget();
-    private final List<Sent> inFlight = new ArrayList<>();
     private final DuplicateHubCheck duplicates = new DuplicateHubCheck();
     private final PeerPresence presence = new PeerPresence();
     private Optional<String> name = Optional.empty();
     private @Nullable Dialing dialing;
     private long leastRoom = LEAST_ROOM_BYTES;
     private @Nullable Session session;
-    private long sentBytes;
-    private long takenBytes;
-    private long receivedBytes;
-    private long receivedAt;
-    private long confirmedBytes;
+    private BulkSender sent = new BulkSender(budget);
+    private BulkReceiver received = new BulkReceiver();
     private long overflowedAt = Now.LONG_AGO;
 
     Peer(Layout file, String self, Connection.Dialer dialer) {
@@ -90,7 +83,7 @@ public final class Peer {
 
     private boolean hasRoom() {
         return session != null
-                && sentBytes - takenBytes < Math.max(leastRoom, budget.bytesPerSecond() * QUEUE_MILLIS / 1_000);
+                && sent.unconfirmedBytes() < Math.max(leastRoom, budget.bytesPerSecond() * QUEUE_MILLIS / 1_000);
     }
 
     /** Whether there is room for what can wait, without crowding out the sites' frames. */
@@ -108,10 +101,7 @@ public final class Peer {
             return;
         }
         session.send(message, now);
-        sentBytes += bytes;
-        if (bytes > 0) {
-            inFlight.add(new Sent(now.elapsed(), sentBytes, budget.onSent(bytes, now)));
-        }
+        sent.onSent(bytes, now);
     }
 
     /** Sends a small message, whatever else is waiting. */
@@ -178,29 +168,21 @@ public final class Peer {
     }
 
     void onBulk(int bytes, long arrivedAt) {
-        receivedBytes += bytes;
-        receivedAt = bytes > 0 ? arrivedAt : receivedAt;
+        received.onArrived(bytes, arrivedAt);
     }
 
     boolean hasUnconfirmed() {
-        return receivedBytes > confirmedBytes;
+        return received.hasUnconfirmed();
     }
 
     void confirm(Now now) {
-        if (hasUnconfirmed()) {
-            confirmedBytes = receivedBytes;
-            send(new Taken(receivedBytes, now.since(receivedAt)), now);
+        if (session != null) {
+            received.confirm(session, now);
         }
     }
 
     void onTaken(Taken taken, Now now) {
-        takenBytes = taken.bytes();
-        while (!inFlight.isEmpty() && inFlight.getFirst().upToBytes <= takenBytes) {
-            LinkControl.Flight flight = inFlight.removeFirst().flight.without(taken.waitedMillis());
-            inFlight.replaceAll(later -> new Sent(
-                    later.at, later.upToBytes, later.flight.given(flight, now.elapsed() - taken.waitedMillis())));
-            budget.onDelivered(flight, now);
-        }
+        sent.onTaken(taken, now);
     }
 
     void onClose(Connection connection, Now now) {
@@ -221,7 +203,7 @@ public final class Peer {
             hangUp(now);
         }
         presence.poll(session, now);
-        if (!inFlight.isEmpty() && now.since(inFlight.getFirst().at) > OVERDUE_MILLIS) {
+        if (sent.oldestMillis(now) > OVERDUE_MILLIS) {
             overflowedAt = now.elapsed();
         }
     }
@@ -246,9 +228,9 @@ public final class Peer {
         if (next != session) {
             session = next;
             presence.onSessionChanged();
-            inFlight.forEach(sent -> budget.onAbandoned(sent.flight));
-            inFlight.clear();
-            sentBytes = takenBytes = receivedBytes = confirmedBytes = 0;
+            sent.abandon();
+            sent = new BulkSender(budget);
+            received = new BulkReceiver();
         }
     }
 }
