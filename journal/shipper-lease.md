@@ -31,6 +31,6 @@ site's leader three times. Then the layout changed, and the format was mended 25
 - One good line ended a log's failing, and after a reload nginx's old workers write such lines for as long as their downloads last. With one every 12 s, finals of about 50 lines became 0, 1, 1 and 200.
   Asking for as many good lines as there were bad ones would hold the finals for long after a burst of garbage on a quiet log. So a good line halves the count, and nine always end it.
 
-A count of lines still cannot tell a new layout from garbage, and [both errors remain](../docs/known-issues.md). Four junk lines on a quiet log held a site's finals for 44 s, until a good line came.
+A count of lines could not tell a new layout from garbage, so [what a line holds now decides](shipper-layout-or-garbage.md). Four junk lines on a quiet log held a site's finals for 44 s, until a good line came.
 
 **Tests.** `LeaseTest`, `ManyLogsTest.theLeaseHoldsTheFinalsWhileTheSiteIsAskedAboutAllLogs`.

@@ -81,7 +81,7 @@ public final class DryRun {
                 out.write('\n');
             }
             case ParsedLine.Request _ -> report(path, "the line is not one JSON object with a \"ts\"");
-            case ParsedLine.Misfit(String reason) -> report(path, reason);
+            case ParsedLine.Misfit(String reason, boolean _) -> report(path, reason);
             case ParsedLine.NoRequest _ -> {}
         }
     }

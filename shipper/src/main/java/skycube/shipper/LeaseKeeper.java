@@ -104,11 +104,18 @@ final class LeaseKeeper {
         return OptionalLong.of(sentThroughMillis);
     }
 
+    /**
+     * A lease that awaits lines is repeated, since the reply tells when the site has stopped waiting. That request has the
+     * oldest number, so it does not take again what an operator has ended.
+     */
     void renewIfDue() throws IOException, InterruptedException {
+        boolean hasMoved = Math.abs(sentThroughMillis - toldMillis) >= RENEWAL_MILLIS;
         if (options.takesLease()
-                && Math.abs(sentThroughMillis - toldMillis) >= RENEWAL_MILLIS
+                && (hasMoved || checkpoint.standings().awaitsLines())
                 && System.nanoTime() - nextTryNanos >= 0) {
-            LeaseChange renewal = renewal();
+            LeaseChange renewal = hasMoved
+                    ? renewal()
+                    : new LeaseChange(checkpoint.producer(), 0, OptionalLong.of(sentThroughMillis));
             note(readAhead.during(() -> courier.tryChangeLease(renewal)));
             nextTryNanos = System.nanoTime() + RETRY_NANOS;
         }
@@ -162,6 +169,9 @@ final class LeaseKeeper {
             throw new Refusal(Refusal.By.SITE, "the site refused the lease with " + reply.detail());
         }
         toldMillis = sentThroughMillis;
+        checkpoint
+                .standings()
+                .stopAwaitingBefore(reply.json().path("sealed_before").asLong());
         long lagMillis = reply.json().path("clock").asLong() - System.currentTimeMillis();
         if (reply.status() != 200 && warnings.add("refused")) {
             LOG.warn("The site gives no lease, so its finals do not wait for this shipper ({})", reply.detail());

@@ -44,7 +44,7 @@ public final class Shipper implements Closeable {
     private final ReadAhead readAhead;
     private final LeaseKeeper lease;
     private final BatchDelivery delivery;
-    private final boolean wasFailing;
+    private final boolean wasHolding;
 
     private String lastObstacle = "";
     private volatile int failingLogs;
@@ -58,8 +58,8 @@ public final class Shipper implements Closeable {
         Optional<ShipperCheckpoint> stored = ShipperCheckpoint.load(options.state());
         checkpoint = stored.orElseGet(() -> new ShipperCheckpoint(options.state(), newProducerName()));
         rejected = new RejectedLines(options.state(), checkpoint);
-        accounts = new LineAccounts(checkpoint, rejected);
-        wasFailing = accounts.isAnyLogFailing();
+        accounts = new LineAccounts(options.format(), checkpoint, rejected);
+        wasHolding = accounts.holdsLease();
         bodies = new BatchBodies(options.format(), sending.oldLines(), checkpoint.standings());
         logs = new LogFollower(options, checkpoint.progress(), checkpoint.whereabouts());
         try {
@@ -148,8 +148,10 @@ public final class Shipper implements Closeable {
         new LostStateCheck(options, checkpoint, logs, delivery.marks(), readAhead).run();
         String route = options.format().description() + " "
                 + sending.nodes().stream().sorted().toList();
-        if (checkpoint.changeRoute(route) || wasFailing || accounts.isAnyLogFailing() || sending.resendsRejected()) {
+        if (checkpoint.changeRoute(route) || wasHolding || accounts.holdsLease() || sending.resendsRejected()) {
             rejected.sendAgain();
+            // The kept lines now come first, and those that still do not fit will be awaited anew.
+            checkpoint.standings().stopAwaitingBefore(Long.MAX_VALUE);
         }
         if (checkpoint.backlog().isEmpty()) {
             // Nothing is left to send again, so an operator has taken away any lines that made a log fail.
@@ -192,7 +194,7 @@ public final class Shipper implements Closeable {
             }
         }
         checkpoint.standings().onSentThrough(reading.throughMillis());
-        if (!accounts.isAnyLogFailing()) {
+        if (!accounts.holdsLease()) {
             lease.onSentThrough(reading.throughMillis());
         }
         if (isIdle) {
@@ -205,8 +207,7 @@ public final class Shipper implements Closeable {
     private boolean deliver(boolean isUnsent, boolean once) throws IOException, InterruptedException {
         do {
             // A lease that stands still is not renewed either, so that an operator can end it.
-            switch (delivery.deliver(
-                    isUnsent, accounts.isAnyLogFailing() ? OptionalLong.empty() : lease.timeForBatch())) {
+            switch (delivery.deliver(isUnsent, accounts.holdsLease() ? OptionalLong.empty() : lease.timeForBatch())) {
                 case Verdict.Receipt receipt -> accounts.settle(receipt);
                 case Verdict.OtherSite _ -> checkpoint.endBatch();
                 case Verdict.OutOfService(String detail, boolean isForGood) -> {
@@ -236,7 +237,7 @@ public final class Shipper implements Closeable {
     }
 
     private List<String> finish() throws IOException, InterruptedException {
-        if (accounts.isAnyLogFailing()) {
+        if (accounts.holdsLease()) {
             lease.leaveAsFound(checkpoint);
         } else {
             lease.giveBack();

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import skycube.cube.Disk;
 import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
-import skycube.shipper.format.LineFormat;
 import skycube.shipper.format.NginxFormat;
 import skycube.shipper.refusal.WhenUnsure;
 
@@ -162,17 +161,17 @@ class ChangedArgumentsTest extends ShippingFixture {
         String unfit = "[05/Jan/2027:10:00:00 +0000] GET / HTTP/1.1\n";
         write(log, 1);
         ship();
-        Files.writeString(log, unfit, APPEND);
+        Files.writeString(log, "\\x16\\x03 GET / HTTP/1.1\n", APPEND);
         assertThat(ship()).isEmpty();
         assertThat(site.saved).hasSize(1);
         write(log, 1);
         ship();
         assertEachSavedOnce();
 
-        Files.writeString(log, unfit.repeat(LineFormat.CONVINCING_LINES), APPEND);
+        Files.writeString(log, unfit, APPEND);
 
         assertThat(ship()).singleElement().asString().contains("do not count");
-        assertThat(keptLines()).hasSize(1 + LineFormat.CONVINCING_LINES);
+        assertThat(keptLines()).hasSize(2);
     }
 
     @Test

@@ -131,7 +131,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
     @Test
     void aLogFailsAtEveryRunUntilItsKeptLinesAreTakenAway() throws Exception {
         write(log, 10);
-        Files.writeString(log, "garbage\n".repeat(4), APPEND);
+        serve(1, "");
         assertThat(ship()).isNotEmpty();
         assertThat(ship()).isNotEmpty();
 

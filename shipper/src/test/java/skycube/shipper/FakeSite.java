@@ -40,6 +40,7 @@ final class FakeSite implements Courier.Destination {
     /** Why the site is out of service, if it is. */
     volatile String outOfService = "";
 
+    volatile long sealedBeforeMillis;
     long untilMillis = Long.MAX_VALUE;
 
     final List<String> rejected = new ArrayList<>();
@@ -104,7 +105,7 @@ final class FakeSite implements Courier.Destination {
             leases.merge(change.producer(), change.sentThroughMillis().getAsLong(), Math::max);
         }
         onLease.run();
-        return new Courier.Reply(200, "{}", 0);
+        return new Courier.Reply(200, "{\"sealed_before\": " + sealedBeforeMillis + "}", 0);
     }
 
     private Courier.Reply save(String[] lines) {

@@ -2,9 +2,11 @@ package skycube.shipper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,17 +14,19 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.files.Compression;
+import skycube.shipper.format.NginxFormat;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.state.ShipperCheckpoint;
-import skycube.testing.KnownBug;
 
 /**
  * The shipper never claims a time before which it has a line that does not count yet, and does claim the present when
@@ -30,8 +34,11 @@ import skycube.testing.KnownBug;
  */
 class LeaseTest extends TimedLogFixture {
     private static final int FIRST_SECOND = 1_799_000_000;
+    private static final String LAYOUT = "$msec $host \"$request\" $status $bytes_sent $request_time";
+    private static final String REJECTED = "{\"ts\":1,\"skycube_unfit\":\"the site rejects this record\"}\n";
 
     private final List<Long> claims = new ArrayList<>();
+    private int requests;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -83,7 +90,7 @@ class LeaseTest extends TimedLogFixture {
         write(log, 10);
         whileFollowing(() -> {
             awaitClaimOf(System.currentTimeMillis());
-            Files.writeString(log, "garbage\n".repeat(4), APPEND);
+            Files.writeString(log, REJECTED.repeat(4), APPEND);
             long changedMillis = System.currentTimeMillis();
             await(() -> keptLines().size() == 4);
             Thread.sleep(2_500);
@@ -99,7 +106,7 @@ class LeaseTest extends TimedLogFixture {
         write(log, 10);
         whileFollowing(() -> {
             awaitClaimOf(System.currentTimeMillis());
-            Files.writeString(log, "another layout\n".repeat(50), APPEND);
+            Files.writeString(log, REJECTED.repeat(50), APPEND);
             long changedMillis = System.currentTimeMillis();
             await(() -> keptLines().size() == 50);
             write(log, 1);
@@ -112,26 +119,51 @@ class LeaseTest extends TimedLogFixture {
         });
     }
 
-    @Test
-    @KnownBug(value = "the first lines of a new layout pass for garbled requests", failsWith = "claim")
-    void theLeaseWaitsForTheFirstLinesOfANewLayout() throws Exception {
-        write(log, 10);
+    @ParameterizedTest
+    @CsvSource({"1, 0", "3, 0", "1, 100", "50, 100"})
+    void theLeaseWaitsForTheFirstLinesOfANewLayout(int newLines, int oldLinesAfter) throws Exception {
+        format = new NginxFormat(LAYOUT, Map.of());
+        logRequests(10, "GET / HTTP/1.1", "");
         ship();
-        Files.writeString(log, "another layout\n".repeat(3), APPEND);
+        logRequests(newLines, "GET / HTTP/1.1", " HIT");
         long changedMillis = System.currentTimeMillis();
+        logRequests(oldLinesAfter, "GET / HTTP/1.1", "");
 
-        assertThat(claimAfterKeeping(3)).as("claim").isLessThan(changedMillis);
+        for (int start = 0; start < 2; start++) {
+            assertThat(claimAfterKeeping(newLines)).as("claim").isLessThan(changedMillis);
+        }
+
+        format = new NginxFormat(LAYOUT + " $upstream_cache_status", Map.of());
+        assertThat(claimAfterKeeping(0)).isGreaterThanOrEqualTo(changedMillis);
+        assertThat(site.saved).hasSize(10 + newLines + oldLinesAfter);
     }
 
     @Test
-    @KnownBug(value = "a few garbled requests on a quiet log pass for a new layout", failsWith = "claim")
-    void garbledRequestsOnAQuietLogDoNotHoldTheLease() throws Exception {
-        write(log, 10);
+    void itWaitsForThemOnlyUntilTheSiteHasSealedTheirWindow() throws Exception {
+        format = new NginxFormat(LAYOUT, Map.of());
+        logRequests(1, "GET / HTTP/1.1", " HIT");
+        logRequests(1, "GET / HTTP/1.1", "");
+        whileFollowing(() -> {
+            await(() -> keptLines().size() == 1);
+            site.sealedBeforeMillis = System.currentTimeMillis() + 1;
+            awaitClaimOf(System.currentTimeMillis());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void garbledRequestsOnAQuietLogDoNotHoldTheLease(int linesBefore) throws Exception {
+        format = new NginxFormat(LAYOUT, Map.of());
+        logRequests(linesBefore, "GET / HTTP/1.1", "");
         ship();
         long garbledMillis = System.currentTimeMillis();
+        logRequests(4, "\\x16\\x03\\x01", "");
+        logRequests(4, "GET /" + "\\xFF".repeat(8_000) + " HTTP/1.1", "");
+        site.rejects = site.rejects.or(line -> line.getBytes(UTF_8).length > 16_384);
         Files.writeString(log, "garbage\n".repeat(4), APPEND);
 
         assertThat(claimAfterKeeping(4)).as("claim").isGreaterThanOrEqualTo(garbledMillis);
+        assertThat(site.saved).hasSize(linesBefore + 8);
     }
 
     @Test
@@ -250,6 +282,14 @@ class LeaseTest extends TimedLogFixture {
         });
 
         assertThatThrownBy(this::ship).hasMessageContaining("refused the lease with 401");
+    }
+
+    private void logRequests(int count, String request, String tail) throws IOException {
+        for (int line = 0; line < count; line++) {
+            String text = "%d.000 a.example \"%s\" 200 %d 0.004%s\n"
+                    .formatted(Instant.now().getEpochSecond(), request, requests++, tail);
+            Files.writeString(log, text, CREATE, APPEND);
+        }
     }
 
     /** Ships the log, and returns how far the shipper then says that it has sent. */

@@ -85,9 +85,9 @@ public final class BatchBodies {
     }
 
     private byte[] bodyLineOf(byte[] line, LogLines part) {
-        return switch ((part.origin() == LogLines.Origin.CONVERTED ? LineFormat.JSON : format).parse(line)) {
+        return switch (part.formatOr(format).parse(line)) {
             case ParsedLine.NoRequest _ -> BLANK;
-            case ParsedLine.Misfit(String reason) -> standIn(reason);
+            case ParsedLine.Misfit(String reason, boolean _) -> standIn(reason);
             case ParsedLine.Request(byte[] json)
             when json.length >= Lines.MAX_LINE_BYTES -> standIn("the line is longer than a site takes");
             case ParsedLine.Request(byte[] json) -> isSkipped(json, part.log()) ? BLANK : json;

@@ -1,31 +1,51 @@
 package skycube.shipper.accounting;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.shipper.delivery.Verdict;
 import skycube.shipper.follow.LogLines;
+import skycube.shipper.format.LineFormat;
 import skycube.shipper.format.Lines;
+import skycube.shipper.format.ParsedLine;
+import skycube.shipper.format.Times;
 import skycube.shipper.state.LogStandings;
 import skycube.shipper.state.PendingBatch;
 import skycube.shipper.state.RejectedLines;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
- * The one rule for lines. The shipper is done with a line when it is saved and counts, or when it is bad among good
- * ones and is kept in {@link RejectedLines}. A bad line is always kept. While a log's newest lines are bad, the log is
- * <em>failing</em>, and the shipper is not done with them: it says why, its lease stands still, {@code --once} fails,
- * and the next start sends them again.
+ * The one rule for lines. A line that does not count is always kept, and the lease waits for it if a mended format might
+ * still put it into its window:
+ *
+ * <ul>
+ *   <li>A line without a time counts under no format, so nothing waits for it.
+ *   <li>Any other makes its log <em>failing</em> until good lines follow. The shipper says why, the lease stands still,
+ *       {@code --once} fails, and the next start sends the kept lines again.
+ *   <li>If it is in another layout, good lines prove nothing about it. The lease then also waits until it counts or is
+ *       given up, or the site has sealed its window.
+ * </ul>
  */
 public final class LineAccounts {
     private static final Logger LOG = LoggerFactory.getLogger(LineAccounts.class);
 
+    /** A site takes no record whose time is further ahead. */
+    private static final Duration MAX_AHEAD = Duration.ofMinutes(10);
+
+    /** A short run may meet nothing but a little junk, and does not fail for fewer lines than this. */
+    private static final int FEW_LINES = 4;
+
+    private final LineFormat format;
     private final ShipperCheckpoint checkpoint;
     private final LogStandings standings;
     private final RejectedLines rejected;
@@ -36,7 +56,8 @@ public final class LineAccounts {
     private volatile long keptLines;
     private volatile long keptAgainLines;
 
-    public LineAccounts(ShipperCheckpoint checkpoint, RejectedLines rejected) {
+    public LineAccounts(LineFormat format, ShipperCheckpoint checkpoint, RejectedLines rejected) {
+        this.format = format;
         this.checkpoint = checkpoint;
         this.standings = checkpoint.standings();
         this.rejected = rejected;
@@ -46,7 +67,9 @@ public final class LineAccounts {
     public void settle(Verdict.Receipt receipt) throws IOException {
         List<String> failedBefore = standings.failing();
         long keptBefore = keptLines + keptAgainLines;
+        boolean awaitedBefore = standings.awaitsLines();
         List<RejectedLines.Entry> bad = judge(checkpoint.pending(), receipt);
+        standings.stopAwaitingBefore(receipt.sealedBeforeMillis());
         if (bad.isEmpty()) {
             checkpoint.endBatch();
             return;
@@ -58,13 +81,19 @@ public final class LineAccounts {
         if (hasDoubled) {
             LOG.warn("{}, lately for this: {}", keptSoFar(), bad.getLast().reason());
         }
+        if (standings.awaitsLines() && !awaitedBefore) {
+            LOG.error(
+                    "The site's finals wait for lines in another layout. {}, or give them up with `skycube lease end`",
+                    remedy());
+        }
         standings.failing().stream()
                 .filter(log -> hasDoubled || !failedBefore.contains(log))
                 .forEach(log -> LOG.error("{}", whyFailing(log)));
     }
 
-    public boolean isAnyLogFailing() {
-        return !standings.failing().isEmpty();
+    /** Whether the site's finals must wait for kept lines. */
+    public boolean holdsLease() {
+        return standings.awaitsLines() || !standings.failing().isEmpty();
     }
 
     public long countedLines() {
@@ -80,7 +109,7 @@ public final class LineAccounts {
         if (keptLines() > 0) {
             LOG.warn("{}, and {} count", keptSoFar(), countedLines);
         }
-        if (!isAnyLogFailing() && keptLines >= Math.max(countedLines, LogStandings.FAILING_LINES)) {
+        if (standings.failing().isEmpty() && keptLines >= Math.max(countedLines, FEW_LINES)) {
             return List.of("most lines do not count: "
                     + lastReasons.values().iterator().next() + ". " + remedy());
         }
@@ -100,29 +129,41 @@ public final class LineAccounts {
                     countedLines++;
                     standings.onGoodLine(part.log());
                 } else if (fate.kind() != LineFates.Kind.NO_REQUEST) {
-                    noteBad(part, fate);
+                    byte[] line = Arrays.copyOfRange(lines, at, end);
+                    noteBad(part, line, fate);
                     bad.add(new RejectedLines.Entry(
-                            part.log(),
-                            fate.reason(),
-                            Arrays.copyOfRange(lines, at, end),
-                            fate.kind() == LineFates.Kind.UNKNOWN));
+                            part.log(), fate.reason(), line, fate.kind() == LineFates.Kind.UNKNOWN));
                 }
             }
         }
         return bad;
     }
 
-    /** A line that fails a second time says nothing about how its log goes on. */
-    private void noteBad(LogLines part, LineFates.Fate fate) {
+    private void noteBad(LogLines part, byte[] line, LineFates.Fate fate) {
         lastReasons.put(part.log(), fate.reason());
+        boolean mayCount = fate.kind() == LineFates.Kind.DOES_NOT_COUNT;
+        if (part.formatOr(format).parse(line) instanceof ParsedLine.Misfit misfit) {
+            OptionalLong time = newestTimeIn(line);
+            mayCount = time.isPresent() || !misfit.isOtherLayout();
+            if (misfit.isOtherLayout()) {
+                time.ifPresent(standings::await);
+            }
+        }
         if (part.origin() == LogLines.Origin.REJECTED) {
-            keptAgainLines++;
+            keptAgainLines++; // A line that fails a second time says nothing about how its log goes on.
             return;
         }
         keptLines++;
-        if (fate.kind() == LineFates.Kind.DOES_NOT_COUNT) {
+        if (mayCount) {
             standings.onBadLine(part.log());
         }
+    }
+
+    private static OptionalLong newestTimeIn(byte[] line) {
+        long latestMillis = System.currentTimeMillis() + MAX_AHEAD.toMillis();
+        return Times.within(new String(line, ISO_8859_1))
+                .filter(millis -> millis <= latestMillis)
+                .max();
     }
 
     private String keptSoFar() {

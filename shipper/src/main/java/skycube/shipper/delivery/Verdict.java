@@ -23,6 +23,11 @@ public sealed interface Verdict {
             return json.path("rejected_count").asInt();
         }
 
+        /** It is 0 if the site does not tell. */
+        public long sealedBeforeMillis() {
+            return json.path("sealed_before").asLong();
+        }
+
         /** The reasons for the first hundred rejected lines. */
         public TreeMap<Integer, String> errors() {
             var errors = new TreeMap<Integer, String>();
@@ -50,7 +55,7 @@ public sealed interface Verdict {
         /** Whether a saved record with that time counts. A site of release 0.1.0 does not tell. */
         public Optional<Boolean> counts(long millis) {
             JsonNode service = json.path("in_service");
-            long booked = Math.max(millis, json.path("sealed_before").asLong());
+            long booked = Math.max(millis, sealedBeforeMillis());
             return service.isObject()
                     ? Optional.of(booked >= service.path("since").asLong(0)
                             && booked < service.path("until").asLong(Long.MAX_VALUE))

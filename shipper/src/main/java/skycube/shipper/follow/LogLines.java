@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import java.util.List;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.shipper.format.LineFormat;
 
 /**
  * Lines of one file, as the file had them. They become records only when they are sent, so a mended format still applies to them.
@@ -33,6 +34,11 @@ public record LogLines(String log, byte[] lines, Origin origin, List<Long> marks
                 .filter(LogLines::isMarkDue)
                 .map(lines -> lines.marks.getLast())
                 .toList();
+    }
+
+    /** The format of these lines, given that of the logs. */
+    public LineFormat formatOr(LineFormat ofLogs) {
+        return origin == Origin.CONVERTED ? LineFormat.JSON : ofLogs;
     }
 
     public void write(ByteWriter out) {

@@ -11,11 +11,12 @@ final class JsonFormat implements LineFormat {
             return new ParsedLine.NoRequest();
         }
         if (!line.startsWith("{")) {
-            return new ParsedLine.Misfit("the line is not a JSON object, as --format json needs");
+            return ParsedLine.Misfit.ofLayout("the line is not a JSON object, as --format json needs");
         }
         return line.contains("\"ts\"")
                 ? new ParsedLine.Request(text)
-                : new ParsedLine.Misfit("the line has no \"ts\". If nginx wrote it, give its layout as --log-format");
+                : ParsedLine.Misfit.ofLayout(
+                        "the line has no \"ts\". If nginx wrote it, give its layout as --log-format");
     }
 
     @Override

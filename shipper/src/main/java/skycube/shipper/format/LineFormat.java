@@ -52,11 +52,12 @@ public interface LineFormat {
         }
         for (byte each : text) {
             if (each == 0) {
-                return new ParsedLine.Misfit(
+                return ParsedLine.Misfit.ofLayout(
                         "the line has zero bytes, as after a power cut or in UTF-16. Logs must be UTF-8");
             }
             if (each == '\r') {
-                return new ParsedLine.Misfit("the line has a carriage return in it. Lines must end with LF or CRLF");
+                return ParsedLine.Misfit.ofLayout(
+                        "the line has a carriage return in it. Lines must end with LF or CRLF");
             }
         }
         return parseText(text);

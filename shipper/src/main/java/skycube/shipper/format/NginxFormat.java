@@ -7,10 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiFunction;
 import skycube.shipper.refusal.Refusal;
@@ -22,8 +20,8 @@ public final class NginxFormat implements LineFormat {
             "$remote_addr - $remote_user [$time_local] \"$request\" $status $body_bytes_sent"
                     + " \"$http_referer\" \"$http_user_agent\" $host $request_time";
 
-    private static final DateTimeFormatter TIME_LOCAL =
-            DateTimeFormatter.ofPattern("dd/MMM/yyyy:HH:mm:ss Z", Locale.ENGLISH);
+    /** A site rejects longer text. A request that has such a value counts without it. */
+    private static final int MAX_TEXT_BYTES = 16_384;
 
     private static final String MEND_AMBIGUITY =
             "Put the variables that can hold spaces between quotes in nginx's log_format";
@@ -56,9 +54,9 @@ public final class NginxFormat implements LineFormat {
         try {
             return template.match(line).map(this::toRecord).orElseGet(() -> withoutMatch(line, text));
         } catch (DateTimeException _) {
-            return new ParsedLine.Misfit("the line's time is no valid date");
+            return ParsedLine.Misfit.ofValue("the line's time is no valid date");
         } catch (BoundedText.TooManyReads _) {
-            return new ParsedLine.Misfit("the line can be split in too many ways. " + MEND_AMBIGUITY);
+            return ParsedLine.Misfit.ofValue("the line can be split in too many ways. " + MEND_AMBIGUITY);
         }
     }
 
@@ -74,7 +72,7 @@ public final class NginxFormat implements LineFormat {
     private ParsedLine withoutMatch(String line, byte[] text) {
         return !writesJson && JSON.parseText(text) instanceof ParsedLine.Request record
                 ? record
-                : new ParsedLine.Misfit(template.whyNot(line));
+                : new ParsedLine.Misfit(template.whyNot(line), !template.fitsWithAnyText(line));
     }
 
     private ParsedLine toRecord(NginxTemplate.Values values) {
@@ -82,9 +80,13 @@ public final class NginxFormat implements LineFormat {
         for (var column : columns.entrySet()) {
             String variable = column.getValue().variable();
             if (!values.isCertain(variable)) {
-                return new ParsedLine.Misfit("the line leaves in doubt where $" + variable + " is. " + MEND_AMBIGUITY);
+                return ParsedLine.Misfit.ofValue(
+                        "the line leaves in doubt where $" + variable + " is. " + MEND_AMBIGUITY);
             }
-            record.putPOJO(column.getKey(), column.getValue().convert().apply(variable, values.of(variable)));
+            Object value = column.getValue().convert().apply(variable, values.of(variable));
+            record.putPOJO(
+                    column.getKey(),
+                    value instanceof String text && text.getBytes(UTF_8).length > MAX_TEXT_BYTES ? "-" : value);
         }
         return new ParsedLine.Request(record.toString().getBytes(UTF_8));
     }
@@ -103,7 +105,7 @@ public final class NginxFormat implements LineFormat {
         return switch (variable) {
             case "msec" -> shifted(text, 3);
             case "time_local" ->
-                OffsetDateTime.parse(text, TIME_LOCAL).toInstant().toEpochMilli();
+                OffsetDateTime.parse(text, Times.TIME_LOCAL).toInstant().toEpochMilli();
             default -> text;
         };
     }

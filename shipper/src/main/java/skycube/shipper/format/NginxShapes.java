@@ -13,6 +13,11 @@ final class NginxShapes {
         String lazy() {
             return isOpen ? regex + "?" : regex;
         }
+
+        /** What a client that breaks the rules of HTTP can make of the value. */
+        String garbled() {
+            return isOpen ? ANY_TEXT.regex : regex;
+        }
     }
 
     /** nginx escapes every quote in a value, so no value can run past one, whatever a client puts in its headers. */

@@ -32,11 +32,13 @@ final class NginxTemplate {
 
     private final Pattern lazy;
     private final Pattern greedy;
+    private final Pattern garbled;
 
     NginxTemplate(String logFormat) {
         String format = normalized(logFormat);
         var lazyRegex = new StringBuilder();
         var greedyRegex = new StringBuilder();
+        var garbledRegex = new StringBuilder();
         int at = 0;
         for (Matcher variable = VARIABLE.matcher(format); variable.find(); at = variable.end()) {
             variables.add(Objects.requireNonNullElse(variable.group(1), variable.group(2)));
@@ -44,11 +46,13 @@ final class NginxTemplate {
             Shape shape = NginxShapes.of(variables.getLast(), before, format.substring(variable.end()));
             lazyRegex.append(Pattern.quote(before) + "(" + shape.lazy() + ")");
             greedyRegex.append(Pattern.quote(before) + "(" + shape.regex() + ")");
+            garbledRegex.append(Pattern.quote(before) + "(?:" + shape.garbled() + ")");
             beginnings.add(Pattern.compile(lazyRegex.toString(), Pattern.DOTALL));
         }
         String end = Pattern.quote(format.substring(at));
         lazy = Pattern.compile(lazyRegex + end, Pattern.DOTALL);
         greedy = Pattern.compile(greedyRegex + end, Pattern.DOTALL);
+        garbled = Pattern.compile(garbledRegex + end, Pattern.DOTALL);
     }
 
     boolean has(String variable) {
@@ -59,6 +63,11 @@ final class NginxTemplate {
     Optional<Values> match(String line) {
         return matchWhole(line.stripTrailing())
                 .or(() -> line.endsWith(" ") || line.endsWith("\t") ? matchWhole(line) : Optional.empty());
+    }
+
+    /** Whether a garbled request could have made nginx write the line in this layout. */
+    boolean fitsWithAnyText(String line) {
+        return garbled.matcher(new BoundedText(line)).matches();
     }
 
     /** Says where the line departs from the format, and quotes nothing of it. */

@@ -11,8 +11,8 @@ import skycube.cube.ByteWriter;
 
 /** For each log, whether its newest lines count, and which of its lines are from long before it was first followed. */
 public final class LogStandings {
-    /** Fewer bad lines in a row may be garbled requests. This many are taken for a change of the log. */
-    public static final int FAILING_LINES = 4;
+    /** One good line ends a shorter run of bad lines than this. */
+    private static final int LONG_RUN_LINES = 8;
 
     /** A log that has had this many bad lines, or more, stops failing at its ninth good one. */
     private static final int MAX_BAD_LINES = 1_024;
@@ -30,21 +30,18 @@ public final class LogStandings {
 
     private final SortedMap<String, Standing> byLog = new TreeMap<>();
 
+    /** The newest time of a kept line in another layout whose window is still open, or else 0. */
+    private long awaitedMillis;
+
     /** Forgets the logs that are no longer followed. */
     public void follow(List<String> logs) {
         byLog.keySet().retainAll(logs);
         logs.forEach(log -> byLog.putIfAbsent(log, new Standing()));
     }
 
-    /**
-     * A new log has no good line among which a bad one could lie, so its first bad line makes it fail.
-     *
-     * @param hasPast whether the lines that it holds already are to be read
-     */
+    /** @param hasPast whether the lines that the log holds already are to be read */
     public void begin(String log, long nowMillis, boolean hasPast) {
-        Standing standing = of(log);
-        standing.badLines = FAILING_LINES - 1;
-        standing.pastBeforeMillis = hasPast ? nowMillis - PAST.toMillis() : NO_PAST;
+        of(log).pastBeforeMillis = hasPast ? nowMillis - PAST.toMillis() : NO_PAST;
     }
 
     /**
@@ -53,12 +50,25 @@ public final class LogStandings {
      */
     public void onGoodLine(String log) {
         Standing standing = of(log);
-        standing.badLines = standing.badLines / 2 >= FAILING_LINES ? standing.badLines / 2 : 0;
+        standing.badLines = standing.badLines >= LONG_RUN_LINES ? standing.badLines / 2 : 0;
     }
 
     public void onBadLine(String log) {
         Standing standing = of(log);
         standing.badLines = Math.min(MAX_BAD_LINES, standing.badLines + 1);
+    }
+
+    /** Notes that a kept line with that time would count under another format. */
+    public void await(long millis) {
+        awaitedMillis = Math.max(awaitedMillis, millis);
+    }
+
+    public void stopAwaitingBefore(long millis) {
+        awaitedMillis = awaitedMillis < millis ? 0 : awaitedMillis;
+    }
+
+    public boolean awaitsLines() {
+        return awaitedMillis > 0;
     }
 
     public void forgetFailures() {
@@ -68,7 +78,7 @@ public final class LogStandings {
     /** A log has no past once all that it held at its first start has been sent. */
     public void onSentThrough(long millis) {
         for (Standing standing : byLog.values()) {
-            if (standing.badLines < FAILING_LINES && standing.pastBeforeMillis + PAST.toMillis() <= millis) {
+            if (standing.badLines == 0 && standing.pastBeforeMillis + PAST.toMillis() <= millis) {
                 standing.pastBeforeMillis = NO_PAST;
             }
         }
@@ -76,9 +86,7 @@ public final class LogStandings {
 
     /** The logs whose newest lines do not count. */
     public List<String> failing() {
-        return byLog.keySet().stream()
-                .filter(log -> of(log).badLines >= FAILING_LINES)
-                .toList();
+        return byLog.keySet().stream().filter(log -> of(log).badLines > 0).toList();
     }
 
     /** The time before which the log's lines are its past, for as long as it has one. */
@@ -95,15 +103,17 @@ public final class LogStandings {
         out.list(
                 byLog.entrySet(),
                 log -> out.text(log.getKey()).varint(log.getValue().badLines).fixed(log.getValue().pastBeforeMillis));
+        out.varint(awaitedMillis);
     }
 
-    void read(ByteReader in) {
+    void read(ByteReader in, long version) {
         for (int logs = in.count(); logs > 0; logs--) {
             var standing = new Standing();
             byLog.put(in.text(), standing);
             standing.badLines = in.below(MAX_BAD_LINES + 1);
             standing.pastBeforeMillis = in.fixed();
         }
+        awaitedMillis = version < 6 ? 0 : in.varint();
     }
 
     /** The backlog may hold lines of a log that is no longer followed. Nothing is noted of that. */

@@ -25,16 +25,17 @@ import skycube.shipper.refusal.Refusal;
  * All that a shipper remembers but for its stores of lines, in one file that is replaced whole. A change takes effect with {@link #save}.
  *
  * <pre>
- * magic, version  "SKYSHIP" 05
+ * magic, version  "SKYSHIP" 06
  * checksum        CRC-32C of what follows, in eight bytes
  * since 3         producer, sequence, site, body, progress, whereabouts, marks to set, marks to ask for
  * since 4         the backlog's start and end
  * since 5         the body's lines, whether a batch was ever made, standings, route, the lease's nodes, cuts
+ * since 6         the standings end with the time of the newest line that the lease waits for
  * </pre>
  */
 public final class ShipperCheckpoint {
     private static final long MAGIC = 0x534b_5953_4849_5000L;
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
     private static final int OLDEST_VERSION = 3;
     private static final String FILE = "checkpoint";
 
@@ -241,7 +242,7 @@ public final class ShipperCheckpoint {
         }
         pending = new PendingBatch(body, in.list(() -> LogLines.read(in)), marksToSet);
         hasMadeBatch = in.flag();
-        standings.read(in);
+        standings.read(in, version);
         route = in.text();
         leaseNodes = in.list(() -> URI.create(in.text()));
         for (int left = in.count(); left > 0; left--) {

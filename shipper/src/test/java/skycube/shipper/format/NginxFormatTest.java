@@ -142,7 +142,7 @@ class NginxFormatTest {
     private static String convert(NginxFormat format, String line) {
         return switch (format.parse((line + "\n").getBytes(UTF_8))) {
             case ParsedLine.Request(byte[] json) -> new String(json, UTF_8);
-            case ParsedLine.Misfit(String reason) -> reason;
+            case ParsedLine.Misfit(String reason, boolean _) -> reason;
             case ParsedLine.NoRequest _ -> "";
         };
     }
