@@ -60,9 +60,7 @@ Bytes were compared only between spellings. Of the 24 standing questions, three 
 - **DuckDB's meaning includes its optimizer.** `CAST(bytes AS INTEGER) < 1000` does not fail for large values, because the cast moves to the constant. The cutter does the same.
 - **`try()` around a correlated column** binds, and then fails when it is planned. Only what reads the record alone is wrapped.
 - **A stream's ids stayed 0** for queries with outer SQL, because the follower of the parts did not pass on how far they were settled. An independent check of the promises found it.
-- **Values of a lookup turned null, and nobody knows why.** An independent tester got about 25 wrong finals within three minutes, with eight clients at two hubs. At least three lookups were hit, each
-  with a null, and the wrong values repeated, as if a bad copy stayed in one child. Staged tables now hold no null, but a flag beside each column. That build gave 0 wrong of 3,748 answers, **which proves nothing:**
-  the old one had stopped failing too, in about 2,300 answers, some 28,000 loads through the pool, and 7,000 tables through the bare driver.
+- **Values of a lookup turned null.** [DuckDB's `try()` wrote beyond a buffer](try-corrupts-memory.md), in another question.
 - **IN and BETWEEN were split into comparisons one by one,** although DuckDB first casts all their operands to one type. `bytes IN (1099511627775.00001, 1e0)` gave a wrong final. The dialect had refused such lists for this very
   reason, and the cutter took over what it refused. Whatever the dialect refuses needs a test above it.
 - DuckDB's limit on memory misses `repeat()`. The child sets `RLIMIT_DATA` on itself, and `RLIMIT_NOFILE` to 0, after it has loaded its classes and time zones.

@@ -59,8 +59,7 @@ public final class DuckDbSession implements AutoCloseable {
         table.version()
                 .ifPresentOrElse(
                         version -> child.keptTables.put(version, staged), () -> cleanUp.add("DROP TABLE " + staged));
-        createView(
-                table, place -> "CASE WHEN c%d_is_null THEN NULL ELSE c%1$d END".formatted(place), " FROM " + staged);
+        createView(table, place -> "c" + place, " FROM " + staged);
     }
 
     /** Makes a table without rows, which is quicker than loading one. */
@@ -132,10 +131,6 @@ public final class DuckDbSession implements AutoCloseable {
         execute(schema + "CREATE OR REPLACE VIEW " + table.qualifiedName() + " AS SELECT " + values + source);
     }
 
-    /**
-     * No null is ever stored: each column has another beside it that says where it is null. Tables that were appended with nulls
-     * sometimes had further values turn null (journal/outer-sql.md).
-     */
     private String stage(Table table) {
         String name = child.newStagingName();
         List<TypedColumn> columns = IntStream.range(0, table.columns().size())
@@ -146,9 +141,7 @@ public final class DuckDbSession implements AutoCloseable {
                 .formatted(
                         STAGING,
                         name,
-                        columns.stream()
-                                .map(c -> "%s %s NOT NULL, %1$s_is_null BOOLEAN NOT NULL".formatted(c.name(), c.type()))
-                                .collect(joining(", "))));
+                        columns.stream().map(c -> c.name() + " " + c.type()).collect(joining(", "))));
         isChildSpoilt = true; // The rows' source can throw while the child waits for more.
         exchange(() -> append(name, columns, table.rows()));
         isChildSpoilt = false;

@@ -49,17 +49,12 @@ final class JdbcValues {
         };
     }
 
-    /**
-     * Appends the value, or a stand-in for a null, and then whether it is null.
-     *
-     * @param type one that {@link DuckDbSession} stages values in
-     */
+    /** @param type one that {@link DuckDbSession} stages values in */
     static void append(@Nullable Object value, String type, DuckDBAppender to) throws SQLException {
-        appendPresent(value != null ? value : type.equals("BOOLEAN") ? (Object) false : (Object) 0L, type, to);
-        to.append(value == null);
-    }
-
-    private static void appendPresent(Object value, String type, DuckDBAppender to) throws SQLException {
+        if (value == null) {
+            to.appendNull();
+            return;
+        }
         switch (type) {
             case "BOOLEAN" -> to.append((boolean) value);
             case "BIGINT" -> to.append(((Number) value).longValue());

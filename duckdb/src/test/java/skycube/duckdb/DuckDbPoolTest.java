@@ -69,22 +69,6 @@ class DuckDbPoolTest {
     }
 
     @Test
-    void nullsStayInTheirPlacesAlthoughNoneIsStored() throws Exception {
-        List<List<Object>> rows = LongStream.range(0, 5_000)
-                .mapToObj(n -> Arrays.<Object>asList(n % 7 == 0 ? null : n, n % 5 == 0 ? null : "t" + n))
-                .toList();
-        try (var session = open()) {
-            session.load(
-                    new Table("", "t", List.of(new TypedColumn("a", "BIGINT"), new TypedColumn("b", "VARCHAR")), rows));
-
-            assertThat(session.query("FROM t")).isEqualTo(rows);
-            assertThat(session.query("SELECT DISTINCT is_nullable FROM duckdb_columns() WHERE schema_name = '"
-                            + DuckDbSession.STAGING + "'"))
-                    .containsExactly(List.of(false));
-        }
-    }
-
-    @Test
     void aTableWithAVersionIsSentOnce() throws Exception {
         List<TypedColumn> columns = List.of(new TypedColumn("n", "BIGINT"));
         for (long n : List.of(1L, 2L)) {

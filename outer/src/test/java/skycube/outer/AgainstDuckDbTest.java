@@ -79,4 +79,15 @@ class AgainstDuckDbTest {
             oracle.check(sql.formatted("("), sql.formatted("try("));
         }
     }
+
+    /** With a plain try, each of these writes beyond a buffer of the child, which then crashes or answers wrongly. */
+    @Test
+    void aChoiceThatFailsOnSomeRowsHarmsNeitherItsAnswerNorALookup() throws Exception {
+        var oracle = new Oracle(4_000, 1);
+        String sql = "SELECT sum(%s) FROM (SELECT latency_us * 20 AS n FROM requests GROUP BY latency_us)";
+        for (String choice : List.of("coalesce(n::SMALLINT, -1::HUGEINT)", "nullif(n::SMALLINT::HUGEINT, 11)")) {
+            oracle.check(sql.formatted("try(" + choice + ")"), sql.formatted("if(n < 32768, " + choice + ", NULL)"));
+            oracle.check("FROM meanings", "VALUES (200, 'fine'), (204, 'fine'), (404, NULL), (999, 'odd')");
+        }
+    }
 }

@@ -165,6 +165,8 @@ class DriverTest {
                     () -> lines(connection, "SELECT * FROM pg_catalog.pg_namespace, read_text('pom.xml')"));
             assertRefused(
                     "42000", "", () -> lines(connection, "WITH x AS (FROM pg_class) INSERT INTO _tables FROM _tables"));
+            assertRefused(
+                    "0A000", "try()", () -> lines(connection, "SELECT try(ifnull(relname::INT, 0)) FROM pg_class"));
 
             assertThat(connection.isValid(10)).isTrue();
             assertThat(lines(

@@ -73,13 +73,13 @@ record Monotone(Read read) {
     private Optional<Long> firstChange(JsonNode condition, Column column, String first) {
         JsonNode ofValue = read.replacing(
                 condition, _ -> read.engine().template(column instanceof Column.Time ? "epoch_ms(_v)" : "_v"));
-        String sql = read.engine().printExpression(ofValue);
+        String sql = read.engine().printExpression(read.engine().template("try(_0)", ofValue));
         long unchanged = 0;
         long changed = RecordColumns.greatest(column) + 1;
         while (changed - unchanged > 1) {
             long stride = Math.ceilDiv(changed - unchanged, VALUES_PER_SEARCH);
             Optional<ResultTable> found = read.engine()
-                    .query("SELECT min(_v) FROM range(%d, %d, %d) AS _values(_v) WHERE try(%s) IS DISTINCT FROM %s"
+                    .query("SELECT min(_v) FROM range(%d, %d, %d) AS _values(_v) WHERE %s IS DISTINCT FROM %s"
                             .formatted(unchanged + stride, changed, stride, sql, first));
             if (found.isEmpty()) {
                 return Optional.empty();

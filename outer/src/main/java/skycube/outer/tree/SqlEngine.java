@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static skycube.outer.tree.Nodes.aliased;
 import static skycube.outer.tree.Nodes.noTable;
 import static skycube.outer.tree.Nodes.selectFrom;
+import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.namesOf;
 import static skycube.outer.tree.Trees.ofBoundedSize;
@@ -103,7 +105,7 @@ public final class SqlEngine {
     }
 
     public String print(JsonNode query) {
-        String tree = rewrite(ofBoundedSize(query), this::keepingType).toString();
+        String tree = rewrite(ofBoundedSize(query), this::printable).toString();
         return text("json_deserialize_sql(" + Quoting.literal("{\"statements\":[{\"node\":" + tree + "}]}") + ")");
     }
 
@@ -147,6 +149,18 @@ public final class SqlEngine {
     private String text(String expression) {
         ResultTable result = cached("SELECT CAST(" + expression + " AS VARCHAR)");
         return String.valueOf(result.getFirst().getFirst());
+    }
+
+    /**
+     * Once a row has failed, DuckDB 1.5's {@code try} writes beyond a buffer if its argument is a CASE or a {@code coalesce}, or
+     * is optimized into one. That spoils other tables of the child, so every argument is put into a list
+     * (journal/try-corrupts-memory.md).
+     */
+    private @Nullable JsonNode printable(JsonNode node) {
+        if (!is(node, "OPERATOR_TRY") || functionOf(childrenOf(node).getFirst()).equals("list_value")) {
+            return keepingType(node);
+        }
+        return template("try([_0])[1]", rewrite(childrenOf(node).getFirst(), this::printable));
     }
 
     /** DuckDB would print the double 1e3 as a decimal, and the decimal 1. as an integer. */

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import skycube.duckdb.Quoting;
+import skycube.postgres.protocol.SqlState;
 import skycube.postgres.text.Respelling;
 import skycube.postgres.text.Statement;
 import skycube.postgres.text.Token;
@@ -85,6 +86,10 @@ final class CatalogRespelling implements Respelling {
 
     @Override
     public Optional<Replacement> at(Statement statement, int place) {
+        if (statement.at(place).value().equalsIgnoreCase("try") && statement.has(place + 1, "(")) {
+            // PostgreSQL has no such function, and DuckDB's is safe only as the cutter writes it.
+            throw SqlState.FEATURE_NOT_SUPPORTED.error("a statement about the catalog cannot use try(); use TRY_CAST");
+        }
         return call(statement, place)
                 .or(() -> cast(statement, place))
                 .or(() -> match(statement, place))
