@@ -6,20 +6,22 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import skycube.cube.Column;
 import skycube.cube.Span;
 import skycube.lab.client.Standing;
 
-/** Checks answers against the truth, where one place holds the records of all sites. */
+/** Checks answers against the truth. */
 public final class Answers {
     public static final String FINALS_CHECKED = "final answers checked";
     public static final String OPEN_CHECKED = "open answers checked";
 
-    private final Truth truth;
+    private final Oracle truth;
     private final Findings findings;
 
-    public Answers(Truth truth, Findings findings) {
+    Answers(Oracle truth, Findings findings) {
         this.truth = truth;
         this.findings = findings;
     }
@@ -36,28 +38,44 @@ public final class Answers {
         Select select = Select.parse(query.sql());
         Span window = query.window(answer.at("/window/start").asLong());
         String label = query.name() + "@" + window.start() + ": ";
-        List<JsonNode> expected = truth.rowsCoveredBy(answer, select, window);
-        List<JsonNode> listed = answer.path("rows").valueStream().toList();
+        String covered = Oracle.coveredBy(answer, window);
         findings.count(OPEN_CHECKED, 1);
         if (answer.path("exact").asBoolean()) {
-            boolean isFirstOfMany =
-                    answer.hasNonNull("cursor") && answer.path("row_count").asLong() == expected.size();
-            Values.difference(isFirstOfMany ? expected.subList(0, listed.size()) : expected, listed)
-                    .ifPresent(difference -> findings.violation("exact-wrong", label + difference));
+            checkExact(label, select, answer, covered);
         } else if (select.showsItsKeys()) {
             findings.count("degraded answers checked", 1);
-            checkRows("bounds", label, listed, select.groupedBy(select.keys()), answer, window);
-            checkMembers(label, select, answer, expected);
+            List<JsonNode> listed = answer.path("rows").valueStream().toList();
+            checkRows("bounds", label, listed, select.groupsOf(listed, select.keys()), covered);
+            checkMembers(label, select, answer, covered);
             for (var level : rollupsByColumns(answer).entrySet()) {
-                checkRows("rollups", label, level.getValue(), select.groupedBy(level.getKey()), answer, window);
+                checkRows(
+                        "rollups", label, level.getValue(), select.groupsOf(level.getValue(), level.getKey()), covered);
             }
         }
     }
 
-    private void checkRows(String kind, String label, List<JsonNode> rows, Select groups, JsonNode answer, Span window)
+    private void checkExact(String label, Select select, JsonNode answer, String covered) throws SQLException {
+        List<JsonNode> listed = answer.path("rows").valueStream().toList();
+        long claimed = answer.hasNonNull("cursor") ? answer.path("row_count").asLong() : listed.size();
+        try (Duck.Rows expected = truth.open(select, covered)) {
+            Optional<String> difference = Values.difference(expected.next(listed.size()), listed);
+            long count = listed.size();
+            while (expected.next() != null) {
+                count++;
+            }
+            if (difference.isPresent() || count != claimed) {
+                findings.violation(
+                        "exact-wrong", label + difference.orElse("it has %d rows, not %d".formatted(claimed, count)));
+            }
+        }
+    }
+
+    private void checkRows(String kind, String label, List<JsonNode> rows, Select groups, String covered)
             throws SQLException {
         var byKey = new HashMap<String, JsonNode>();
-        truth.rowsCoveredBy(answer, groups, window).forEach(group -> byKey.put(groups.keyOf(group), group));
+        try (Duck.Rows expected = truth.open(groups, covered)) {
+            expected.next(Integer.MAX_VALUE).forEach(group -> byKey.put(groups.keyOf(group), group));
+        }
         for (JsonNode row : rows) {
             JsonNode group = byKey.get(groups.keyOf(row));
             if (group != null
@@ -68,24 +86,39 @@ public final class Answers {
         }
     }
 
-    private void checkMembers(String label, Select select, JsonNode answer, List<JsonNode> expected) {
-        var unlisted = new LinkedHashMap<String, JsonNode>();
-        expected.forEach(row -> unlisted.put(select.keyOf(row), row));
-        for (JsonNode row : answer.path("rows")) {
-            if (unlisted.remove(select.keyOf(row)) == null
-                    && !row.path("_maybe").asBoolean()) {
-                findings.violation("bounds", label + row + " is not in the truth");
+    /**
+     * Each sure row must be in the truth, and each true row on no page within {@code unlisted}. Where more pages
+     * follow, a true row is known to be on none only if rows go by their keys, and a sure row comes after it.
+     */
+    private void checkMembers(String label, Select select, JsonNode answer, String covered) throws SQLException {
+        Set<String> listed =
+                answer.path("rows").valueStream().map(select::keyOf).collect(Collectors.toSet());
+        var unconfirmed = new LinkedHashMap<String, JsonNode>();
+        answer.path("rows")
+                .valueStream()
+                .filter(row -> !row.path("_maybe").asBoolean())
+                .forEach(row -> unconfirmed.put(select.keyOf(row), row));
+        if (listed.size() < answer.path("rows").size()) {
+            findings.violation("bounds", label + "a group is listed twice");
+        }
+        boolean isWhole = !answer.hasNonNull("cursor");
+        boolean checksUnlisted = isWhole || select.order().isEmpty();
+        try (Duck.Rows expected = truth.open(select, covered)) {
+            for (JsonNode row; (isWhole || !unconfirmed.isEmpty()) && (row = expected.next()) != null; ) {
+                String key = select.keyOf(row);
+                unconfirmed.remove(key);
+                if (checksUnlisted && !listed.contains(key) && !allows(answer.path("unlisted"), row)) {
+                    findings.violation("unlisted", label + answer.path("unlisted") + " excludes " + row);
+                    checksUnlisted = false;
+                }
             }
         }
-        if (!answer.hasNonNull("cursor")) {
-            JsonNode bounds = answer.path("unlisted");
-            unlisted.values().stream()
-                    .filter(row -> !bounds.isObject()
-                            || !bounds.propertyStream()
-                                    .allMatch(one -> Values.within(row.path(one.getKey()), one.getValue())))
-                    .findFirst()
-                    .ifPresent(row -> findings.violation("unlisted", label + bounds + " excludes " + row));
-        }
+        unconfirmed.values().forEach(row -> findings.violation("bounds", label + row + " is not in the truth"));
+    }
+
+    private static boolean allows(JsonNode unlisted, JsonNode row) {
+        return unlisted.isObject()
+                && unlisted.propertyStream().allMatch(one -> Values.within(row.path(one.getKey()), one.getValue()));
     }
 
     private Map<List<String>, List<JsonNode>> rollupsByColumns(JsonNode answer) {

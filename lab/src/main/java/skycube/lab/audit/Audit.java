@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -107,23 +106,13 @@ public record Audit(
     /** A sample can be checked if all of its window that had any traffic lies in the span. */
     private void checkSamples(Answers answers, Path recording, Collection<List<Receipt>> receipts)
             throws IOException, SQLException {
-        var samples = new ArrayList<Event.Sample>();
-        var followed = new ArrayList<Standing>();
-        Event.read(recording, event -> {
-            if (event instanceof Event.Begun begun) {
-                followed.addAll(begun.queries());
-            } else if (event instanceof Event.Sample sample) {
-                samples.add(sample);
-            }
-        });
         List<Receipt> all = receipts.stream().flatMap(List::stream).toList();
         long first = all.stream().mapToLong(Receipt::firstBookedMillis).min().orElse(Long.MIN_VALUE);
         long last = all.stream().mapToLong(Receipt::lastBookedMillis).max().orElse(Long.MAX_VALUE);
-        for (Event.Sample sample : samples) {
-            Standing query = followed.get(sample.query());
-            Span window = query.window(sample.answer().at("/window/start").asLong());
+        for (OpenAnswer sample : OpenAnswer.readAll(recording)) {
+            Span window = sample.window();
             if (span.contains(Math.max(window.start(), first)) && span.contains(Math.min(window.end() - 1, last))) {
-                answers.checkOpen(query, sample.answer());
+                answers.checkOpen(sample.query(), sample.answer());
             }
         }
     }

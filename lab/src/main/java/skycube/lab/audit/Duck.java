@@ -13,6 +13,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Properties;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
@@ -26,7 +27,9 @@ final class Duck implements AutoCloseable {
 
     Duck(Path scratch) throws IOException, SQLException {
         folder = Files.createTempDirectory(Files.createDirectories(scratch), "audit");
-        connection = DriverManager.getConnection("jdbc:duckdb:" + folder.resolve("audit.duckdb"));
+        var settings = new Properties();
+        settings.setProperty("jdbc_stream_results", "true");
+        connection = DriverManager.getConnection("jdbc:duckdb:" + folder.resolve("audit.duckdb"), settings);
         execute("SET ieee_floating_point_ops = false; SET memory_limit = '4GB'; SET preserve_insertion_order = false;"
                 + " SET autoinstall_known_extensions = false; SET threads = least(8, current_setting('threads'))");
     }
@@ -41,23 +44,57 @@ final class Duck implements AutoCloseable {
         }
     }
 
-    /** The rows, in the form that an answer gives them. */
     List<JsonNode> rows(String sql) throws SQLException {
-        try (Statement statement = connection.createStatement();
-                ResultSet results = statement.executeQuery(sql)) {
-            var names = new ArrayList<String>();
+        try (Rows rows = open(sql)) {
+            return rows.next(Integer.MAX_VALUE);
+        }
+    }
+
+    /** The next statement ends the result. */
+    Rows open(String sql) throws SQLException {
+        Statement statement = connection.createStatement();
+        return new Rows(statement, statement.executeQuery(sql));
+    }
+
+    /** A result that is read in pieces, in the form that an answer gives its rows. */
+    static final class Rows implements AutoCloseable {
+        private final Statement statement;
+        private final ResultSet results;
+        private final List<String> names = new ArrayList<>();
+
+        private Rows(Statement statement, ResultSet results) throws SQLException {
+            this.statement = statement;
+            this.results = results;
             for (int column = 1; column <= results.getMetaData().getColumnCount(); column++) {
                 names.add(results.getMetaData().getColumnLabel(column));
             }
+        }
+
+        /** Returns null at the end. */
+        @Nullable
+        JsonNode next() throws SQLException {
+            if (!results.next()) {
+                return null;
+            }
+            ObjectNode row = Api.JSON.createObjectNode();
+            for (int column = 0; column < names.size(); column++) {
+                put(row, names.get(column), results.getObject(column + 1));
+            }
+            return row;
+        }
+
+        /** Returns fewer rows only at the end. */
+        List<JsonNode> next(int count) throws SQLException {
             var rows = new ArrayList<JsonNode>();
-            while (results.next()) {
-                ObjectNode row = Api.JSON.createObjectNode();
-                for (int column = 0; column < names.size(); column++) {
-                    put(row, names.get(column), results.getObject(column + 1));
-                }
+            for (JsonNode row; rows.size() < count && (row = next()) != null; ) {
                 rows.add(row);
             }
             return rows;
+        }
+
+        @Override
+        public void close() throws SQLException {
+            statement.close();
         }
     }
 

@@ -1,7 +1,5 @@
 package skycube.lab.audit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -16,8 +14,6 @@ import skycube.lab.client.Wait;
 
 /** Reads final answers from the hubs, waiting for them if it must, and checks that the hubs agree. */
 public final class Finals {
-    private static final int PAGE_ROWS = 100_000;
-
     private final List<Api> hubs;
     private final long deadlineMillis;
     private final Findings findings;
@@ -58,12 +54,8 @@ public final class Finals {
         for (Standing query : queries) {
             for (Span window : query.windowsWithin(span)) {
                 var claims = new ArrayList<Claim>();
-                for (Api hub : hubs) {
-                    Optional<String> failure = awaitFinal(hub, query, window);
-                    failure.ifPresent(why -> findings.violation("never-final", why));
-                    if (failure.isEmpty()) {
-                        claims.add(whole(hub, query, window));
-                    }
+                for (FinalRows rows : open(query, window)) {
+                    claims.add(Claim.of(query, window, rows.page(), rows.next(Integer.MAX_VALUE)));
                 }
                 if (!claims.isEmpty()) {
                     if (!claims.getFirst().equals(claims.getLast())) {
@@ -90,6 +82,19 @@ public final class Finals {
         }
     }
 
+    /** Opens the answer at each hub where it becomes final. At any other, that is a violation. */
+    List<FinalRows> open(Standing query, Span window) throws IOException, InterruptedException {
+        var opened = new ArrayList<FinalRows>();
+        for (Api hub : hubs) {
+            Optional<String> failure = awaitFinal(hub, query, window);
+            failure.ifPresent(why -> findings.violation("never-final", why));
+            if (failure.isEmpty()) {
+                opened.add(new FinalRows(hub, query, window));
+            }
+        }
+        return opened;
+    }
+
     private Optional<String> awaitFinal(Api hub, Standing query, Span window) throws InterruptedException {
         try {
             Wait.until(
@@ -100,18 +105,5 @@ public final class Finals {
         } catch (IOException inVain) {
             return Optional.of(String.valueOf(inVain.getMessage()));
         }
-    }
-
-    private static Claim whole(Api hub, Standing query, Span window) throws IOException, InterruptedException {
-        String path = query.path(window.start(), PAGE_ROWS);
-        JsonNode page = hub.read(path);
-        var rows = new ArrayList<JsonNode>();
-        page.path("rows").forEach(rows::add);
-        while (page.hasNonNull("cursor")) {
-            page = hub.read(path + "&cursor="
-                    + java.net.URLEncoder.encode(page.path("cursor").asText(), UTF_8));
-            page.path("rows").forEach(rows::add);
-        }
-        return Claim.of(query, window, page, rows);
     }
 }

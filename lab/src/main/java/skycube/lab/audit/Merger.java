@@ -80,29 +80,7 @@ public final class Merger implements AutoCloseable {
                     sum(weight) OVER (PARTITION BY key, part ORDER BY value) AS running_weight,
                     sum(weight) OVER (PARTITION BY key, part) AS total_weight
                 FROM parts WHERE part <> %d AND %s)""".formatted(keys, Reduction.HEADER, condition);
-        List<Select.Output> outputs = select.outputs().stream()
-                .map(output -> new Select.Output(secondStep(select, output.expression()), output.name()))
-                .toList();
-        return new Select(
-                        outputs,
-                        "",
-                        select.keys(),
-                        secondStep(select, select.having()),
-                        secondStep(select, select.order()),
-                        select.limit())
-                .over(table);
-    }
-
-    private static String secondStep(Select select, String expression) {
-        var merged = new StringBuilder();
-        int done = 0;
-        for (Aggregate call : Aggregate.findAll(expression)) {
-            int start = expression.indexOf(call.text(), done);
-            merged.append(expression, done, start)
-                    .append(call.merged(select.aggregates().indexOf(call)));
-            done = start + call.text().length();
-        }
-        return merged + expression.substring(done);
+        return select.withAggregates(Aggregate::merged).over(table);
     }
 
     /**

@@ -130,7 +130,7 @@ public final class Recorder implements AutoCloseable {
 
             query = queries.get(number);
             select = Select.parse(query.sql());
-            filtersPlaces = select.where().matches("(?is).*\\b(site|region)\\b.*");
+            filtersPlaces = Select.namesPlace(select.where());
             measuresWidth =
                     select.ranking().isPresent() || select.aggregates().stream().anyMatch(Aggregate::isPercentile);
             oldestOpenMillis = query.fromMillis();

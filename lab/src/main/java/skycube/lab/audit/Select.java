@@ -23,6 +23,15 @@ record Select(List<Output> outputs, String where, List<String> keys, String havi
 
     record Output(String expression, String name) {}
 
+    interface Rewriter {
+        /** @param part the call's place among the query's {@link Select#aggregates} */
+        String sql(Aggregate call, int part);
+    }
+
+    static boolean namesPlace(String sql) {
+        return Masked.of(sql, Integer.MAX_VALUE).matches("(?is).*\\b(site|region)\\b.*");
+    }
+
     static Select parse(String sql) {
         Matcher clauses = CLAUSES.matcher(Masked.of(sql, 0));
         if (!clauses.matches()) {
@@ -54,17 +63,34 @@ record Select(List<Output> outputs, String where, List<String> keys, String havi
                 + clause("LIMIT", limit);
     }
 
-    /** The same values for every group by those columns, before HAVING and LIMIT. */
-    Select groupedBy(List<String> columns) {
+    /** The query for a table of totals: without its WHERE, and with other SQL in place of each aggregate. */
+    Select withAggregates(Rewriter rewriter) {
+        List<Output> rewritten = outputs.stream()
+                .map(output -> new Output(rewrite(output.expression(), rewriter), output.name()))
+                .toList();
+        return new Select(rewritten, "", keys, rewrite(having, rewriter), rewrite(order, rewriter), limit);
+    }
+
+    /** The same values for the groups of those rows by those columns, before HAVING and LIMIT. */
+    Select groupsOf(List<JsonNode> rows, List<String> columns) {
         List<Output> regrouped = Stream.concat(
                         columns.stream().map(column -> new Output(column, column)),
                         outputs.stream().filter(output -> !keys.contains(output.expression())))
                 .toList();
-        return new Select(regrouped, where, columns, "", "", "");
+        String key = columns.stream()
+                .map(column -> "coalesce(" + column + "::VARCHAR, 'null')")
+                .collect(Collectors.joining(" || chr(31) || "));
+        String wanted = Duck.list(rows.stream().map(row -> keyOf(row, columns)).toList());
+        return new Select(
+                regrouped, where, columns, key.isEmpty() ? "" : key + " IN (SELECT unnest(" + wanted + "))", "", "");
     }
 
     /** Tells a row's group from every other, if the query selects its group columns under their own names. */
     String keyOf(JsonNode row) {
+        return keyOf(row, keys);
+    }
+
+    private static String keyOf(JsonNode row, List<String> keys) {
         return keys.stream().map(key -> row.path(key).asText()).collect(Collectors.joining("\u001f"));
     }
 
@@ -105,6 +131,19 @@ record Select(List<Output> outputs, String where, List<String> keys, String havi
                         .findFirst()
                         .orElse(ranked))
                 .filter(Aggregate::isTotal);
+    }
+
+    private String rewrite(String expression, Rewriter rewriter) {
+        var rewritten = new StringBuilder();
+        int done = 0;
+        for (Aggregate call : Aggregate.findAll(expression)) {
+            int start = expression.indexOf(call.text(), done);
+            rewritten
+                    .append(expression, done, start)
+                    .append(rewriter.sql(call, aggregates().indexOf(call)));
+            done = start + call.text().length();
+        }
+        return rewritten + expression.substring(done);
     }
 
     private static Output output(String text) {

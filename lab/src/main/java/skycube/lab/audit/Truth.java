@@ -1,6 +1,5 @@
 package skycube.lab.audit;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -20,7 +19,7 @@ import skycube.lab.client.Api;
 import skycube.lab.load.Receipt;
 
 /** The raw records of some sites over one span of time, in DuckDB. */
-public final class Truth implements AutoCloseable {
+public final class Truth implements Oracle, AutoCloseable {
     /** An export is taken in pieces of this size, so that it never lies whole on a disk or in memory as text. */
     private static final int PIECE_BYTES = 64 << 20;
 
@@ -92,29 +91,17 @@ public final class Truth implements AutoCloseable {
         }
     }
 
-    /** What the query gives over the whole window. */
-    List<JsonNode> rows(Select select, Span window) throws SQLException {
-        return duck.rows(select.over(table(window, "true")));
-    }
-
-    /** What it gives over the records that an answer says it covers. */
-    List<JsonNode> rowsCoveredBy(JsonNode answer, Select select, Span window) throws SQLException {
-        String covered = answer.path("sites")
-                .propertyStream()
-                .map(site -> " OR site = %s AND position <= %d"
-                        .formatted(
-                                Duck.quote(site.getKey()),
-                                site.getValue().required("through").asLong()))
-                .collect(Collectors.joining("", "false", ""));
-        return duck.rows(select.over(table(window, covered)));
+    @Override
+    public Duck.Rows open(Select select, String covered) throws SQLException {
+        return duck.open(select.over("(FROM records WHERE " + covered + ")"));
     }
 
     static String table(Span window, String condition) {
-        return "(FROM records WHERE booked >= %d AND booked < %d AND (%s))"
-                .formatted(window.start(), window.end(), condition);
+        return "(FROM records WHERE %s AND (%s))".formatted(Oracle.within(window), condition);
     }
 
-    Schema schema() {
+    @Override
+    public Schema schema() {
         return schema;
     }
 
@@ -129,19 +116,25 @@ public final class Truth implements AutoCloseable {
 
     private String insertion(Place place, Path file) {
         String values = schema.columns().stream()
-                .map(column -> switch (column) {
-                    case Column.Field field -> '"' + field.name() + '"';
-                    case Column.Level level -> coarsened('"' + level.source().name() + '"', level.rule());
-                    case Column.Time _, Column.Arrival _, Column.SortKey _ ->
-                        throw new IllegalArgumentException(column.name() + " is not declared");
-                    case Column.Location location -> Duck.quote(location.of(place));
-                })
+                .map(column ->
+                        column instanceof Column.Location location ? Duck.quote(location.of(place)) : valueOf(column))
                 .collect(Collectors.joining(", "));
-        String types = schema.fields().stream()
+        return "INSERT INTO records SELECT position, booked, %s FROM read_ndjson(%s, columns = %s)"
+                .formatted(values, Duck.quote(file), lineTypes(schema));
+    }
+
+    /** The SQL that gives a field or a level from a line. */
+    static String valueOf(Column column) {
+        return column instanceof Column.Level level
+                ? coarsened(valueOf(level.source()), level.rule())
+                : '"' + column.name() + '"';
+    }
+
+    /** The {@code columns} that DuckDB reads from a line. */
+    static String lineTypes(Schema schema) {
+        return schema.fields().stream()
                 .map(field -> Duck.quote(field.name()) + ": " + Duck.type(field))
                 .collect(Collectors.joining(", ", "{'position': BIGINT, 'booked': BIGINT, ", "}"));
-        return "INSERT INTO records SELECT position, booked, %s FROM read_ndjson(%s, columns = %s)"
-                .formatted(values, Duck.quote(file), types);
     }
 
     /** Written from the contract's words, not by calling the rule, so that a mistake in the rule shows. */

@@ -80,7 +80,9 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
             var figures = new Figures(topology, workload, startMillis, out, findings);
             figures.print(System.out);
             figures.writeSeconds(out);
-            if (!workload.isLight()) {
+            if (workload.isLight()) {
+                workload.auditLightSites(cluster.clients(), startMillis, out, out, findings);
+            } else {
                 auditAndCompare(cluster.clients(), startMillis, figures, out);
             }
         } finally {

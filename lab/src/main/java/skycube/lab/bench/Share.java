@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.lab.client.Api;
 import skycube.lab.client.Clients;
+import skycube.lab.client.Fault;
 import skycube.lab.client.LineFile;
 import skycube.lab.client.Tasks;
 import skycube.lab.client.Wait;
@@ -19,7 +20,6 @@ import skycube.lab.cluster.NodeProcess;
 import skycube.lab.light.LightSites;
 import skycube.lab.load.Feed;
 import skycube.lab.load.Load;
-import skycube.lab.load.TrafficOptions;
 import skycube.lab.shaper.Link;
 
 /** One machine's part in a run: for each site or hub whose link is here, its traffic, its faults and its meter. */
@@ -58,12 +58,16 @@ public final class Share implements AutoCloseable {
     /** Feeds the sites here from that time on, and returns when all is saved and every fault has ended. */
     public void run(long startMillis) throws IOException, InterruptedException {
         Span span = workload.span(startMillis);
+        if (lightSites != null) {
+            workload.scheduleFloods(lightSites.traffic(), clients, startMillis);
+        }
         for (String member : cluster.links().keySet()) {
             Optional<Feed> feed =
                     clients.hubNames().contains(member) ? Optional.empty() : Optional.of(feed(member, span));
             var victim = new Member(cluster, member, feed);
             workload.faults(clients.topology()).stream()
                     .filter(fault -> fault.hits(member, feed.isEmpty()))
+                    .filter(fault -> lightSites == null || fault.kind() != Fault.Kind.FLOOD)
                     .forEach(fault -> faults.start(() -> fault.inflict(victim, startMillis)));
             meters.start(() -> meter(member, feed, startMillis));
         }
@@ -92,9 +96,7 @@ public final class Share implements AutoCloseable {
 
     private void startLightSites() {
         if (!sites().isEmpty()) {
-            TrafficOptions traffic = workload.traffic();
-            lightSites = new LightSites(
-                    clients.topology(), traffic.profile(), (int) traffic.rate(), workload.queries(clients));
+            lightSites = new LightSites(clients.topology(), workload.lightTraffic(clients));
             for (String site : sites()) {
                 lightSites.start(clients.topology().site(site), cluster.data());
             }

@@ -92,7 +92,11 @@ public final class ShareCommand implements Subcommand, Callable<Integer> {
             announce("The queries are registered");
             observer.awaitEnd(run.startMillis, findings);
         }
-        audit(clients, findings).claims(run.out);
+        if (run.workload.isLight()) {
+            run.workload.auditLightSites(clients, run.startMillis, run.out, run.scratch, findings);
+        } else {
+            audit(clients, findings).claims(run.out);
+        }
     }
 
     private Audit audit(Clients clients, Findings findings) throws IOException, InterruptedException {

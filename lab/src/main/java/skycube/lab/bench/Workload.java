@@ -1,7 +1,11 @@
 package skycube.lab.bench;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -13,11 +17,17 @@ import picocli.CommandLine.Option;
 import skycube.app.Failure;
 import skycube.app.topology.Topology;
 import skycube.cube.Span;
+import skycube.lab.audit.Finals;
+import skycube.lab.audit.Findings;
+import skycube.lab.audit.LightAudit;
+import skycube.lab.audit.PlayedTruth;
 import skycube.lab.client.Clients;
 import skycube.lab.client.Fault;
 import skycube.lab.client.Standing;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Launcher;
+import skycube.lab.light.LightOptions;
+import skycube.lab.light.LightTraffic;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.shaper.Link;
 import skycube.lab.traffic.Queries;
@@ -86,12 +96,13 @@ public final class Workload {
     @Option(names = "--fault", paramLabel = "FAULT", description = Fault.HELP)
     private List<String> faults = new ArrayList<>();
 
-    // Fits sixty sites' load on the hubs into one machine; the saving itself was not measured. It is off because no
-    // answer can then be audited. Turn it on to measure hubs. See journal/hub-capacity.md.
-    @Option(
-            names = "--light",
-            description = "Load the hubs with light sites, which have no processes and no records to audit.")
+    // Fits sixty sites' load on the hubs into one machine; the saving itself was not measured. It is off because such
+    // sites save no records. Turn it on to measure hubs. See journal/hub-capacity.md.
+    @Option(names = "--light", description = "Load the hubs with light sites, which have no processes and no log.")
     private boolean isLight;
+
+    @Mixin
+    private LightOptions light = new LightOptions();
 
     public boolean isLight() {
         return isLight;
@@ -159,6 +170,41 @@ public final class Workload {
         Set<String> names =
                 queries(clients).stream().limit(follow).map(Query::name).collect(Collectors.toSet());
         return registered.stream().filter(query -> names.contains(query.name())).toList();
+    }
+
+    public LightTraffic lightTraffic(Clients clients) {
+        return new LightTraffic(clients.topology(), traffic, light, queries(clients));
+    }
+
+    /** Writes the floods into the playlists. Inflicted by the clock, they would begin at seconds that no audit knows. */
+    public void scheduleFloods(LightTraffic played, Clients clients, long startMillis) {
+        List<Fault> floods = faults(clients.topology()).stream()
+                .filter(fault -> fault.kind() == Fault.Kind.FLOOD)
+                .sorted(Comparator.comparingLong(Fault::atMillis))
+                .toList();
+        for (Fault flood : floods) {
+            long second = (startMillis + flood.atMillis()) / 1000 + 1;
+            clients.siteNames().stream().filter(site -> flood.hits(site, false)).forEach(site -> {
+                played.playlist(site).floodFrom(second, flood.amount());
+                played.playlist(site).floodFrom(second + flood.forMillis() / 1000, 0);
+            });
+        }
+    }
+
+    /** Checks the recording in that folder, and the finals of all the queries, against what light sites played. */
+    public void auditLightSites(Clients clients, long startMillis, Path folder, Path scratch, Findings findings)
+            throws IOException, SQLException, InterruptedException {
+        if (!light.auditTime().isPositive()) {
+            return;
+        }
+        var finals = new Finals(clients.hubs(), light.auditTime(), findings);
+        LightTraffic played = lightTraffic(clients);
+        scheduleFloods(played, clients, startMillis);
+        try (PlayedTruth truth = played.truth(span(startMillis), scratch)) {
+            var audit = new LightAudit(truth, light.auditTime(), findings);
+            audit.checkSamples(folder);
+            audit.checkFinals(finals, Standing.list(clients.hubs().getFirst()), auditedSpan(startMillis));
+        }
     }
 
     public Launcher sized(Launcher launcher) {

@@ -7,13 +7,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -35,7 +34,7 @@ import skycube.lab.load.Receipt;
 import skycube.site.Cube;
 
 /**
- * A cube that plays a {@link Reel}. Its imagined log has one batch a second: position {@code p} is saved at second
+ * A cube that plays a {@link Playlist}. Its imagined log has one batch a second: position {@code p} is saved at second
  * {@code p} since the epoch, and holds the second before. A flood comes on top of the usual traffic.
  */
 public final class LightCube implements Cube, Feed {
@@ -43,10 +42,9 @@ public final class LightCube implements Cube, Feed {
 
     private final Reel reel;
     private final Place place;
-    private final String order;
+    private final Playlist playlist;
     private final Executor loader;
     private final LongSupplier clockMillis;
-    private final NavigableMap<Long, Double> floodFromSecond = new ConcurrentSkipListMap<>(Map.of(0L, 0.0));
     private final Map<View, Kept> kept = new HashMap<>();
     private volatile Span traffic = new Span(0, 0);
     private Span hold = new Span(0, 0);
@@ -55,11 +53,10 @@ public final class LightCube implements Cube, Feed {
 
     private record Kept(long id, Reel.Track track) {}
 
-    /** @param order names the order in which it plays the reel. Cubes with one order share the work of their cuts. */
-    public LightCube(Reel reel, Place place, String order, Executor loader, LongSupplier clockMillis) {
-        this.order = order;
-        this.reel = reel;
-        this.place = place;
+    public LightCube(Playlist playlist, Executor loader, LongSupplier clockMillis) {
+        this.playlist = playlist;
+        reel = playlist.reel();
+        place = playlist.place();
         this.loader = loader;
         this.clockMillis = clockMillis;
         position = currentPosition();
@@ -71,7 +68,7 @@ public final class LightCube implements Cube, Feed {
         return seconds(span, Long.MAX_VALUE)
                 .mapToObj(second -> {
                     long end = 1000 * (second + 1);
-                    return new Receipt(second + 1, end - 1000, end, end, end, 0, reel.recordsPerSecond(), 0);
+                    return new Receipt(second + 1, end - 1000, end, end, end, 0, playlist.recordsPerSecond(), 0);
                 })
                 .toList();
     }
@@ -82,7 +79,7 @@ public final class LightCube implements Cube, Feed {
     }
 
     public void floodFrom(long second, double share) {
-        floodFromSecond.put(second, share);
+        playlist.floodFrom(second, share);
     }
 
     /** It seals nothing in that time, and then all that is due. Call it before the first cut. */
@@ -97,7 +94,7 @@ public final class LightCube implements Cube, Feed {
 
     @Override
     public long savedRecords() {
-        return seconds(traffic, currentPosition()).count() * reel.recordsPerSecond();
+        return seconds(traffic, currentPosition()).count() * playlist.recordsPerSecond();
     }
 
     @Override
@@ -187,7 +184,10 @@ public final class LightCube implements Cube, Feed {
     private void readValues(View view, long[] seconds, Consumer<byte[]> reader) {
         Reel.Track track = track(view);
         for (long second : seconds) {
-            Optional.ofNullable(track.values()[Reel.pick(order, second)]).ifPresent(reader);
+            playlist.batches(second)
+                    .mapToObj(batch -> track.values()[batch])
+                    .filter(Objects::nonNull)
+                    .forEach(reader);
             flood(second, track.floodShare())
                     .flatMap(batch ->
                             Reel.tally(Reel.aggregator(List.of(track)), batch).getFirst())
@@ -215,10 +215,10 @@ public final class LightCube implements Cube, Feed {
     }
 
     private List<Partial> sharedTotals(List<Reel.Track> tracks, long[] seconds) {
-        if (Arrays.stream(seconds).anyMatch(second -> floodShare(second) > 0)) {
+        if (Arrays.stream(seconds).anyMatch(second -> playlist.floodRecords(second, 1) > 0)) {
             return total(tracks, seconds);
         }
-        var cut = new Reel.Cut(order, seconds[0], seconds.length);
+        var cut = new Reel.Cut(playlist.order(), seconds[0], seconds.length);
         return tracks.stream()
                 .map(track -> reel.shared(
                         cut, track, () -> total(List.of(track), seconds).getFirst()))
@@ -230,7 +230,8 @@ public final class LightCube implements Cube, Feed {
         tracks.forEach(track -> totals.put(track, Partial.empty(track.view().shape())));
         var byShare = tracks.stream().collect(Collectors.groupingBy(Reel.Track::floodShare));
         for (long second : seconds) {
-            totals.forEach((track, total) -> total.addAll(track.partials()[Reel.pick(order, second)]));
+            playlist.batches(second)
+                    .forEach(batch -> totals.forEach((track, total) -> total.addAll(track.partials()[batch])));
             byShare.forEach((share, alike) -> flood(second, share).ifPresent(batch -> add(batch, alike, totals)));
         }
         return List.copyOf(totals.values());
@@ -246,12 +247,8 @@ public final class LightCube implements Cube, Feed {
     }
 
     private Optional<Batch> flood(long second, double part) {
-        double share = part * floodShare(second);
-        return share > 0 ? Optional.of(reel.flood(place.site(), second, share)) : Optional.empty();
-    }
-
-    private double floodShare(long second) {
-        return requireNonNull(floodFromSecond.floorEntry(second)).getValue();
+        int records = playlist.floodRecords(second, part);
+        return records > 0 ? Optional.of(reel.flood(place.site(), second).batch(records, 0, 1_000)) : Optional.empty();
     }
 
     /** Those of the span that have records as of a position. */

@@ -11,13 +11,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import skycube.app.Clock;
 import skycube.app.Node;
 import skycube.app.link.LinkLoop;
@@ -27,20 +24,16 @@ import skycube.cube.Demand;
 import skycube.cube.Place;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.cube.aggregate.Binding;
 import skycube.hub.Demands;
 import skycube.lab.load.Feed;
 import skycube.lab.load.Receipt;
 import skycube.lab.load.ReceiptFile;
-import skycube.lab.traffic.Profile;
-import skycube.lab.traffic.Query;
 import skycube.site.ControlLog;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.FrameCodec;
-import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.LogHistory;
 import skycube.wire.Report;
@@ -54,47 +47,35 @@ import skycube.wire.vote.LogTrail;
 /** The uplinks of some of a topology's sites, each on its own thread as in a real leader, with what they can share. */
 public final class LightSites implements AutoCloseable {
     private static final long UPLINK_MEMORY_BYTES = 256 << 20;
-    private static final int ORDERS = 7;
     private static final long WARM_UP_MILLIS = 15_000;
 
-    /**
-     * Of a flood, what the views get that no query lists in full. A hub hears only a cap on those keys, and holding them
-     * all would take 1 GB for each site.
-     */
-    private static final double THIN_FLOOD = 1.0 / 64;
-
     private final Topology topology;
-    private final Reel reel;
+    private final LightTraffic traffic;
     private final ExecutorService loader = Executors.newWorkStealingPool();
-    private final Map<String, Plan> plans = new ConcurrentHashMap<>();
 
     private final List<LinkLoop> loops = new ArrayList<>();
 
     private final Map<String, LightCube> cubes = new HashMap<>();
 
-    /** Totals the traffic for these queries ahead of time, which takes seconds, so that no uplink waits for it. */
-    public LightSites(Topology topology, Profile profile, int recordsPerSecond, List<Query> queries) {
+    /** Totals the traffic ahead of time, which takes seconds, so that no uplink waits for it. */
+    public LightSites(Topology topology, LightTraffic traffic) {
         this.topology = topology;
-        reel = new Reel(profile, "reel", recordsPerSecond);
-        List<Plan> all =
-                queries.stream().map(query -> plan(query.sql())).distinct().toList();
-        Set<View> listed = all.stream()
-                .filter(plan -> plan.listsAll() && plan.percentiles().isEmpty())
-                .flatMap(this::viewsOf)
-                .collect(Collectors.toSet());
-        reel.prepare(all.stream().flatMap(this::viewsOf).toList(), view -> listed.contains(view) ? 1 : THIN_FLOOD);
-        warmUp(all);
+        this.traffic = traffic;
+        warmUp(traffic.prepare());
+    }
+
+    public LightTraffic traffic() {
+        return traffic;
     }
 
     /** Starts a site's uplink under the name of its first node. */
     public void start(Topology.Site site, Path data) {
         String name = site.nodes().getFirst().name();
-        Place place = site.layout().place();
-        var cube = new LightCube(reel, place, "order " + loops.size() % ORDERS, loader, System::currentTimeMillis);
+        var cube = new LightCube(traffic.playlist(site.name()), loader, System::currentTimeMillis);
         var loop = new LinkLoop();
         loops.add(loop);
         LogHistory history = LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false));
-        var keeper = new Keeper(cube, new Demands(this::plan, site.name()));
+        var keeper = new Keeper(cube, new Demands(traffic::plan, site.name()));
         loop.start(new Uplink(new Uplink.Parts(
                 topology.layout(),
                 site.layout(),
@@ -131,17 +112,13 @@ public final class LightSites implements AutoCloseable {
         loops.forEach(LinkLoop::close);
     }
 
-    private Stream<View> viewsOf(Plan plan) {
-        return topology.layout().sites().stream()
-                .map(Layout.Site::place)
-                .filter(plan::covers)
-                .map(place -> Binding.bind(plan.view(), place));
-    }
-
     /** Sixty threads in code that is still being profiled fight over its counters, and stall for many seconds. */
     private void warmUp(List<Plan> plans) {
         Place place = topology.layout().sites().getFirst().place();
-        var cube = new LightCube(reel, place, "warm-up", loader, System::currentTimeMillis);
+        var cube = new LightCube(
+                new Playlist(traffic.reel(), place, new Playlist.Order("warm-up", 1)),
+                loader,
+                System::currentTimeMillis);
         cube.play(new Span(0, WARM_UP_MILLIS));
         cube.floodFrom(WARM_UP_MILLIS / 1_000 - 1, 0.02);
         FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();
@@ -158,10 +135,6 @@ public final class LightSites implements AutoCloseable {
             }
             encoder.finish();
         }
-    }
-
-    private Plan plan(String sql) {
-        return plans.computeIfAbsent(sql, _ -> Plan.compile(topology.schema(), sql));
     }
 
     private static final class Keeper implements ControlLog {

@@ -17,51 +17,46 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.Aggregator;
 import skycube.cube.aggregate.SliceTally;
-import skycube.lab.traffic.Dice;
 import skycube.lab.traffic.Profile;
+import skycube.lab.traffic.Source;
 import skycube.lab.traffic.Traffic;
 
-/** Some seconds of full-rate traffic, totalled once for each view, for any number of sites and threads to read. */
+/** Some batches of traffic, totalled once for each view, for any number of sites and threads to read. */
 public final class Reel {
-    /** Enough that a minute's draw holds nearly every domain, and that no codec can learn the seconds by heart. */
-    private static final int SECONDS = 64;
+    /** Enough that a minute's draw holds nearly every domain, and that no codec can learn the batches by heart. */
+    static final int BATCHES = 64;
 
     private static final int SHARED_SECONDS = 10;
 
     private final Profile profile;
     private final String name;
-    private final int recordsPerSecond;
+    private final int batchRecords;
     private final Map<View, Track> tracks = new ConcurrentHashMap<>();
     private final Map<Cut, Map<Track, Partial>> cuts = new ConcurrentHashMap<>();
 
     /**
-     * A view's totals for each second of the reel and, if it has percentiles, the values that they count.
+     * A view's totals for each batch of the reel and, if it has percentiles, the values that they count.
      *
      * @param floodShare how much of a flood it gets
      */
     record Track(View view, Partial[] partials, byte[][] values, double floodShare) {}
 
     /** Some seconds in a row, as the sites with that order play them. */
-    record Cut(String order, long firstSecond, int seconds) {
+    record Cut(Playlist.Order order, long firstSecond, int seconds) {
         long end() {
             return firstSecond + seconds;
         }
     }
 
     /** Reels of different names weigh the domains differently, as sites do. */
-    public Reel(Profile profile, String name, int recordsPerSecond) {
+    public Reel(Profile profile, String name, int batchRecords) {
         this.name = name;
         this.profile = profile;
-        this.recordsPerSecond = recordsPerSecond;
+        this.batchRecords = batchRecords;
     }
 
-    int recordsPerSecond() {
-        return recordsPerSecond;
-    }
-
-    /** Which of the reel's seconds that order plays in a second since the epoch. */
-    static int pick(String order, long second) {
-        return Math.floorMod(Dice.roll(order.hashCode(), second), SECONDS);
+    int batchRecords() {
+        return batchRecords;
     }
 
     /** The view must be bound to a place. One that was not prepared takes seconds. */
@@ -81,19 +76,19 @@ public final class Reel {
                 .distinct()
                 .filter(view -> !tracks.containsKey(view))
                 .map(view ->
-                        new Track(view, new Partial[SECONDS], new byte[SECONDS][], floodShares.applyAsDouble(view)))
+                        new Track(view, new Partial[BATCHES], new byte[BATCHES][], floodShares.applyAsDouble(view)))
                 .toList();
-        IntStream.range(0, fresh.isEmpty() ? 0 : SECONDS).parallel().forEach(second -> {
-            Batch batch = new Traffic(profile, name, second).batch(recordsPerSecond, 0, 1_000);
+        IntStream.range(0, fresh.isEmpty() ? 0 : BATCHES).parallel().forEach(number -> {
+            Batch batch = source(number).batch(batchRecords, 0, 1_000);
             List<Optional<SliceTally>> tallies = tally(aggregator(fresh), batch);
             for (int index = 0; index < fresh.size(); index++) {
                 Track track = fresh.get(index);
-                track.partials[second] =
+                track.partials[number] =
                         tallies.get(index).map(SliceTally::partial).orElseGet(() -> Partial.empty(track.view.shape()));
                 tallies.get(index)
                         .filter(_ -> !track.view.distributions().isEmpty())
                         .ifPresent(
-                                tally -> track.values[second] = tally.toChunk().values());
+                                tally -> track.values[number] = tally.toChunk().values());
             }
         });
         fresh.forEach(track -> tracks.put(track.view, track));
@@ -107,11 +102,16 @@ public final class Reel {
         return cuts.computeIfAbsent(cut, _ -> new ConcurrentHashMap<>()).computeIfAbsent(track, _ -> totals.get());
     }
 
+    /** The records of the batch with that number. */
+    Source source(int batch) {
+        return new Traffic(profile, name, batch);
+    }
+
     /** One second of a flood. Its keys must be new at each site and time, so it cannot come from the reel. */
-    Batch flood(String site, long second, double share) {
+    Source flood(String site, long second) {
         var traffic = new Traffic(profile.withDomains(1), site, (int) second);
         traffic.flood(1);
-        return traffic.batch((int) Math.ceil(share * recordsPerSecond), 0, 1_000);
+        return traffic;
     }
 
     static Aggregator aggregator(List<Track> tracks) {

@@ -13,6 +13,7 @@ import skycube.cube.Span;
 import skycube.cube.aggregate.Binding;
 import skycube.lab.client.Fault;
 import skycube.lab.light.LightCube;
+import skycube.lab.light.Playlist;
 import skycube.lab.light.Reel;
 import skycube.lab.sim.world.Timeline;
 import skycube.lab.traffic.Query;
@@ -83,7 +84,8 @@ record Setup(
 
     /** A cube of that site, floods and holds included. All that it makes hold the same records. */
     LightCube cube(Layout.Site site, Executor loader, LongSupplier clockMillis) {
-        var cube = new LightCube(reel(site), site.place(), site.name(), loader, clockMillis);
+        var playlist = new Playlist(reel(site), site.place(), new Playlist.Order(site.name(), 1));
+        var cube = new LightCube(playlist, loader, clockMillis);
         cube.play(traffic());
         for (Fault fault : faults) {
             if (fault.kind() == Fault.Kind.FLOOD && fault.hits(site.name(), false)) {

@@ -119,6 +119,31 @@ class AuditTest {
     }
 
     @Test
+    void aFirstPageByKeysMaySkipOnlyRowsThatUnlistedAllows() throws Exception {
+        ObjectNode page =
+                (ObjectNode) degraded(claim("errors", ERRORS.sql()).rows().get(1), 1, 0);
+
+        new Answers(truth, findings).checkOpen(ERRORS, page.put("cursor", "more"));
+
+        assertThat(findings.examples()).singleElement().asString().startsWith("unlisted");
+    }
+
+    @Test
+    void anExactFirstPageMustCountAllRows() throws Exception {
+        List<JsonNode> rows = claim("errors", ERRORS.sql()).rows();
+        ObjectNode page = ((ObjectNode) degraded(rows.getFirst(), 1, 0))
+                .put("exact", true)
+                .put("cursor", "more");
+        var answers = new Answers(truth, findings);
+
+        answers.checkOpen(ERRORS, page.put("row_count", rows.size()));
+        assertThat(findings.examples()).isEmpty();
+
+        answers.checkOpen(ERRORS, page.put("row_count", rows.size() - 1));
+        assertThat(findings.examples()).singleElement().asString().startsWith("exact-wrong");
+    }
+
+    @Test
     void aBatchThatIsShortOrHasNoReceiptIsFound() throws Exception {
         truth.checkReceipts("fra", List.of(receipt(5, 30_000)), WINDOW, findings);
         assertThat(findings.examples()).isEmpty();

@@ -1,0 +1,127 @@
+package skycube.lab.light;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import skycube.app.topology.Topology;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.cube.aggregate.Binding;
+import skycube.lab.audit.PlayedBatch;
+import skycube.lab.audit.PlayedTruth;
+import skycube.lab.load.TrafficOptions;
+import skycube.lab.traffic.Query;
+import skycube.sql.Plan;
+import skycube.wire.Layout;
+
+/** The traffic of all the light sites of a run. It follows from the run's arguments, so any machine can audit it. */
+public final class LightTraffic {
+    private final Schema schema;
+    private final Reel reel;
+    private final double thinFloodPart;
+    private final Map<String, Playlist> playlists = new LinkedHashMap<>();
+    private final Map<String, Plan> plans = new ConcurrentHashMap<>();
+    private final List<Plan> asked;
+    private final Set<View> listedInFull;
+
+    public LightTraffic(Topology topology, TrafficOptions traffic, LightOptions options, List<Query> queries) {
+        options.validate();
+        schema = topology.schema();
+        reel = new Reel(traffic.profile(), "reel", (int) Math.ceil(traffic.rate() / options.meanSize()));
+        thinFloodPart = options.thinFloodPart();
+        for (Layout.Site site : topology.layout().sites()) {
+            playlists.put(site.name(), new Playlist(reel, site.place(), options.order(playlists.size())));
+        }
+        asked = queries.stream().map(query -> plan(query.sql())).distinct().toList();
+        listedInFull = asked.stream()
+                .filter(plan -> plan.listsAll() && plan.percentiles().isEmpty())
+                .flatMap(this::viewsOf)
+                .collect(Collectors.toSet());
+    }
+
+    public Playlist playlist(String site) {
+        return requireNonNull(playlists.get(site));
+    }
+
+    /** Makes the records again that the sites have played in that span, which must be all of their traffic. */
+    public PlayedTruth truth(Span span, Path scratch) throws IOException, SQLException {
+        List<PlayedBatch> batches = reelBatches(span);
+        for (double part : Set.copyOf(List.of(1.0, thinFloodPart))) {
+            seconds(span)
+                    .forEach(second -> playlists.values().stream()
+                            .filter(playlist -> playlist.floodRecords(second, part) > 0)
+                            .forEach(playlist -> batches.add(floodBatch(playlist, second, part))));
+        }
+        return new PlayedTruth(schema, batches, this::floodPart, scratch);
+    }
+
+    /** Totals the reel for the run's queries, which takes seconds, and returns their plans. */
+    List<Plan> prepare() {
+        reel.prepare(asked.stream().flatMap(this::viewsOf).toList(), this::floodPart);
+        return asked;
+    }
+
+    Reel reel() {
+        return reel;
+    }
+
+    Plan plan(String sql) {
+        return plans.computeIfAbsent(sql, _ -> Plan.compile(schema, sql));
+    }
+
+    private List<PlayedBatch> reelBatches(Span span) {
+        List<PlayedBatch> batches = IntStream.range(0, Reel.BATCHES)
+                .mapToObj(batch -> new PlayedBatch(() -> reel.source(batch), reel.batchRecords(), 0, new ArrayList<>()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        for (Playlist playlist : playlists.values()) {
+            seconds(span)
+                    .forEach(second -> playlist.batches(second)
+                            .forEach(batch -> batches.get(batch).plays().add(play(playlist, second))));
+        }
+        return batches;
+    }
+
+    private PlayedBatch floodBatch(Playlist playlist, long second, double part) {
+        return new PlayedBatch(
+                () -> reel.flood(playlist.place().site(), second),
+                playlist.floodRecords(second, part),
+                part,
+                List.of(play(playlist, second)));
+    }
+
+    private static PlayedBatch.Play play(Playlist playlist, long second) {
+        return new PlayedBatch.Play(playlist.place(), second + 1, 1000 * second);
+    }
+
+    private static LongStream seconds(Span span) {
+        return LongStream.range(span.start() / 1000, span.end() / 1000);
+    }
+
+    private double floodPart(String sql) {
+        return viewsOf(plan(sql)).findFirst().map(this::floodPart).orElse(1.0);
+    }
+
+    private double floodPart(View view) {
+        return listedInFull.contains(view) ? 1 : thinFloodPart;
+    }
+
+    private Stream<View> viewsOf(Plan plan) {
+        return playlists.values().stream()
+                .map(Playlist::place)
+                .filter(plan::covers)
+                .map(place -> Binding.bind(plan.view(), place));
+    }
+}
