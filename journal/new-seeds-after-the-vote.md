@@ -1,6 +1,6 @@
 # What new seeds found after the sites began to vote
 
-`bin/skycube simulate --operators --seeds 200301..201800`, on 5e32599e, with one to seven sites. No final differed or changed. These five seeds failed, and none is mended.
+`bin/skycube simulate --operators --seeds 200301..201800`, on 5e32599e, with one to seven sites. No final differed or changed. These five seeds failed.
 
 | seed | what broke | what had happened |
 | --- | --- | --- |
@@ -10,5 +10,25 @@
 | 201574 | an answer by `region` lacked a site's batch for over 15 s, and named the site as missing | Both hubs had been emptied twice, and that site had gone back unnoticed. |
 | 201693 | an answer was missing for over 15 s | Not looked into. |
 
-A guess for the first, which was not tested: the sites had accepted the new region, and the emptied hub showed answers under the old one before it ended that vote.
-`RegionDoubt` would then have to hear of a proposal that only the voters hold.
+## The count that fell
+
+The sites had accepted the new region when both hubs lost the proposal with their disks. They showed answers under the old region, and a second later ended the vote, as Paxos bids, with the accepted version.
+A scripted test showed a simpler way there, which no seed had found: one hub is emptied after its consent, while the other cannot reach a quorum.
+
+The cause of both is that a hub's consent was only on its own disk. Now a hub takes back a proposal that moves a site from whoever holds it: from a voter's signed `accepted`, and from the other hub's `HubState`.
+It gives no answer by `region` before it has that state, and has waited up to 3 s for the voters.
+
+| option | verdict |
+| --- | --- |
+| Take back every proposal, not only those of regions | A hub would then ignore the sites that a forgotten override writes off, and could not end that vote even with all of them in reach |
+| Ask for consent again after the fence, as an override does | One hub alone could no longer end a vote, so losing the other would stop all finals |
+| Answer by `region` only once every voter has replied | After both hubs have rebooted, one absent site would stop all such answers |
+
+## The late answers
+
+Seeds 201257 and 201693 show the documented wait: a hub on a doubtful disk has heard neither the other hub nor every site. In both, no quorum was in reach either. The causes of 200984 and 201574 are not known.
+
+## What remains
+
+If the other hub and every voter that has accepted are out of reach, an emptied hub hears what it would hear had nothing been proposed, and there it owes an answer within 15 s.
+Only the last two options above close that, each at the cost of answers after a single fault. The hub's first claim of a window after the proposed time voids a proposal that no voter has accepted.

@@ -178,13 +178,13 @@ public final class ControlMessages {
         return bytes.isEmpty() ? Claims.NONE : Claims.read(reader(bytes));
     }
 
-    private static ByteString bytesOf(Consumer<ByteWriter> write) {
+    static ByteString bytesOf(Consumer<ByteWriter> write) {
         var out = new ByteWriter();
         write.accept(out);
         return ByteString.copyFrom(out.toArray());
     }
 
-    private static ByteReader reader(ByteString bytes) {
+    static ByteReader reader(ByteString bytes) {
         return new ByteReader(bytes.toByteArray());
     }
 

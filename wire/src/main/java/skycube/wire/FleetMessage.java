@@ -1,5 +1,6 @@
 package skycube.wire;
 
+import java.util.List;
 import skycube.wire.vote.Claims;
 
 /** The messages that decide who is in the fleet, and which windows may be final. {@link FleetMessageFormats} has their bytes. */
@@ -40,8 +41,9 @@ public sealed interface FleetMessage extends Message {
      * @param fleetDigest names the version that the sender goes by
      * @param vouches whether the sender has missed no change of the fleet, and knows of none that is under way
      * @param claimant see {@link Claims}
+     * @param undecided the successors of that version to which both hubs have agreed
      */
-    record HubState(long fleetDigest, boolean vouches, long claimant) implements AboutFleet {}
+    record HubState(long fleetDigest, boolean vouches, long claimant, List<Fleet> undecided) implements AboutFleet {}
 
     /** A hub that has no session with the other asks whether it was removed, on a connection that has no session either. */
     record MembershipWanted() implements FleetMessage {}

@@ -1,5 +1,6 @@
 package skycube.wire;
 
+import java.util.List;
 import skycube.wire.FleetMessage.Consent;
 import skycube.wire.FleetMessage.HubState;
 import skycube.wire.vote.Proto;
@@ -29,12 +30,19 @@ public final class HubMessages {
                 .setFleetDigest(state.fleetDigest())
                 .setVouches(state.vouches())
                 .setClaimant(state.claimant())
+                .addAllUndecidedFleets(state.undecided().stream()
+                        .map(fleet -> ControlMessages.bytesOf(fleet::write))
+                        .toList())
                 .build()
                 .toByteArray();
     }
 
     public static HubState decodeState(byte[] bytes) {
         Proto.HubState in = ControlMessages.parse(Proto.HubState.parser(), bytes);
-        return new HubState(in.getFleetDigest(), in.getVouches(), in.getClaimant());
+        List<Fleet> undecided = in.getUndecidedFleetsList().stream()
+                .map(ControlMessages::reader)
+                .map(Fleet::read)
+                .toList();
+        return new HubState(in.getFleetDigest(), in.getVouches(), in.getClaimant(), undecided);
     }
 }

@@ -156,12 +156,9 @@ final class FleetProposer {
     }
 
     private Electorate electorate() {
-        List<Fleet> versions = open.versions();
-        return switch (open.state()) {
-            case AGREED -> Electorate.proposing(active.get(), open.newest(), check.isSure());
-            case ASKED -> Electorate.finishing(active.get(), versions.subList(0, versions.size() - 1), check.isSure());
-            case NONE, CONSENTED -> Electorate.finishing(active.get(), versions, check.isSure());
-        };
+        return open.state() == State.AGREED
+                ? Electorate.proposing(active.get(), open.newest(), check.isSure())
+                : Electorate.finishing(active.get(), open.agreed(), check.isSure());
     }
 
     /** A version that changes nothing need carry no claims, since it has the same voters, and those keep theirs. */

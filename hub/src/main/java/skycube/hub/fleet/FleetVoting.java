@@ -6,14 +6,17 @@ import skycube.hub.answers.Answers;
 import skycube.hub.claims.ClaimSender;
 import skycube.hub.links.Announcement;
 import skycube.hub.links.Links;
+import skycube.hub.model.CatalogKeys;
 import skycube.hub.model.HubParts;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetMessage.HubState;
+import skycube.wire.Motion;
 
 /** Puts together the parts by which a hub takes part in the votes, and passes each message to the one that it concerns. */
 public final class FleetVoting {
     private final ActiveFleet active;
+    private final CatalogKeys keys;
     private final Links links;
     private final Answers answers;
     private final ClaimSender claims;
@@ -28,6 +31,7 @@ public final class FleetVoting {
 
     public FleetVoting(HubParts parts, ActiveFleet active, Links links, Answers answers, ClaimSender claims) {
         this.active = active;
+        keys = parts.keys();
         this.links = links;
         this.answers = answers;
         this.claims = claims;
@@ -105,6 +109,11 @@ public final class FleetVoting {
     public void receive(Now now) {
         links.membership().takeFleetMessages().forEach(message -> onMessage(message, now));
         links.voters().takeVotes().forEach(vote -> {
+            vote.reply()
+                    .accepted()
+                    .filter(motion -> motion.fleetDigest() == active.digest() && keys.verifies(motion))
+                    .flatMap(Motion::next)
+                    .ifPresent(next -> recall(next, now));
             claims.onVote(vote.site(), vote.reply());
             check.onVote(vote.site(), vote.reply());
             proposer.onVote(vote.site(), vote.reply(), now);
@@ -113,10 +122,9 @@ public final class FleetVoting {
 
     public void poll(Now now) {
         consent.followFleet();
-        boolean isVouchedFor = peersState
-                .filter(state -> state.vouches() && state.fleetDigest() == active.digest())
-                .isPresent();
-        check.poll(active, isVouchedFor && links.peer().isUp(), now);
+        Optional<HubState> peer = peersState.filter(state -> state.fleetDigest() == active.digest());
+        peer.ifPresent(state -> state.undecided().forEach(next -> recall(next, now)));
+        check.poll(active, peer, now);
         changes.poll(now);
         if (active.hasSelf() && !active.get().isDraft()) {
             consent.poll(now);
@@ -125,7 +133,7 @@ public final class FleetVoting {
         answers.setFleetKnowledge(check.isSure(), check.knowsRegions());
         boolean vouches = !check.isSecondHand() && open.isEmpty();
         announcement.keepTold(
-                new HubState(active.digest(), vouches, claims.sent().claimant()), now);
+                new HubState(active.digest(), vouches, claims.sent().claimant(), open.agreed()), now);
     }
 
     /** Call it after the answers have had their turn, so that a finished window's claim leaves in the same one. */
@@ -143,6 +151,13 @@ public final class FleetVoting {
                 peersState = Optional.of(state);
                 answers.onPeersState(state);
             }
+        }
+    }
+
+    private void recall(Fleet next, Now now) {
+        if (consent.recall(next)) {
+            check.onDiskInDoubt();
+            answers.onDiskFoundOld(now);
         }
     }
 

@@ -129,6 +129,20 @@ final class HubConsent {
         }
     }
 
+    /**
+     * Another node holds that successor of the present version. If it moves a site, open answers must allow for it as they did when this
+     * hub consented. Returns whether the hub had forgotten its consent.
+     */
+    boolean recall(Fleet next) {
+        boolean wasForgotten = next.regionChanges() != active.get().regionChanges()
+                && next.hub(self).isPresent()
+                && open.recall(next);
+        if (wasForgotten) {
+            guardOpenAnswers();
+        }
+        return wasForgotten;
+    }
+
     /** Call it whenever the fleet may have changed. */
     void followFleet() {
         if (open.follow(active.digest())) {

@@ -2,6 +2,7 @@ package skycube.hub.fleet;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -11,6 +12,7 @@ import skycube.hub.model.HubParts;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
+import skycube.wire.FleetMessage.HubState;
 import skycube.wire.FleetSite;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
@@ -31,6 +33,8 @@ final class MissedChangeCheck {
     private static final byte[] KEY = StoreTable.UNPROVED_FLEET.prefix();
 
     private static final long ASK_MILLIS = 700;
+    /** Answers that use {@code region} wait this long for voters to say whether they have accepted a new one. */
+    private static final long PATIENCE_MILLIS = 3_000;
 
     private final Store store;
     private final RandomGenerator random;
@@ -40,7 +44,11 @@ final class MissedChangeCheck {
     /** The voters that have granted the empty claim with that id, under the fleet with that digest. */
     private final Set<String> unfenced = new HashSet<>();
 
+    /** The voters that have replied to it at all. */
+    private final Set<String> replied = new HashSet<>();
+
     private long claimId;
+    private long firstAskedAt;
     private long fleetDigest;
     private long askedAt = Now.LONG_AGO;
     private boolean knowsRegions;
@@ -63,7 +71,7 @@ final class MissedChangeCheck {
         return knowsRegions && !isSecondHand;
     }
 
-    /** Whether this hub has the fleet that the other goes by, even if both may have missed a change. */
+    /** Whether this hub has the fleet that the other goes by and has asked for its undecided successors, even if both may have missed a change. */
     boolean knowsRegions() {
         return knowsRegions;
     }
@@ -80,22 +88,32 @@ final class MissedChangeCheck {
     }
 
     void onVote(String site, VoteReply.Vote vote) {
-        if (vote.id() == claimId && vote.verdict() == VoteReply.Verdict.GRANTED) {
+        if (vote.id() != claimId || vote.verdict() == VoteReply.Verdict.OTHER_VERSION) {
+            return;
+        }
+        replied.add(site);
+        if (vote.verdict() == VoteReply.Verdict.GRANTED) {
             unfenced.add(site);
         }
     }
 
-    /** Call it when the catalogs that have arrived have been learnt, since they may add a site. */
-    void poll(ActiveFleet active, boolean isVouchedForByPeer, Now now) {
+    /**
+     * Call it when the catalogs that have arrived have been learnt, since they may add a site.
+     *
+     * @param peer what the other hub has said last, if it goes by the same fleet
+     */
+    void poll(ActiveFleet active, Optional<HubState> peer, Now now) {
         if (isSure()) {
             return;
         }
         boolean hasHeardSites = hasHeardEverySite(active.get(), now);
-        knowsRegions |= hasHeardSites || links.catalogs().hasPeersCatalog();
+        boolean isVouchedForByPeer =
+                peer.filter(HubState::vouches).isPresent() && links.peer().isUp();
         if (isSecondHand && (isVouchedForByPeer || (areVotersUnfenced(active, now) && hasHeardSites))) {
             isSecondHand = false;
             store.write(List.of(new Store.Delete(KEY)));
         }
+        knowsRegions |= (hasHeardSites || peer.isPresent()) && (!isSecondHand || hasAskedLongEnough(active.get(), now));
     }
 
     /** The sites that would still have to be heard if that fleet were in force. */
@@ -107,13 +125,19 @@ final class MissedChangeCheck {
                         .toList();
     }
 
+    private boolean hasAskedLongEnough(Fleet fleet, Now now) {
+        return replied.containsAll(fleet.voters()) || now.since(firstAskedAt) >= PATIENCE_MILLIS;
+    }
+
     /** It asks those that have yet to say so. */
     private boolean areVotersUnfenced(ActiveFleet active, Now now) {
         if (fleetDigest != active.digest()) {
             fleetDigest = active.digest();
             claimId = random.nextLong();
             askedAt = Now.LONG_AGO;
+            firstAskedAt = now.elapsed();
             unfenced.clear();
+            replied.clear();
         }
         Set<String> voters = Set.copyOf(active.get().voters());
         List<String> awaited = sitesToHear(active.get(), now)

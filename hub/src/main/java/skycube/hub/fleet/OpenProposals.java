@@ -72,6 +72,11 @@ final class OpenProposals {
         return List.copyOf(versions);
     }
 
+    /** Those to which both hubs have agreed, so that voters may have been asked to accept them. */
+    List<Fleet> agreed() {
+        return List.copyOf(state == State.ASKED ? versions.subList(0, versions.size() - 1) : versions);
+    }
+
     boolean isEmpty() {
         return versions.isEmpty();
     }
@@ -101,6 +106,16 @@ final class OpenProposals {
         state = reached;
         consent = Optional.empty();
         save();
+    }
+
+    /** Keeps a proposal that this hub has heard of from another node. Returns whether it had forgotten that. */
+    boolean recall(Fleet next) {
+        if (versions.stream().anyMatch(next::hasTermsOf)) {
+            return false;
+        }
+        versions.addFirst(next);
+        save();
+        return true;
     }
 
     void onConsent(Consent given) {

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import java.util.Optional;
 import java.util.function.Predicate;
 import skycube.lab.sim.world.Seams;
 import skycube.wire.Endpoint;
@@ -27,14 +28,19 @@ final class LostMotions implements Seams {
                 Endpoint.class,
                 real,
                 "onMessage",
-                (arguments, deliver) -> isLost(Messages.decode((byte[]) arguments[1])) ? null : deliver.get());
+                (arguments, deliver) ->
+                        requestIn((byte[]) arguments[1]).filter(isLost).isPresent() ? null : deliver.get());
     }
 
-    private boolean isLost(Message message) {
+    static Optional<VoteRequest> requestIn(byte[] message) {
+        return requestIn(Messages.decode(message));
+    }
+
+    private static Optional<VoteRequest> requestIn(Message message) {
         return switch (message) {
-            case PeerMessage.Relayed relayed -> isLost(relayed.message());
-            case FleetMessage.ToVoter toVoter -> isLost.test(toVoter.request());
-            default -> false;
+            case PeerMessage.Relayed relayed -> requestIn(relayed.message());
+            case FleetMessage.ToVoter toVoter -> Optional.of(toVoter.request());
+            default -> Optional.empty();
         };
     }
 }

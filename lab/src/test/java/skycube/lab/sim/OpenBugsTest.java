@@ -59,12 +59,6 @@ class OpenBugsTest {
     }
 
     @Test
-    @KnownBug(value = "the cause is not known", failsWith = "REVISIONS_NEVER_REGRESS")
-    void answersByRegionDoNotFallWhenBothHubsAreEmptiedWhileARegionIsDecided() {
-        assertThat(Simulation.run(Scenario.operated(200_304)).report()).isEmpty();
-    }
-
-    @Test
     @KnownBug(value = "the cause is not known", failsWith = "ANSWERS_ARE_FRESH")
     void answersByRegionStayFreshAfterTheHubsHaveRebootedAndLostADisk() {
         assertThat(Simulation.run(Scenario.operated(201_257)).report()).isEmpty();

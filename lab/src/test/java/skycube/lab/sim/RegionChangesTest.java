@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,6 +21,7 @@ import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.sql.Row;
+import skycube.testing.KnownBug;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
 import skycube.wire.FlowMessage;
@@ -263,6 +265,71 @@ class RegionChangesTest {
 
         assertThat(changes()).as("the proposal came too late").isEmpty();
         assertFinals("r0", from.get() - 10_000, from.get() + 10_000);
+    }
+
+    @Test
+    void hubsThatAreEmptiedDuringTheVoteLearnFromTheVotersWhatIsInDoubt() {
+        var isAccepting = new AtomicBoolean();
+        hubs.world().network().addTap((_, _, bytes, _) -> {
+            if (LostMotions.requestIn(bytes).orElse(null) instanceof VoteRequest.Accept
+                    && !isAccepting.getAndSet(true)) {
+                List.of("s0", "s1", "s2")
+                        .forEach(site -> List.of("east", "west")
+                                .forEach(hub -> hubs.world().network().cut(site, hub)));
+            }
+        });
+        restart(EAST, moved);
+        motions.lose(VoteRequest.Fence.class);
+        hubs.world().hubs().forEach(SimulatedHub::kill);
+        hubs.run(20);
+        hubs.join("east", "s0", "s1", "s2");
+        hubs.join("west", "s0", "s1", "s2");
+        hubs.world().hubs().forEach(hub -> hub.replaceDisk(new Disk()));
+        hubs.world().hubs().forEach(SimulatedHub::start);
+
+        long window = assertRegionStaysInDoubtAt(EAST);
+        motions.loseNone();
+        hubs.run(60);
+
+        assertFinals("r1", window, window + 10_000);
+    }
+
+    @Test
+    void aHubThatIsEmptiedAfterItsConsentLearnsFromTheOtherWhatIsInDoubt() {
+        motions.lose(VoteRequest.Fence.class);
+        restart(EAST, moved);
+        hubs.run(20);
+        hubs.restartOn(WEST, new Disk());
+
+        assertRegionStaysInDoubtAt(WEST);
+    }
+
+    @Test
+    @KnownBug(value = "no node in reach knows of the proposal", failsWith = "to contain only")
+    void alsoIfTheOtherIsOutOfReach() {
+        motions.lose(VoteRequest.Fence.class);
+        restart(EAST, moved);
+        hubs.run(20);
+        hubs.separate("west", "east");
+        hubs.restartOn(WEST, new Disk());
+
+        assertRegionStaysInDoubtAt(WEST);
+    }
+
+    /** Returns the start of the window in which that hub has named s1 as missing in every answer. */
+    private long assertRegionStaysInDoubtAt(int hub) {
+        long start = now() / SLIDE_MILLIS * SLIDE_MILLIS;
+        var missing = new ArrayList<List<String>>();
+        for (int second = 0; second < 30; second++) {
+            hubs.run(1);
+            if (hubs.machine(hub).serving().isPresent()
+                    && hubs.call(hub, (it, now) -> it.answer("labelled", start, null, now))
+                            instanceof Lookup.Found found) {
+                missing.add(found.answer().missing());
+            }
+        }
+        assertThat(missing).isNotEmpty().containsOnly(List.of("s1"));
+        return start;
     }
 
     private Answer answer(String query, long start) {
