@@ -203,6 +203,7 @@ paths:
         - {$ref: "#/components/parameters/sort"}
         - {$ref: "#/components/parameters/order"}
         - {$ref: "#/components/parameters/search"}
+        - {$ref: "#/components/parameters/heading"}
         - {$ref: "#/components/parameters/offset"}
         - {$ref: "#/components/parameters/after"}
         - {$ref: "#/components/parameters/id"}
@@ -221,6 +222,7 @@ paths:
         - {$ref: "#/components/parameters/sort"}
         - {$ref: "#/components/parameters/order"}
         - {$ref: "#/components/parameters/search"}
+        - {$ref: "#/components/parameters/heading"}
         - {$ref: "#/components/parameters/offset"}
         - {name: from, in: query, description: Begin with every window from this start., schema: {type: integer}}
         - {name: Last-Event-ID, in: header, description: The last event's `id` from either hub. No final answer is then skipped., schema: {type: integer}}
@@ -229,6 +231,25 @@ paths:
           description: Events named `answer`, each an Answer's first page, and `deleted` if the query ends.
           headers:
             Skycube-Unfinished-From: {description: All windows that start before this were final when the stream began., schema: {type: integer}}
+          content: {text/event-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stream:
+    get:
+      tags: [hub]
+      summary: Follow many queries on one stream
+      parameters:
+        - {name: queries, in: query, required: true, description: "`NAME` or `NAME:ID` for each, with commas between them.", schema: {type: string}}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/sort"}
+        - {$ref: "#/components/parameters/order"}
+        - {$ref: "#/components/parameters/search"}
+        - {$ref: "#/components/parameters/heading"}
+        - {$ref: "#/components/parameters/offset"}
+        - {name: ending_from, in: query, description: Begin with every window that ends at this time or later., schema: {type: integer}}
+        - {name: Last-Event-ID, in: header, description: The last event's `id` from either hub. No final answer is then skipped., schema: {type: integer}}
+      responses:
+        "200":
+          description: Events named `answer`, each an Answer's first page, and `deleted` for each query that ends.
           content: {text/event-stream: {}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/queries/{name}/metrics:
@@ -320,6 +341,7 @@ paths:
         - {$ref: "#/components/parameters/sort"}
         - {$ref: "#/components/parameters/order"}
         - {$ref: "#/components/parameters/search"}
+        - {$ref: "#/components/parameters/heading"}
         - {$ref: "#/components/parameters/offset"}
       requestBody:
         description: Not needed with a cursor.
@@ -402,6 +424,7 @@ components:
     sort: {name: sort, in: query, description: A column by which all rows are sorted before they are paged., schema: {type: string}}
     order: {name: order, in: query, description: Of `sort`. Nulls come last either way., schema: {enum: [asc, desc], default: asc}}
     search: {name: search, in: query, description: "Only rows with a text that contains this, in any case, or with just this number.", schema: {type: string, maxLength: 1000}}
+    heading: {name: heading, in: query, description: "`short` gives `coverage` in place of `sites`.", schema: {enum: [full, short], default: full}}
     offset: {name: offset, in: query, description: How many rows to skip., schema: {type: integer, minimum: 0, maximum: 100000, default: 0}}
     cursor: {name: cursor, in: query, description: From the page before. It is for the same node. That of a final answer also works at the other hub or at another node of the same site., schema: {type: string}}
     id: {name: id, in: query, description: The reply is 404 unless the name stands for the query with this id., schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
@@ -551,7 +574,8 @@ components:
         created_at: {type: integer}
     Answer:
       type: object
-      required: [query, window, revision, final, exact, columns, sites, missing, rows, row_count, cursor, unlisted]
+      required: [query, window, revision, final, exact, columns, missing, rows, row_count, cursor, unlisted]
+      oneOf: [{required: [sites]}, {required: [coverage]}]
       properties:
         query: {type: [string, "null"]}
         window: {type: object, required: [start, end], properties: {start: {type: integer}, end: {type: integer}}}
@@ -571,6 +595,17 @@ components:
               silent_producers: {type: integer, description: Producers with a lease whose records the window may lack.}
               data_loss: {type: boolean, description: The site may have lost records of this window or is sending it again after a loss.}
               degraded_by: {$ref: "#/components/schemas/Degradations"}
+        coverage:
+          type: object
+          description: With `heading=short`, the entries of `sites` taken together.
+          required: [sites, complete, late, degraded_by, data_loss, silent_producers]
+          properties:
+            sites: {type: integer}
+            complete: {type: integer}
+            late: {type: integer}
+            degraded_by: {$ref: "#/components/schemas/Degradations"}
+            data_loss: {$ref: "#/components/schemas/Names"}
+            silent_producers: {$ref: "#/components/schemas/Names"}
         missing: {$ref: "#/components/schemas/Names"}
         missing_because: {type: object, description: "By site, in a hub's answer to a one-time question.", additionalProperties: {enum: [unreachable, timeout, expired]}}
         written_off: {$ref: "#/components/schemas/Names"}

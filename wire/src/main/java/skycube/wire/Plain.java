@@ -161,7 +161,7 @@ public final class Plain {
         return decompress(packed, MAX_PLAIN_BYTES);
     }
 
-    static byte[] decompress(byte[] packed, int maxBytes) {
+    public static byte[] decompress(byte[] packed, int maxBytes) {
         try {
             long size = packed.length == 0 ? -1 : Zstd.getFrameContentSize(packed);
             if (size < 0 || size > maxBytes) {

@@ -148,14 +148,14 @@ public final class AnswerPages {
 
     /** Empty if it may need a cursor and neither memory nor disk has room for one. It may wait for the disk. */
     public Optional<Page> first(@Nullable String query, Answer answer, PageRequest request) {
-        var heading = Heading.of(query, answer);
+        var heading = Heading.of(query, answer, request.heading());
         Rows rows = answer.rows();
         request.selection().requireFits(heading.columns());
         if (rows.count() <= request.offset() + request.limit()) {
             return Optional.of(page(heading, rows, null, request));
         }
         // A pin's rows come in the query's order, which a selection that sorts them has no use for.
-        return pin(finalId(heading, answer), heading, rows)
+        return pin(finalId(heading, request.heading(), answer), heading, rows)
                 .map(pin -> page(heading, request.selection().isSorted() ? rows : pin.rows, pin, request));
     }
 
@@ -280,11 +280,13 @@ public final class AnswerPages {
         if (!answer.isFinal()) {
             throw new Problem(503, "that cursor's answer is not final here yet; ask again shortly");
         }
-        var heading = Heading.of(query, answer);
-        if (!id.equals(finalId(heading, answer))) {
-            throw Pins.gone();
+        for (HeadingForm form : HeadingForm.values()) {
+            var heading = Heading.of(query, answer, form);
+            if (id.equals(finalId(heading, form, answer))) {
+                return new Ticket.Revision(heading, answer.rows());
+            }
         }
-        return new Ticket.Revision(heading, answer.rows());
+        throw Pins.gone();
     }
 
     private static Answer orProblem(Source source) throws IOException, InterruptedException {
@@ -299,15 +301,16 @@ public final class AnswerPages {
      * A final answer's rows follow from its plan, its window and what it covers of each site. So neither a write-off nor
      * another query under the same name can give other rows the same id. Null unless the answer is final.
      */
-    private static @Nullable String finalId(Heading heading, Answer answer) {
-        Rows rows = answer.rows();
-        OptionalLong fingerprint = rows.fingerprint();
-        return fingerprint.isEmpty() || !answer.isFinal()
-                ? null
-                : FINAL
-                        + HexFormat.of()
-                                .toHexDigits(Digest.of(
-                                        fingerprint.getAsLong() + " " + rows.count() + " " + heading.before()));
+    private static @Nullable String finalId(Heading heading, HeadingForm form, Answer answer) {
+        OptionalLong fingerprint = answer.rows().fingerprint();
+        if (fingerprint.isEmpty() || !answer.isFinal()) {
+            return null;
+        }
+        String unsaid = form == HeadingForm.FULL
+                ? ""
+                : Heading.of(heading.query(), answer, HeadingForm.FULL).before();
+        String facts = fingerprint.getAsLong() + " " + answer.rows().count() + " " + heading.before() + unsaid;
+        return FINAL + HexFormat.of().toHexDigits(Digest.of(facts));
     }
 
     private static Problem ofAnotherAnswer() {

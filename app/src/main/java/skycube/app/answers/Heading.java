@@ -6,16 +6,23 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Json;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Span;
+import skycube.hub.answers.ShortRevision;
 import skycube.hub.model.Answer;
+import skycube.outer.OuterSql;
 import skycube.sql.Row;
 
 /**
@@ -30,10 +37,16 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
         void writeTo(JsonGenerator json) throws IOException;
     }
 
-    static Heading of(@Nullable String query, Answer answer) {
+    static Heading of(@Nullable String query, Answer answer, HeadingForm form) {
         String before = render(json -> {
-            writeHead(query, answer, json);
-            writeCoverage(answer, json);
+            if (form == HeadingForm.FULL) {
+                writeHead(query, answer, answer.revision(), json);
+                writeSites(answer.sites(), json);
+            } else {
+                writeHead(query, answer, shortened(answer.revision()), json);
+                writeSummary(answer.sites(), json);
+            }
+            writeAbsences(answer, json);
         });
         String after = render(json -> {
             writeUnlisted(answer, json);
@@ -72,21 +85,28 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
         return new String(text.toByteArray(), 1, text.size() - 2, UTF_8);
     }
 
-    private static void writeHead(@Nullable String query, Answer answer, JsonGenerator json) throws IOException {
+    private static String shortened(String revision) {
+        return Stream.of(revision.split(Pattern.quote(OuterSql.BETWEEN_REVISIONS), -1))
+                .map(ShortRevision::of)
+                .collect(Collectors.joining(OuterSql.BETWEEN_REVISIONS));
+    }
+
+    private static void writeHead(@Nullable String query, Answer answer, String revision, JsonGenerator json)
+            throws IOException {
         json.writeStringField("query", query);
         json.writeObjectFieldStart("window");
         json.writeNumberField("start", answer.window().start());
         json.writeNumberField("end", answer.window().end());
         json.writeEndObject();
-        json.writeStringField("revision", answer.revision());
+        json.writeStringField("revision", revision);
         json.writeBooleanField("final", answer.isFinal());
         json.writeBooleanField("exact", answer.exact());
         writeNames("columns", answer.columns(), json);
     }
 
-    private static void writeCoverage(Answer answer, JsonGenerator json) throws IOException {
+    private static void writeSites(List<Answer.Coverage> sites, JsonGenerator json) throws IOException {
         json.writeObjectFieldStart("sites");
-        for (Answer.Coverage site : answer.sites()) {
+        for (Answer.Coverage site : sites) {
             json.writeObjectFieldStart(site.site());
             json.writeNumberField("through", site.through());
             json.writeBooleanField("complete", site.complete());
@@ -105,6 +125,28 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
             json.writeEndObject();
         }
         json.writeEndObject();
+    }
+
+    private static void writeSummary(List<Answer.Coverage> sites, JsonGenerator json) throws IOException {
+        var degradations = EnumSet.noneOf(Answer.Degradation.class);
+        sites.forEach(site -> degradations.addAll(site.degradedBy()));
+        json.writeObjectFieldStart("coverage");
+        json.writeNumberField("sites", sites.size());
+        json.writeNumberField(
+                "complete", sites.stream().filter(Answer.Coverage::complete).count());
+        json.writeNumberField(
+                "late", sites.stream().mapToLong(Answer.Coverage::late).sum());
+        writeNames("degraded_by", AnswerPages.words(degradations), json);
+        writeNames("data_loss", namesOf(sites, Answer.Coverage::dataLoss), json);
+        writeNames("silent_producers", namesOf(sites, site -> site.silentProducers() > 0), json);
+        json.writeEndObject();
+    }
+
+    private static List<String> namesOf(List<Answer.Coverage> sites, Predicate<Answer.Coverage> kind) {
+        return sites.stream().filter(kind).map(Answer.Coverage::site).toList();
+    }
+
+    private static void writeAbsences(Answer answer, JsonGenerator json) throws IOException {
         writeNames("missing", answer.missing(), json);
         if (!answer.missingBecause().isEmpty()) {
             json.writeObjectFieldStart("missing_because");

@@ -9,13 +9,17 @@ import skycube.app.http.Problem;
  *
  * @param offset how many rows of the selection come before the page
  */
-public record PageRequest(int limit, int offset, RowSelection selection) {
+public record PageRequest(int limit, int offset, RowSelection selection, HeadingForm heading) {
     /** It bounds the passes that one request can cause. A cursor goes further. */
     private static final int MAX_OFFSET = 100_000;
 
+    PageRequest(int limit, int offset, RowSelection selection) {
+        this(limit, offset, selection, HeadingForm.FULL);
+    }
+
     /** The names of the URL's parameters that it reads, and those. */
     public static String[] parametersAnd(String... others) {
-        return Stream.concat(Stream.of("limit", "offset", "sort", "order", "search"), Stream.of(others))
+        return Stream.concat(Stream.of("limit", "offset", "sort", "order", "search", "heading"), Stream.of(others))
                 .toArray(String[]::new);
     }
 
@@ -29,6 +33,6 @@ public record PageRequest(int limit, int offset, RowSelection selection) {
         if (offset > MAX_OFFSET) {
             throw new Problem(400, "offset: expected 0 to " + MAX_OFFSET + "; go further with the page's cursor");
         }
-        return new PageRequest(AnswerPages.limit(call), (int) offset, RowSelection.of(call));
+        return new PageRequest(AnswerPages.limit(call), (int) offset, RowSelection.of(call), HeadingForm.of(call));
     }
 }

@@ -163,9 +163,9 @@ public final class QueryCommand implements Subcommand {
 
     @Command(
             description =
-                    "Print a query's answers as they change. If its hub fails, go on at the other without regressing.")
+                    "Print the answers of queries as they change. If their hub fails, go on at the other without regressing.")
     void watch(
-            @Parameters(paramLabel = "NAME") String name,
+            @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names,
             @Option(
                             names = "--limit",
                             paramLabel = "N",
@@ -176,14 +176,23 @@ public final class QueryCommand implements Subcommand {
             // Gives one answer for each window. It is off because it hides the present. Turn it on for a script that
             // stores results. Nothing was measured. journal/watch-skips-finals.md says how no final is missed.
             @Option(names = "--final", description = "Print final answers only.") boolean finalOnly,
+            // Cuts a heading over 300 sites to a fifth. It is off because it hides each site's position. Turn it on to
+            // follow
+            // many queries in a large fleet (journal/short-heading.md).
+            @Option(names = "--short", description = "Print JSON that counts the sites instead of listing them.")
+                    boolean isShort,
             @Option(names = "--count", paramLabel = "N", description = "End after this many final answers.") @Nullable
                     Integer count)
             throws InterruptedException {
         var finals = new AtomicInteger();
-        new QueryWatch(cluster.hubs(), name, "&limit=" + limit + rows.parameters(), terminal::remark).run(answer -> {
+        String parameters = "&limit=" + limit + rows.parameters() + (isShort ? "&heading=short" : "");
+        if (isShort) {
+            terminal.useJson();
+        }
+        new QueryWatch(cluster.hubs(), names, parameters, terminal::remark).run(answer -> {
             boolean isFinal = answer.get("final").asBoolean();
             if (isFinal || !finalOnly) {
-                terminal.printAnswer(answer);
+                terminal.printAnswer(names.size() > 1 ? answer.get("query").asText() + ", " : "", answer);
             }
             return count == null || finals.addAndGet(isFinal ? 1 : 0) < count;
         });

@@ -1,27 +1,28 @@
 package skycube.app.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Failure;
 import skycube.app.http.Json;
-import skycube.app.topology.Times;
 
 /**
- * Follows a query through the loss of hubs. Before it opens a stream at any hub, it asks that hub for each open window
+ * Follows queries through the loss of hubs. Before it opens a stream at any hub, it asks that hub for each open window
  * {@code after} the revision last shown; the hub's own promise then keeps the stream from regressing.
  */
 final class QueryWatch {
@@ -29,29 +30,26 @@ final class QueryWatch {
     private static final int SILENCE_MILLIS = 10_000;
 
     private static final long RETRY_MILLIS = 500;
-    /** A stream may repeat final answers that were shown. This many are remembered, the newest. */
-    private static final int FINALS_REMEMBERED = 100_000;
 
     private final List<Client> hubs;
-    private final String path;
+    private final Map<String, WatchedQuery> queries = new LinkedHashMap<>();
     /** The URL's parameters that choose the rows, each after an ampersand. */
     private final String rows;
 
     private final Consumer<String> remark;
-    /** By window, the revision last shown. */
-    private final TreeMap<Long, String> open = new TreeMap<>();
+    private final boolean isAlone;
 
-    /** The query that had the name when a hub was first reached. */
-    private @Nullable JsonNode query;
-
-    private final TreeSet<Long> finals = new TreeSet<>();
-    /** The oldest window whose final may yet have to be shown. A hub may not have shown that window at all. */
+    /** Of one query, the oldest window whose final may yet have to be shown. A hub may not have shown that window at all. */
     private OptionalLong owedFrom = OptionalLong.empty();
 
-    QueryWatch(Client hubs, String query, String rows, Consumer<String> remark) {
+    /** Of several, the last id on their stream, which says the same. */
+    private Optional<String> lastId = Optional.empty();
+
+    QueryWatch(Client hubs, List<String> names, String rows, Consumer<String> remark) {
         this.hubs = hubs.each();
-        this.path = Client.queryPath(query);
+        names.forEach(name -> queries.put(name, new WatchedQuery(name, remark)));
         this.rows = rows;
+        isAlone = queries.size() == 1;
         this.remark = remark;
     }
 
@@ -61,9 +59,8 @@ final class QueryWatch {
         for (int turn = 0; ; turn++) {
             Client hub = hubs.get(turn % hubs.size());
             try {
-                JsonNode followed = sameQueryAt(hub);
-                if (catchUp(hub, followed, reader)) {
-                    follow(hub, followed, reader);
+                if (queries.values().stream().allMatch(query -> query.catchUp(hub, rows, reader))) {
+                    follow(isAlone ? openAlone(hub) : openTogether(hub), reader);
                 }
                 return;
             } catch (Failure trouble) {
@@ -79,83 +76,64 @@ final class QueryWatch {
         }
     }
 
-    private JsonNode sameQueryAt(Client hub) {
-        JsonNode named = hub.get(path);
-        if (query != null && !query.get("id").equals(named.get("id"))) {
-            throw new Failure(Failure.REFUSED, "the name now stands for another query");
-        }
-        query = named;
-        return named;
-    }
-
-    private boolean catchUp(Client hub, JsonNode followed, Predicate<JsonNode> reader) {
-        for (var window : new TreeMap<>(open).entrySet()) {
-            try {
-                String parameters = rows + "&after=" + Client.encode(window.getValue());
-                if (!offer(hub.get(Client.pathIn(followed, "/windows/" + window.getKey()) + parameters), reader)) {
-                    return false;
-                }
-            } catch (Client.Refusal refusal) {
-                switch (refusal.status) {
-                    // Either this hub's clock has not reached the window yet, or the next try finds the query gone.
-                    case 404 -> throw new Failure(Failure.UNAVAILABLE, String.valueOf(refusal.getMessage()));
-                    // It stays open here, since the other hub may still have it.
-                    case 410 ->
-                        remark.accept("The window from %s is gone: %s"
-                                .formatted(Instant.ofEpochMilli(window.getKey()), refusal.getMessage()));
-                    default -> throw refusal;
-                }
-            }
-        }
-        return true;
-    }
-
-    private void follow(Client hub, JsonNode followed, Predicate<JsonNode> reader) {
-        String from = owedFrom.isPresent() ? "&from=" + skipShown(followed, owedFrom.getAsLong()) : "";
-        Client.Reply reply = hub.send("GET", Client.pathIn(followed, "/stream") + rows + from, null, SILENCE_MILLIS);
+    private Client.Reply openAlone(Client hub) {
+        WatchedQuery query = queries.values().iterator().next();
+        String from = owedFrom.isPresent() ? "&from=" + query.skipShown(owedFrom.getAsLong()) : "";
+        Client.Reply reply =
+                hub.send("GET", Client.pathIn(query.definition(), "/stream") + rows + from, null, SILENCE_MILLIS);
         if (owedFrom.isEmpty() && reply.headers().apply("Skycube-Unfinished-From") instanceof String start) {
             owedFrom = OptionalLong.of(Long.parseLong(start));
         }
+        return reply;
+    }
+
+    private Client.Reply openTogether(Client hub) {
+        String names = queries.entrySet().stream()
+                .map(query -> Client.encode(query.getKey()) + ":"
+                        + query.getValue().definition().get("id").asText())
+                .collect(Collectors.joining(","));
+        String from = lastId.map(id -> "&ending_from=" + id).orElse("");
+        return hub.send("GET", "/v1/stream?queries=" + names + rows + from, null, SILENCE_MILLIS);
+    }
+
+    private void follow(Client.Reply reply, Predicate<JsonNode> reader) {
         try (var lines = new BufferedReader(new InputStreamReader(reply.body(), UTF_8))) {
-            for (String line; (line = lines.readLine()) != null; ) {
-                if (line.equals("event: deleted")) {
-                    throw new Failure(Failure.REFUSED, "the query was deleted");
-                }
-                if (line.startsWith("data: ")
-                        && !offer(Json.MAPPER.readTree(line.substring("data: ".length())), reader)) {
+            while (true) {
+                Map<String, String> event = nextEvent(lines);
+                if (event.get("data") instanceof String data
+                        && !onEvent(event.get("event"), Json.MAPPER.readTree(data), reader)) {
                     return;
                 }
+                lastId = Optional.ofNullable(event.get("id")).or(() -> lastId);
             }
-            throw new EOFException("the stream ended");
         } catch (IOException e) {
             throw new Failure(Failure.UNAVAILABLE, reply.node() + ": " + e.getMessage());
         }
     }
 
-    /** The first window from that one on whose final has not been shown. */
-    private long skipShown(JsonNode followed, long start) {
-        long slide = Times.duration(followed.get("slide").asText());
-        long first = finals.size() < FINALS_REMEMBERED ? start : Math.max(start, finals.first());
-        while (finals.contains(first)) {
-            first += slide;
+    /** The fields of the next whole event. */
+    private static Map<String, String> nextEvent(BufferedReader lines) throws IOException {
+        var fields = new HashMap<String, String>();
+        for (String line; (line = lines.readLine()) != null; ) {
+            if (line.isEmpty()) {
+                return fields;
+            }
+            String[] parts = line.split(": ", 2);
+            fields.put(parts[0], parts[parts.length - 1]);
         }
-        return first;
+        throw new EOFException("the stream ended");
     }
 
-    private boolean offer(JsonNode answer, Predicate<JsonNode> reader) {
-        long start = answer.at("/window/start").asLong();
-        if (finals.contains(start)) {
-            return true;
+    private boolean onEvent(@Nullable String kind, JsonNode data, Predicate<JsonNode> reader) {
+        String name = data.path("query").asText(queries.keySet().iterator().next());
+        if (!"deleted".equals(kind)) {
+            return requireNonNull(queries.get(name)).offer(data, reader);
         }
-        if (answer.get("final").asBoolean()) {
-            open.remove(start);
-            finals.add(start);
-            if (finals.size() > FINALS_REMEMBERED) {
-                finals.pollFirst();
-            }
-        } else {
-            open.put(start, answer.get("revision").asText());
+        queries.remove(name);
+        if (queries.isEmpty()) {
+            throw new Failure(Failure.REFUSED, "the query was deleted");
         }
-        return reader.test(answer);
+        remark.accept("The query " + name + " was deleted; going on with the others");
+        return true;
     }
 }

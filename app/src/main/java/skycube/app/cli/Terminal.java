@@ -73,6 +73,10 @@ final class Terminal {
         return names.valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
     }
 
+    void useJson() {
+        json = true;
+    }
+
     void print(JsonNode result, Function<JsonNode, String> forPeople) {
         out().println(json ? result.toString() : forPeople.apply(result));
         requireReader();
@@ -80,7 +84,12 @@ final class Terminal {
 
     /** The table says how many rows it lacks. A script that takes the JSON's rows might not look, so it gets a remark. */
     void printAnswer(JsonNode answer) {
-        print(answer, AnswerText::of);
+        printAnswer("", answer);
+    }
+
+    /** @param title it stands before the table */
+    void printAnswer(String title, JsonNode answer) {
+        print(answer, _ -> title + AnswerText.of(answer));
         int shown = answer.get("rows").size();
         if (json && shown < answer.get("row_count").asLong()) {
             remark("Only the first %d of %s rows are printed; --limit sets how many."

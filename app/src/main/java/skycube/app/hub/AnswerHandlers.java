@@ -6,16 +6,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import skycube.app.Clock;
-import skycube.app.ProcessLimits;
 import skycube.app.answers.AnswerPages;
-import skycube.app.answers.PageRequest;
 import skycube.app.http.Call;
-import skycube.app.http.HttpLimits;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.app.http.SiteHeader;
@@ -26,11 +19,8 @@ import skycube.outer.Question;
 import skycube.outer.Unanswered;
 import skycube.wire.Definition;
 
-/** Reading answers: one window, a stream of revisions, the latest as metrics, or a look back. */
+/** Reading answers: one window, the latest as metrics, or a look back. */
 final class AnswerHandlers {
-    /** Streams get half of the room for requests, so a token that has them all can still ask for something else. */
-    private static final int MAX_STREAMS =
-            Math.min(16_000, HttpLimits.of(ProcessLimits.current()).requests() / 2);
 
     /** In characters. Each scrape holds its text in the heap, where it may take twice its length. */
     private static final long MAX_SCRAPE_LENGTH =
@@ -42,9 +32,7 @@ final class AnswerHandlers {
     private final HubCaller hubCaller;
     private final HubSql sql;
     private final AnswerPages pages;
-    private final Semaphore streams = new Semaphore(MAX_STREAMS);
     private final Semaphore largeScrapes = new Semaphore(MAX_LARGE_SCRAPES);
-    private final LongAdder slowReaders = new LongAdder();
 
     AnswerHandlers(HubCaller hubCaller, HubSql sql, AnswerPages pages) {
         this.sql = sql;
@@ -68,37 +56,6 @@ final class AnswerHandlers {
                             : sql.standing().answer(hub -> QueryHandlers.definition(hub, name, id), start, after);
                 },
                 this::answer);
-    }
-
-    void stream(Call call) throws IOException, InterruptedException {
-        String name = call.segment("name");
-        PageRequest request = PageRequest.of(call);
-        OptionalLong from = EventStream.firstStart(call);
-        String after = call.parameter("after");
-        OptionalLong id = QueryHandlers.id(call);
-        if (request.selection().isSorted()) {
-            // Once the stream has begun, it is too late to refuse.
-            Definition query = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, name, id));
-            request.selection().requireFits(sql.standing().cutOf(query).names());
-        }
-        enter(streams, "streams");
-        var mailbox = new Mailbox(Clock::elapsed, () -> {
-            slowReaders.increment();
-            Thread.startVirtualThread(call::disconnect);
-        });
-        try {
-            boolean isKnown = hubCaller.ask((hub, now) -> {
-                QueryHandlers.requireId(hub, name, id);
-                return checking(after, () -> sql.standing().follow(hub, name, from, after, mailbox, now));
-            });
-            if (!isKnown) {
-                throw QueryHandlers.unknown(name);
-            }
-            new EventStream(call, name, request, pages, mailbox).run(hubCaller::requireRunning);
-        } finally {
-            mailbox.close();
-            streams.release();
-        }
     }
 
     /**
@@ -162,19 +119,5 @@ final class AnswerHandlers {
 
     void report(Metrics metrics) {
         pages.report(metrics);
-        metrics.gauge("skycube_streams", "Open streams of answers.", MAX_STREAMS - streams.availablePermits());
-        metrics.counter("skycube_slow_readers_total", "Streams cut off for falling behind.", slowReaders.sum());
-    }
-
-    private static void enter(Semaphore places, String what) {
-        if (!places.tryAcquire()) {
-            throw new Problem(
-                    429, "this hub has as many " + what + " under way as it takes; ask again, or ask the other hub");
-        }
-    }
-
-    /** Only a revision from the client excuses an {@link IllegalArgumentException}. */
-    private static <T> T checking(@Nullable String after, Supplier<T> question) {
-        return after == null ? question.get() : Problem.ifInvalid(question);
     }
 }

@@ -5,82 +5,147 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import skycube.app.Clock;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.Page;
 import skycube.app.answers.PageRequest;
 import skycube.app.http.Call;
+import skycube.app.http.Json;
 import skycube.cube.Now;
 import skycube.cube.Span;
 
-/** Writes one query's answers as server-sent events, on the request's thread, until either side ends it. */
+/** Writes the answers of one query or of many as server-sent events, on the request's thread, until either side ends it. */
 final class EventStream {
     /** Proxies keep the connection for it, a client can tell a dead hub by it, and writing it finds a dead client. */
     private static final long HEARTBEAT_MILLIS = 3_000;
 
     private static final long REFUSED_PAUSE_MILLIS = 250;
 
+    /**
+     * One query of the stream.
+     *
+     * @param idOffset it is added to a window's start to give an event's id
+     * @param farewell the data of the event that tells of the query's deletion
+     */
+    record Source(String query, Mailbox mailbox, long idOffset, String farewell) {
+        /** The ids of a stream of one query are starts of windows. */
+        static Source alone(String query, Mailbox mailbox) {
+            return new Source(query, mailbox, 0, "{}");
+        }
+
+        /** Those of a stream of many are ends, or a day's window would have a whole day of short ones sent again. */
+        static Source amongOthers(String query, Mailbox mailbox, long windowMillis) {
+            return new Source(
+                    query,
+                    mailbox,
+                    windowMillis,
+                    Json.object().put("query", query).toString());
+        }
+    }
+
     private final Call call;
-    private final String query;
+    private final List<Source> sources;
     private final PageRequest request;
     private final AnswerPages pages;
-    private final Mailbox mailbox;
     private final OutputStream out;
+
+    /** These three go by the place of a source in the list. */
+    private final ChangeQueue changed = new ChangeQueue();
+
+    private final BitSet deleted = new BitSet();
+
+    /** The highest id from which each source could be resumed, when it was last looked at. */
+    private final long[] ids;
+
     private long sentId;
     private long wroteAt = Now.LONG_AGO;
 
-    EventStream(Call call, String query, PageRequest request, AnswerPages pages, Mailbox mailbox) {
+    EventStream(Call call, List<Source> sources, PageRequest request, AnswerPages pages) {
         this.call = call;
-        this.query = query;
+        this.sources = sources;
         this.request = request;
         this.pages = pages;
-        this.mailbox = mailbox;
+        ids = new long[sources.size()];
+        long unfinishedFrom = sources.stream()
+                .mapToLong(source -> source.mailbox.unfinishedFrom())
+                .min()
+                .orElseThrow();
         call.replyHeader("Cache-Control", "no-store")
                 .replyHeader("X-Accel-Buffering", "no")
-                .replyHeader("Skycube-Unfinished-From", Long.toString(mailbox.unfinishedFrom()));
+                .replyHeader("Skycube-Unfinished-From", Long.toString(unfinishedFrom));
         this.out = new BufferedOutputStream(call.stream("text/event-stream"), 16 << 10);
     }
 
-    /** The start of the first window that the request asks for. A reader that resumes repeats its first request's URL. */
-    static OptionalLong firstStart(Call call) {
-        OptionalLong from = call.number("from");
+    /** The id from which the request asks for events, by that parameter. A reader that resumes repeats its first request's URL. */
+    static OptionalLong firstId(Call call, String parameter) {
+        OptionalLong first = call.number(parameter);
         return call.header("Last-Event-ID") instanceof String id && !id.isEmpty()
-                ? OptionalLong.of(Math.max(from.orElse(0), Call.wholeNumber("Last-Event-ID", id)))
-                : from;
+                ? OptionalLong.of(Math.max(first.orElse(0), Call.wholeNumber("Last-Event-ID", id)))
+                : first;
     }
 
     /** @param requireRunning it throws if the hub stands still, since heartbeats would then keep the reader from the other */
     void run(Runnable requireRunning) throws IOException, InterruptedException {
-        List<Span> due = List.of();
-        do {
+        IntStream.range(0, ids.length).forEach(source -> {
+            noteId(source);
+            sources.get(source).mailbox.listen(() -> changed.add(source));
+        });
+        while (deleted.cardinality() < ids.length) {
+            List<Integer> due = changed.takeAll(Math.max(0, wroteAt + HEARTBEAT_MILLIS - Clock.elapsed()));
+            if (due.stream().anyMatch(source -> !sources.get(source).mailbox.isOpen())) {
+                return;
+            }
             call.bearer(); // throws once the token is revoked
             requireRunning.run();
-            boolean wasRefused = false;
-            for (Span window : due) {
-                wasRefused |= !send(window);
-            }
-            if (Clock.elapsed() - wroteAt >= HEARTBEAT_MILLIS) {
-                write(":\n" + (mailbox.resumeFrom() == sentId ? "" : idLine()) + "\n");
-            }
-            out.flush();
-            if (wasRefused) {
+            if (!sendRound(due)) {
                 Thread.sleep(REFUSED_PAUSE_MILLIS);
             }
-            due = mailbox.await(HEARTBEAT_MILLIS);
-        } while (mailbox.isOpen() && !(mailbox.hasEnded() && due.isEmpty()));
-        if (mailbox.isOpen()) {
-            write("event: deleted\ndata: {}\n\n");
-            out.flush();
         }
     }
 
-    /** Whether there was room for its cursor. If not, it stays due. */
-    private boolean send(Span window) throws IOException {
-        Optional<Page> page = mailbox.take(window, answer -> pages.first(query, answer, request));
+    /** Returns false if some page found no room for its cursor. That one stays due. */
+    private boolean sendRound(List<Integer> due) throws IOException {
+        boolean isAllSent = true;
+        for (int source : due) {
+            if (!deleted.get(source) && !sendAll(source)) {
+                changed.add(source);
+                isAllSent = false;
+            }
+        }
+        if (Clock.elapsed() - wroteAt >= HEARTBEAT_MILLIS) {
+            write(":\n" + (lowestId() == sentId ? "" : idLine()) + "\n");
+        }
+        out.flush();
+        return isAllSent;
+    }
+
+    private boolean sendAll(int source) throws IOException {
+        Mailbox mailbox = sources.get(source).mailbox;
+        boolean hasEnded = mailbox.hasEnded();
+        boolean isAllSent = true;
+        noteId(source);
+        for (Span window : mailbox.due()) {
+            isAllSent &= send(source, window);
+        }
+        if (hasEnded && isAllSent && mailbox.isOpen()) {
+            write("event: deleted\ndata: " + sources.get(source).farewell + "\n\n");
+            deleted.set(source);
+            ids[source] = Long.MAX_VALUE;
+        }
+        return isAllSent;
+    }
+
+    private boolean send(int source, Span window) throws IOException {
+        Source from = sources.get(source);
+        Optional<Page> page = from.mailbox.take(window, answer -> pages.first(from.query, answer, request));
         if (page.isPresent()) {
+            noteId(source);
             write("event: answer\n" + idLine() + "data: ");
             page.get().writeTo(out);
             write("\n\n");
@@ -88,9 +153,17 @@ final class EventStream {
         return page.isPresent();
     }
 
+    private void noteId(int source) {
+        ids[source] = sources.get(source).mailbox.resumeFrom() + sources.get(source).idOffset;
+    }
+
+    private long lowestId() {
+        return LongStream.of(ids).min().orElseThrow();
+    }
+
     /** A reader takes an id only with the whole of its event, and sends the last one back when it connects again. */
     private String idLine() {
-        sentId = mailbox.resumeFrom();
+        sentId = lowestId();
         return "id: " + sentId + "\n";
     }
 

@@ -18,6 +18,7 @@ final class HubRoutes {
         var lookups =
                 new LookupHandlers(hubCaller, sql.lookups(), node.topology().schema());
         var answers = new AnswerHandlers(hubCaller, sql, pages);
+        var streams = new StreamHandlers(hubCaller, sql.standing(), pages);
         var postgres = PostgresPort.open(node, sql);
         var monitor = HubMonitor.start(hubCaller);
         var sites = new SiteHandlers(hubCaller, monitor, node, alerts);
@@ -31,6 +32,7 @@ final class HubRoutes {
                 .metrics(node, metrics -> {
                     hubCaller.loop().report(metrics);
                     answers.report(metrics);
+                    streams.report(metrics);
                     postgres.ifPresent(port -> port.report(metrics));
                     alerts.report(metrics);
                     HubMetrics.report(hubCaller, monitor, metrics);
@@ -54,8 +56,9 @@ final class HubRoutes {
                         "GET",
                         "/v1/queries/{name}/stream",
                         OPERATOR,
-                        answers::stream,
+                        streams::one,
                         PageRequest.parametersAnd("id", "from", "after"))
+                .add("GET", "/v1/stream", OPERATOR, streams::many, PageRequest.parametersAnd("queries", "ending_from"))
                 .add("GET", "/v1/queries/{name}/metrics", OPERATOR, answers::metrics, "id", "limit", "window")
                 .add("POST", "/v1/sql", OPERATOR, answers::lookBack, PageRequest.parametersAnd("cursor"))
                 .add(

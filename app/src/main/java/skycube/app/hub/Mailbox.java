@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -15,7 +13,7 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.Follower;
 
 /**
- * What one stream has yet to send: the newest revision of each window, in the order in which the windows changed. So a
+ * What a stream has yet to send of one query: the newest revision of each window, in the order in which the windows changed. So a
  * slow reader skips revisions, but no final one, since nothing follows that. One that falls far behind is cut off.
  */
 final class Mailbox implements Follower {
@@ -27,11 +25,12 @@ final class Mailbox implements Follower {
     private final LongSupplier elapsed;
     private final Runnable disconnect;
     private final ReentrantLock lock = new ReentrantLock();
-    private final Condition changed = lock.newCondition();
+
     private final LinkedHashMap<Span, Letter> waiting = new LinkedHashMap<>();
     /** The starts of the windows whose final answers have come and were not taken. Closing does not clear it. */
     private final SortedSet<Long> untakenFinals = new TreeSet<>();
 
+    private volatile Runnable onChange = () -> {};
     private long settledBefore;
     private volatile boolean open = true;
     private volatile boolean ended;
@@ -54,12 +53,7 @@ final class Mailbox implements Follower {
 
     @Override
     public void onSettled(long before) {
-        lock.lock();
-        try {
-            settledBefore = open ? before : settledBefore;
-        } finally {
-            lock.unlock();
-        }
+        change(() -> settledBefore = open ? before : settledBefore);
     }
 
     /** A reader that has all that was taken misses no final answer if it resumes at the window that starts then. */
@@ -116,13 +110,16 @@ final class Mailbox implements Follower {
         });
     }
 
-    /** The windows with something to send, waiting up to that long for the first. */
-    List<Span> await(long millis) throws InterruptedException {
+    /** The listener runs at once, and then whenever an answer comes or the mailbox ends. It must not block. */
+    void listen(Runnable listener) {
+        onChange = listener;
+        listener.run();
+    }
+
+    /** The windows with something to send. */
+    List<Span> due() {
         lock.lock();
         try {
-            if (waiting.isEmpty() && open && !ended) {
-                changed.await(millis, TimeUnit.MILLISECONDS);
-            }
             return List.copyOf(waiting.keySet());
         } finally {
             lock.unlock();
@@ -162,9 +159,9 @@ final class Mailbox implements Follower {
         lock.lock();
         try {
             how.run();
-            changed.signal();
         } finally {
             lock.unlock();
         }
+        onChange.run();
     }
 }

@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import skycube.app.alerts.AlertRuleJson;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
@@ -93,7 +94,10 @@ record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
     }
 
     static OptionalLong id(Call call) {
-        String text = call.parameter("id");
+        return id(call.parameter("id"));
+    }
+
+    static OptionalLong id(@Nullable String text) {
         if (text != null && !text.matches("[0-9a-f]{16}")) {
             throw new Problem(400, "id: expected the 16 hexadecimal digits of a query's id, found \"" + text + "\"");
         }
@@ -104,16 +108,13 @@ record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
         return hub.query(name).orElseThrow(() -> unknown(name));
     }
 
-    static Definition definition(Hub hub, String name, OptionalLong id) {
-        requireId(hub, name, id);
-        return hub.definition(name).orElseThrow(() -> unknown(name));
-    }
-
     /** With an id, a reader is never given the answers of another query that has taken the name. */
-    static void requireId(Hub hub, String name, OptionalLong id) {
-        if (id.isPresent() && find(hub, name).definition().id() != id.getAsLong()) {
+    static Definition definition(Hub hub, String name, OptionalLong id) {
+        Definition holder = hub.definition(name).orElseThrow(() -> unknown(name));
+        if (id.isPresent() && holder.id() != id.getAsLong()) {
             throw new Problem(404, "the name \"" + name + "\" now stands for another query than the one with that id");
         }
+        return holder;
     }
 
     static Problem unknown(String name) {

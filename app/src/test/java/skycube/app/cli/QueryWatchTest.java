@@ -70,7 +70,7 @@ class QueryWatchTest {
         try {
             var client = new Client(
                     List.of(URI.create("http://127.0.0.1:" + hub.getAddress().getPort())), "token", null);
-            new QueryWatch(client, "q", "&limit=10", _ -> {}).run(answer -> {
+            new QueryWatch(client, List.of("q"), "&limit=10", _ -> {}).run(answer -> {
                 shown.add(answer.at("/window/start").asLong());
                 return shown.getLast() != NEWEST;
             });

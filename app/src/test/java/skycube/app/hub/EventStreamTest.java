@@ -10,6 +10,8 @@ import java.io.InputStreamReader;
 import java.io.Writer;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +38,9 @@ class EventStreamTest {
     private final AtomicLong elapsed = new AtomicLong();
     private final CompletableFuture<Mailbox> following = new CompletableFuture<>();
     private final CompletableFuture<Boolean> handlerEnded = new CompletableFuture<>();
+    private final List<EventStream.Source> both = List.of(
+            EventStream.Source.amongOthers("seconds", new Mailbox(elapsed::get, () -> {}), 5_000),
+            EventStream.Source.amongOthers("hours", new Mailbox(elapsed::get, () -> {}), 3_600_000));
     private volatile boolean isHubStalled;
     private HttpServer server;
     private Web web;
@@ -50,10 +55,20 @@ class EventStreamTest {
         server = cluster.open("east")
                 .serve(new Routes()
                         .add("GET", "/start", Routes.Access.OPERATOR, EventStreamTest::replyWithFirstStart, "from")
+                        .add(
+                                "GET",
+                                "/both",
+                                Routes.Access.OPERATOR,
+                                call -> new EventStream(call, both, PageRequest.first(1), pages)
+                                        .run(this::requireRunning))
                         .add("GET", "/stream", Routes.Access.OPERATOR, call -> {
                             following.complete(new Mailbox(elapsed::get, call::disconnect));
                             try {
-                                new EventStream(call, "q", PageRequest.first(100_000), pages, following.join())
+                                new EventStream(
+                                                call,
+                                                List.of(EventStream.Source.alone("q", following.join())),
+                                                PageRequest.first(100_000),
+                                                pages)
                                         .run(this::requireRunning);
                             } finally {
                                 handlerEnded.complete(true);
@@ -126,7 +141,7 @@ class EventStreamTest {
     }
 
     @Test
-    void aRevisionThatComesWhileAnotherIsTakenNeitherWaitsNorIsLost() throws InterruptedException {
+    void aRevisionThatComesWhileAnotherIsTakenNeitherWaitsNorIsLost() {
         var idle = new Mailbox(elapsed::get, () -> {});
         Answer last = Answers.of(0, "last", true, new Answers.Counting(1));
         idle.onAnswer(Answers.of(1));
@@ -139,11 +154,11 @@ class EventStreamTest {
         });
 
         assertThat(idle.take(last.window(), Optional::of)).contains(last);
-        assertThat(idle.await(0)).isEmpty();
+        assertThat(idle.due()).isEmpty();
     }
 
     @Test
-    void andItKeepsItsPlaceBeforeLaterWindows() throws InterruptedException {
+    void andItKeepsItsPlaceBeforeLaterWindows() {
         var idle = new Mailbox(elapsed::get, () -> {});
         Answer first = Answers.of(0, "last", true, new Answers.Counting(1));
         Answer second = Answers.of(5_000, "last", true, new Answers.Counting(1));
@@ -155,7 +170,7 @@ class EventStreamTest {
             return Optional.of(earlier);
         });
 
-        assertThat(idle.await(0)).containsExactly(first.window(), second.window());
+        assertThat(idle.due()).containsExactly(first.window(), second.window());
     }
 
     @Test
@@ -197,6 +212,30 @@ class EventStreamTest {
     }
 
     @Test
+    void aStreamOfManyResumesAtTheEarliestEndThatAnyQueryOwesAndOutlivesADeletion() throws Exception {
+        Mailbox seconds = both.getFirst().mailbox();
+        Mailbox hours = both.getLast().mailbox();
+        seconds.onSettled(600_000);
+        Iterator<String> lines = web.client()
+                .send(web.request("/both").build(), HttpResponse.BodyHandlers.ofLines())
+                .body()
+                .filter(line -> line.startsWith("id") || line.startsWith("data"))
+                .iterator();
+        assertThat(lines.next()).isEqualTo("id: 605000");
+
+        seconds.onEnd();
+        assertThat(lines.next()).isEqualTo("data: {\"query\":\"seconds\"}");
+        hours.onAnswer(Answers.of(1));
+        assertThat(lines.next()).isEqualTo("id: 3600000");
+        hours.onEnd();
+
+        assertThat(lines)
+                .toIterable()
+                .anyMatch(line -> line.startsWith("data: {\"query\":\"hours\",\"window\""))
+                .endsWith("data: {\"query\":\"hours\"}");
+    }
+
+    @Test
     void aResumedStreamBeginsAtItsLastEventIdThoughItsUrlStillHasFrom() throws Exception {
         assertThat(firstStart("?from=5000", "20000").body()).isEqualTo("20000");
         assertThat(firstStart("", "20000").body()).isEqualTo("20000");
@@ -206,7 +245,7 @@ class EventStreamTest {
     }
 
     private static void replyWithFirstStart(Call call) throws IOException {
-        long start = EventStream.firstStart(call).orElse(-1);
+        long start = EventStream.firstId(call, "from").orElse(-1);
         call.reply(200, "text/plain", Long.toString(start).getBytes(UTF_8));
     }
 

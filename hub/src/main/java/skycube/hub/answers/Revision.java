@@ -60,6 +60,9 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
     /** @throws IllegalArgumentException if the text is no revision */
     static Revision parse(String text) {
         try {
+            if (text.startsWith(ShortRevision.MARK)) {
+                return ShortRevision.unpack(Base64.getUrlDecoder().decode(text.substring(ShortRevision.MARK.length())));
+            }
             var in = new ByteReader(Base64.getUrlDecoder().decode(text));
             var revision = new Revision(in.signed() * Span.SLICE_MILLIS, in.flag(), new TreeMap<>());
             for (int left = in.count(); left > 0; left--) {

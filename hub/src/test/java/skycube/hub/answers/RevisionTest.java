@@ -1,9 +1,11 @@
 package skycube.hub.answers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import skycube.hub.answers.Revision.Knowledge;
@@ -54,6 +56,28 @@ final class RevisionTest {
         assertThat(beforeLoss.covers(beforeLoss.owedOf(afterLoss, List.of()))).isFalse();
         assertThat(afterLoss.covers(afterLoss.owedOf(later, List.of()))).isFalse();
         assertThat(afterLoss.covers(afterLoss.owedOf(later, List.of("ams")))).isTrue();
+    }
+
+    @Test
+    void aShortRevisionOfManySitesSaysTheSameInLessText() {
+        var random = new SplittableRandom(1);
+        var sites = new TreeMap<String, Knowledge>();
+        for (int site = 0; site < 300; site++) {
+            long first = random.nextLong(100_000);
+            List<Source> sources = List.of(new Source(MISSED, 7, 9), new Source(HEARD, first, first + 12));
+            sites.put(
+                    "site" + site,
+                    new Knowledge(
+                            site / 299, random.nextLong(1 << 24), -1, sources.subList(site % 50 == 0 ? 0 : 1, 2), 0));
+        }
+        var revision = new Revision(60_000, false, sites);
+
+        String shorter = ShortRevision.of(revision.text());
+
+        assertThat(Revision.parse(shorter)).isEqualTo(revision);
+        assertThat(shorter.length()).isLessThan(revision.text().length() / 2);
+        assertThatThrownBy(() -> Revision.parse(shorter.substring(0, 401)))
+                .isInstanceOf(IllegalArgumentException.class);
     }
 
     private static Revision written(Knowledge ams) {

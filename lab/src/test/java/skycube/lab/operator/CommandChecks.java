@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -336,6 +337,26 @@ abstract class CommandChecks {
 
         assertThat(watching.get().err()).contains("send an operator's token");
         assertThat(run("token", "list").out()).doesNotContain("eve");
+    }
+
+    @Test
+    void watchFollowsSeveralQueriesWithShortHeadings() throws Exception {
+        run("query", "add", "beside", Stage.SQL, "--window=5s", "--since=" + stage.settled);
+
+        var queries = new TreeSet<String>();
+        for (String line : run("query", "watch", Stage.QUERY, "beside", "--short", "--count=3")
+                .out()
+                .lines()
+                .toList()) {
+            JsonNode answer = Api.JSON.readTree(line);
+            queries.add(answer.get("query").asText());
+            assertThat(answer.has("sites")).isFalse();
+            assertThat(answer.at("/coverage/complete").asInt())
+                    .isBetween(answer.get("final").asBoolean() ? 2 : 0, 2);
+        }
+
+        run("query", "rm", "beside");
+        assertThat(queries).containsExactlyInAnyOrder(Stage.QUERY, "beside");
     }
 
     @Test

@@ -130,6 +130,12 @@ abstract class OpenApiChecks {
         expect(400, "hub", "GET /v1/queries/{name}/windows/{start}?after=%25", Stage.QUERY + " " + settled, null);
         expect(404, "hub", "GET /v1/queries/{name}/windows/{start}", Stage.QUERY + " " + (settled + 1), null);
         expect(404, "hub", "GET /v1/queries/{name}/windows/{start}", Stage.QUERY + " 999999999990000", null);
+        expect(200, "hub", "GET /v1/queries/{name}/windows/{start}?heading=short", Stage.QUERY + " " + settled, null);
+        expect(400, "hub", "GET /v1/queries/{name}/windows/{start}?heading=none", Stage.QUERY + " " + settled, null);
+        expect(200, "hub", "GET /v1/stream?queries=" + Stage.QUERY, "", null);
+        expect(400, "hub", "GET /v1/stream?queries=a,a", "", null);
+        expect(404, "hub", "GET /v1/stream?queries=" + Stage.QUERY + ",statuses", "", null);
+        expect(404, "hub", "GET /v1/stream?queries=" + Stage.QUERY + ":0123456789abcdef", "", null);
         expect(200, "hub", "GET /v1/status", "", null);
         expect(200, "hub", "GET /v1/alerts?limit=1", "", null);
         expect(200, "hub", "POST /v1/sites/{site}/accept-loss", "s0", null);

@@ -1,0 +1,158 @@
+package skycube.app.hub;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.app.Clock;
+import skycube.app.ProcessLimits;
+import skycube.app.answers.AnswerPages;
+import skycube.app.answers.PageRequest;
+import skycube.app.http.Call;
+import skycube.app.http.HttpLimits;
+import skycube.app.http.Metrics;
+import skycube.app.http.Problem;
+import skycube.cube.Now;
+import skycube.hub.Hub;
+import skycube.outer.hub.StandingSql;
+import skycube.wire.Definition;
+
+/** Following queries: one on a stream of its own, or many on one stream. */
+final class StreamHandlers {
+    /** Streams get half of the room for requests, so a token that has them all can still ask for something else. */
+    private static final int MAX_STREAMS =
+            Math.min(16_000, HttpLimits.of(ProcessLimits.current()).requests() / 2);
+
+    /** The queries of all streams together. Each takes about a kilobyte, and a microsecond for each revision. */
+    private static final int MAX_FOLLOWED = 200_000;
+
+    /** A new follower may cost a read from the disk, so only this many join in one turn of the hub. */
+    private static final int JOINING_AT_ONCE = 100;
+
+    /** A query as a request names it: {@code NAME} or {@code NAME:ID}. */
+    private record Named(String name, OptionalLong id) {
+        static Named parse(String text) {
+            String[] parts = text.split(":", 2);
+            return new Named(parts[0], QueryHandlers.id(parts.length > 1 ? parts[1] : null));
+        }
+    }
+
+    private record Wanted(Definition query, OptionalLong from, EventStream.Source source) {}
+
+    private final HubCaller hubCaller;
+    private final StandingSql standing;
+    private final AnswerPages pages;
+    private final Semaphore streams = new Semaphore(MAX_STREAMS);
+    private final Semaphore followed = new Semaphore(MAX_FOLLOWED);
+    private final LongAdder slowReaders = new LongAdder();
+
+    StreamHandlers(HubCaller hubCaller, StandingSql standing, AnswerPages pages) {
+        this.hubCaller = hubCaller;
+        this.standing = standing;
+        this.pages = pages;
+    }
+
+    void one(Call call) throws IOException, InterruptedException {
+        String name = call.segment("name");
+        PageRequest request = PageRequest.of(call);
+        OptionalLong from = EventStream.firstId(call, "from");
+        OptionalLong id = QueryHandlers.id(call);
+        Definition query = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, name, id));
+        serve(call, request, List.of(new Wanted(query, from, EventStream.Source.alone(name, mailboxFor(call)))));
+    }
+
+    void many(Call call) throws IOException, InterruptedException {
+        List<Named> names = namesIn(call);
+        PageRequest request = PageRequest.of(call);
+        OptionalLong firstEnd = EventStream.firstId(call, "ending_from");
+        List<Definition> queries = hubCaller.ask((hub, _) -> names.stream()
+                .map(named -> QueryHandlers.definition(hub, named.name, named.id))
+                .toList());
+        var wanted = new ArrayList<Wanted>();
+        for (Definition query : queries) {
+            long length = query.windows().length();
+            var source = EventStream.Source.amongOthers(names.get(wanted.size()).name, mailboxFor(call), length);
+            wanted.add(
+                    new Wanted(query, firstEnd.stream().map(end -> end - length).findFirst(), source));
+        }
+        serve(call, request, wanted);
+    }
+
+    void report(Metrics metrics) {
+        metrics.gauge("skycube_streams", "Open streams of answers.", MAX_STREAMS - streams.availablePermits());
+        metrics.counter("skycube_slow_readers_total", "Streams cut off for falling behind.", slowReaders.sum());
+    }
+
+    private static List<Named> namesIn(Call call) {
+        String list = Objects.requireNonNullElse(call.parameter("queries"), "");
+        List<Named> names = Stream.of(list.split(",", -1)).map(Named::parse).toList();
+        if (names.stream()
+                        .map(Named::name)
+                        .filter(name -> !name.isEmpty())
+                        .distinct()
+                        .count()
+                < names.size()) {
+            throw new Problem(
+                    400, "queries: expected different names with commas between them, as in queries=errors,top");
+        }
+        return names;
+    }
+
+    private void serve(Call call, PageRequest request, List<Wanted> wanted) throws IOException, InterruptedException {
+        if (request.selection().isSorted()) {
+            // Once the stream has begun, it is too late to refuse.
+            wanted.forEach(one ->
+                    request.selection().requireFits(standing.cutOf(one.query).names()));
+        }
+        String after = call.parameter("after");
+        enter(wanted.size());
+        try {
+            wanted.stream()
+                    .gather(Gatherers.windowFixed(JOINING_AT_ONCE))
+                    .forEach(lot -> hubCaller.ask((hub, now) -> {
+                        lot.forEach(one -> follow(hub, one, after, now));
+                        return lot;
+                    }));
+            new EventStream(call, wanted.stream().map(Wanted::source).toList(), request, pages)
+                    .run(hubCaller::requireRunning);
+        } finally {
+            wanted.forEach(one -> one.source.mailbox().close());
+            followed.release(wanted.size());
+            streams.release();
+        }
+    }
+
+    private void follow(Hub hub, Wanted one, @Nullable String after, Now now) {
+        String name = one.source.query();
+        QueryHandlers.definition(hub, name, OptionalLong.of(one.query.id()));
+        Supplier<Boolean> follow = () -> standing.follow(hub, name, one.from, after, one.source.mailbox(), now);
+        // Only a revision from the client excuses an IllegalArgumentException.
+        if (!(after == null ? follow.get() : Problem.ifInvalid(follow))) {
+            throw QueryHandlers.unknown(name);
+        }
+    }
+
+    private Mailbox mailboxFor(Call call) {
+        return new Mailbox(Clock::elapsed, () -> {
+            slowReaders.increment();
+            Thread.startVirtualThread(call::disconnect);
+        });
+    }
+
+    private void enter(int queries) {
+        if (streams.tryAcquire()) {
+            if (followed.tryAcquire(queries)) {
+                return;
+            }
+            streams.release();
+        }
+        throw new Problem(429, "this hub has as many streams under way as it takes; ask again, or ask the other hub");
+    }
+}
