@@ -75,7 +75,7 @@ final class Playback {
         return coded.stream().mapToLong(frame -> frame.length).sum() / 1e3;
     }
 
-    private static long cpuNanos() {
+    static long cpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 }
