@@ -251,7 +251,7 @@ final class SharedPlan {
     }
 
     void onNews(WindowStore.News news) {
-        if (!sites.containsKey(news.site())) {
+        if (!siteSet.intersects(news.sites())) {
             return;
         }
         news.named().stream()

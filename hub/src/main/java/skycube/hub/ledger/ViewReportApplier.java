@@ -13,12 +13,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.ledger.SiteQuota.Usage;
 import skycube.hub.ledger.WindowStore.Arrival;
 import skycube.hub.ledger.WindowStore.News;
+import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Report;
@@ -35,6 +37,7 @@ final class ViewReportApplier {
 
     /** What all views' parts of one commit share. */
     record Shared(
+            SiteNumbers siteNumbers,
             WindowCache windowCache,
             WindowTotalsBudget budget,
             SiteQuota quota,
@@ -109,7 +112,7 @@ final class ViewReportApplier {
                 && report.statuses().stream()
                         .allMatch(status ->
                                 status.withheld() != null && status.withheld().pressed());
-        return new News(arrival.site(), view, changed, unfinished, grownFrom);
+        return new News(view, shared.siteNumbers.setOf(Stream.of(arrival.site())), changed, unfinished, grownFrom);
     }
 
     /** It has every window that the report names. */
@@ -190,6 +193,6 @@ final class ViewReportApplier {
     /** That one site has finished a window changes little while another is still pressed for room. */
     private News inLightOfPressure(News news) {
         boolean unfinished = news.unfinished() || (!news.named().isEmpty() && pressed.containsAll(news.named()));
-        return new News(news.site(), view, news.named(), unfinished, news.grownFrom());
+        return new News(view, news.sites(), news.named(), unfinished, news.grownFrom());
     }
 }

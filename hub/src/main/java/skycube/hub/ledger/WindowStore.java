@@ -3,12 +3,12 @@ package skycube.hub.ledger;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,6 +18,7 @@ import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.Fold;
@@ -59,11 +60,12 @@ public final class WindowStore {
             Frame frame) {}
 
     /**
-     * Which of a view's windows have changed for a site: those named, and all that start at {@code grownFrom} or later.
+     * Which of a view's windows have changed for some sites: those named, and all that start at {@code grownFrom} or later.
      *
+     * @param sites by their {@link #siteNumbers}
      * @param unfinished whether more of them is on its way
      */
-    public record News(String site, long view, Set<Span> named, boolean unfinished, long grownFrom) {}
+    public record News(long view, BitSet sites, Set<Span> named, boolean unfinished, long grownFrom) {}
 
     private final Store store;
     private final WorkerPool workerPool;
@@ -164,31 +166,17 @@ public final class WindowStore {
         return windowTotals != null && windowTotals.withholds();
     }
 
-    /** Empty if the site has said nothing of that window. */
-    public Optional<SiteContribution> contribution(Place place, WindowId id, @Nullable WindowTotals windowTotals) {
-        SiteTotals siteTotals = windowTotals == null ? null : windowTotals.siteTotals(place.site());
-        if (siteTotals != null && siteTotals.isComplete()) {
-            return Optional.of(new SiteContribution(place, siteTotals.sealedAt(), Now.LONG_AGO, false, siteTotals));
-        }
-        CoverageTracker marks = marksOf(id.view()).get(place.site());
-        if (marks == null || (siteTotals == null && windowCache.wasCleared(id))) {
-            return Optional.empty();
-        }
-        OptionalLong through = marks.through(id.window());
-        return through.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new SiteContribution(
-                        place,
-                        through.getAsLong(),
-                        marks.cutAt(id.window()),
-                        marks.isSlowed(id.window(), logs.heardSealOf(place.site())),
-                        siteTotals));
+    /** Looks up once what all sites share of that window. Any thread may use the result until the next commit or tidying. */
+    public WindowReader reader(WindowId id, @Nullable WindowTotals windowTotals) {
+        return new WindowReader(id.window(), windowTotals, marksOf(id.view()), windowCache.wasCleared(id), logs);
     }
 
-    /** Whether that chain will report the window, up to its seal, without being asked. */
+    public Optional<SiteContribution> contribution(Place place, WindowId id, @Nullable WindowTotals windowTotals) {
+        return reader(id, windowTotals).contribution(place);
+    }
+
     public boolean isFollowed(String site, Chain chain, WindowId id) {
-        CoverageTracker marks = marksOf(id.view()).get(site);
-        return marks != null && marks.isFollowed(chain, id.window()) && !windowCache.wasCleared(id);
+        return reader(id, null).isFollowed(site, chain);
     }
 
     /** The windows that have, or are bound to get, more groups than one may hold. */
@@ -247,7 +235,8 @@ public final class WindowStore {
         changes.commit();
         store.sync();
         windowCache.onChanged(windowTotals);
-        return Optional.of(new News(site, id.view(), Set.of(id.window()), false, Long.MAX_VALUE));
+        return Optional.of(
+                new News(id.view(), siteNumbers.setOf(Stream.of(site)), Set.of(id.window()), false, Long.MAX_VALUE));
     }
 
     /**
@@ -257,7 +246,8 @@ public final class WindowStore {
      */
     public List<News> commit(List<Arrival> arrivals, ToIntFunction<WindowId> copies) {
         AtomicWrite changes = newWrite();
-        var shared = new ViewReportApplier.Shared(windowCache, budget, quota, workerPool, heapBytes, changes);
+        var shared =
+                new ViewReportApplier.Shared(siteNumbers, windowCache, budget, quota, workerPool, heapBytes, changes);
         var byView = new LinkedHashMap<Long, ViewReportApplier>();
         for (Arrival arrival : arrivals) {
             for (Report report : arrival.frame().reports()) {
@@ -267,6 +257,7 @@ public final class WindowStore {
                                         view, coverageTracker.computeIfAbsent(view, _ -> new TreeMap<>()), shared))
                         .add(arrival, report);
             }
+            siteNumbers.of(arrival.site());
             logs.onArrival(arrival).forEach(changes);
         }
         List<ViewReportApplier> views = List.copyOf(byView.values());
