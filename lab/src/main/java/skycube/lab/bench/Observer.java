@@ -34,8 +34,11 @@ public final class Observer implements AutoCloseable {
                     Duration.ofMinutes(3),
                     () -> hub.role().isPresent());
         }
+        long began = System.nanoTime();
+        List<Standing> registered = Standing.register(clients.hubs(), workload.queries(clients));
+        System.out.printf("Registered %,d queries in %.1f s.%n", registered.size(), (System.nanoTime() - began) / 1e9);
         // An aged cluster would otherwise stream all the finals of its past.
-        followed = workload.followed(clients, Standing.register(clients.hubs(), workload.queries(clients))).stream()
+        followed = workload.followed(clients, registered).stream()
                 .map(query -> query.startingAt(System.currentTimeMillis()))
                 .toList();
         recorder = new Recorder(
@@ -43,8 +46,9 @@ public final class Observer implements AutoCloseable {
     }
 
     /** Returns once the traffic is over and all its windows are final, or the time for that has passed. */
-    public void awaitEnd(long startMillis, Findings findings) throws InterruptedException {
+    public void awaitEnd(long startMillis, Findings findings) throws IOException, InterruptedException {
         Span span = workload.span(startMillis);
+        new Churn(clients.hubs(), workload.queries(clients), workload.changesPerSecond()).run(span);
         Wait.until(span.end() + AFTERWARDS_MILLIS);
         new Finals(clients.hubs(), workload.settling().minusMillis(AFTERWARDS_MILLIS), findings)
                 .require(followed, span);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -57,6 +58,18 @@ public final class Workload {
 
     @Option(names = "--refresh", paramLabel = "SECONDS", description = "Give every query this refresh.")
     private int refreshSeconds;
+
+    @Option(
+            names = "--followed-refresh",
+            paramLabel = "SECONDS",
+            description = "Give the followed queries this refresh.")
+    private int followedRefreshSeconds;
+
+    @Option(
+            names = "--churn",
+            paramLabel = "N",
+            description = "Add or delete this many queries a second during the run.")
+    private int changesPerSecond;
 
     // With it, three queries took 131 kB of a site's link a minute instead of 300 (journal/scaling.md). It is off
     // because queries are exact by default. Turn it on to measure that saving.
@@ -159,10 +172,19 @@ public final class Workload {
     }
 
     public List<Query> queries(Clients clients) {
-        return Queries.mix(queries, traffic.profile(), clients.places()).stream()
-                .map(query -> refreshSeconds > 0 ? query.withRefresh(refreshSeconds) : query)
+        List<Query> mix = Queries.mix(queries, traffic.profile(), clients.places());
+        return IntStream.range(0, mix.size())
+                .mapToObj(place -> {
+                    int refresh =
+                            place < follow && followedRefreshSeconds > 0 ? followedRefreshSeconds : refreshSeconds;
+                    return refresh > 0 ? mix.get(place).withRefresh(refresh) : mix.get(place);
+                })
                 .map(query -> isBounded ? query.bounded() : query)
                 .toList();
+    }
+
+    int changesPerSecond() {
+        return changesPerSecond;
     }
 
     /** Those of the registered queries that are followed and audited. */
