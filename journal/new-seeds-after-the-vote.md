@@ -18,10 +18,13 @@ A scripted test showed a simpler way there, which no seed had found: one hub is 
 The cause of both is that a hub's consent was only on its own disk. Now a hub takes back a proposal that moves a site from whoever holds it: from a voter's signed `accepted`, and from the other hub's `HubState`.
 It gives no answer by `region` before it has that state, and has waited up to 3 s for the voters.
 
+That was not enough. Seed 201860 emptied a hub while the hubs were apart. It showed answers by region, learnt of the proposal later, and took the site out of them.
+So a hub takes proposals back only before its first such answer. And a proposal whose time has passed is decided only while the other hub says that it still knows of it. Otherwise it lapses, and the edit is proposed again.
+
 | option | verdict |
 | --- | --- |
 | Take back every proposal, not only those of regions | A hub would then ignore the sites that a forgotten override writes off, and could not end that vote even with all of them in reach |
-| Ask for consent again after the fence, as an override does | One hub alone could no longer end a vote, so losing the other would stop all finals |
+| Wait for a second consent after the fence, as an override does | One hub alone could no longer end a vote, so losing the other would stop all finals |
 | Answer by `region` only once every voter has replied | After both hubs have rebooted, one absent site would stop all such answers |
 
 ## The late answers
@@ -31,4 +34,4 @@ Seeds 201257 and 201693 show the documented wait: a hub on a doubtful disk has h
 ## What remains
 
 If the other hub and every voter that has accepted are out of reach, an emptied hub hears what it would hear had nothing been proposed, and there it owes an answer within 15 s.
-Only the last two options above close that, each at the cost of answers after a single fault. The hub's first claim of a window after the proposed time voids a proposal that no voter has accepted.
+It cannot both answer and allow for a proposal that it has no way to know.

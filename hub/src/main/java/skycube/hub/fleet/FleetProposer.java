@@ -173,10 +173,14 @@ final class FleetProposer {
         return fleet.succeeding(fleet, fleet.version() + 1);
     }
 
-    /** A claimed window keeps its version. Open answers allow for a region that is in doubt, but not for a site's times. */
+    /**
+     * A claimed window keeps its version. Open answers allow for a region that is in doubt, at each hub that remembers the proposal,
+     * but never for a site's times.
+     */
     private boolean isInTime(Fleet next, Now now) {
         long deadline = next.deadlineAfter(active.get());
+        boolean isAllowedFor = !next.changesTimesOf(active.get()) && consent.isKnownToOtherHub(next);
         return next.claims().latestEnd() <= deadline
-                && (!next.changesTimesOf(active.get()) || links.sites().latestTime(now) <= deadline);
+                && (isAllowedFor || links.sites().latestTime(now) <= deadline);
     }
 }

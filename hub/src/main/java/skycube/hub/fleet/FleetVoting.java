@@ -1,5 +1,6 @@
 package skycube.hub.fleet;
 
+import java.util.List;
 import java.util.Optional;
 import skycube.cube.Now;
 import skycube.hub.answers.Answers;
@@ -122,8 +123,11 @@ public final class FleetVoting {
 
     public void poll(Now now) {
         consent.followFleet();
+        peersState = peersState.filter(_ -> links.peer().isUp());
         Optional<HubState> peer = peersState.filter(state -> state.fleetDigest() == active.digest());
-        peer.ifPresent(state -> state.undecided().forEach(next -> recall(next, now)));
+        List<Fleet> undecided = peer.map(HubState::undecided).orElse(List.of());
+        undecided.forEach(next -> recall(next, now));
+        consent.setUndecidedAtPeer(undecided);
         check.poll(active, peer, now);
         changes.poll(now);
         if (active.hasSelf() && !active.get().isDraft()) {
@@ -154,9 +158,9 @@ public final class FleetVoting {
         }
     }
 
+    /** Once answers by region have been shown, it is too late to leave a site out of them. */
     private void recall(Fleet next, Now now) {
-        if (consent.recall(next)) {
-            check.onDiskInDoubt();
+        if (!check.knowsRegions() && consent.recall(next)) {
             answers.onDiskFoundOld(now);
         }
     }

@@ -33,6 +33,7 @@ final class HubConsent {
     private final Answers answers;
     private final OpenProposals open;
     private final CarriedClaims claims;
+    private List<Fleet> undecidedAtPeer = List.of();
     private Renewal renewal = Renewal.UNASKED;
     private @Nullable Session sentOn;
     private @Nullable Proposal received;
@@ -53,6 +54,16 @@ final class HubConsent {
     /** A hub has no say in its own removal. */
     boolean isNeededFor(Fleet next) {
         return active.get().otherHub(self).flatMap(next::hub).isPresent();
+    }
+
+    /** Whether the other hub says now that it allows for that version, or has no say. It may have lost its disk since its consent. */
+    boolean isKnownToOtherHub(Fleet next) {
+        return !isNeededFor(next) || undecidedAtPeer.stream().anyMatch(next::hasTermsOf);
+    }
+
+    /** Pass none while the other hub is out of reach. */
+    void setUndecidedAtPeer(List<Fleet> versions) {
+        undecidedAtPeer = versions;
     }
 
     /** Why this hub's last proposal was rejected. Each reason is given once. */

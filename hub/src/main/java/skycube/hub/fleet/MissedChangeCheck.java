@@ -100,15 +100,14 @@ final class MissedChangeCheck {
     /**
      * Call it when the catalogs that have arrived have been learnt, since they may add a site.
      *
-     * @param peer what the other hub has said last, if it goes by the same fleet
+     * @param peer what the other hub has said last, if it is in reach and goes by the same fleet
      */
     void poll(ActiveFleet active, Optional<HubState> peer, Now now) {
         if (isSure()) {
             return;
         }
         boolean hasHeardSites = hasHeardEverySite(active.get(), now);
-        boolean isVouchedForByPeer =
-                peer.filter(HubState::vouches).isPresent() && links.peer().isUp();
+        boolean isVouchedForByPeer = peer.filter(HubState::vouches).isPresent();
         if (isSecondHand && (isVouchedForByPeer || (areVotersUnfenced(active, now) && hasHeardSites))) {
             isSecondHand = false;
             store.write(List.of(new Store.Delete(KEY)));

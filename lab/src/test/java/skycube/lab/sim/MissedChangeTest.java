@@ -156,7 +156,7 @@ class MissedChangeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {EAST, WEST})
-    void eitherHubAloneHasItDecidedAlsoAfterARestart(int hub) {
+    void eitherHubAloneEndsThatVoteWithTheOldRegionAlsoAfterARestart(int hub) {
         TwoHubs single = moveOnlySiteWhileItIsAway();
         single.machine(EAST).kill();
         single.machine(WEST).kill();
@@ -167,7 +167,16 @@ class MissedChangeTest {
         single.join("s0", "east", "west");
         single.run(40);
 
-        assertIsFinalInNewRegion(single, hub);
+        Answer alone = single.answer(hub, "old", 60);
+        assertThat(alone.isFinal()).isTrue();
+        assertThat(alone.rows().page(0, 1).getFirst().values()).doesNotContain(new Row.Exact(0L));
+
+        single.machine(1 - hub).start();
+        single.run(40);
+
+        assertThat(single.answer(1 - hub, "old", 60).rows().page(0, 1))
+                .isEqualTo(alone.rows().page(0, 1));
+        assertThat(single.hub(hub).fleet().regionChanges()).isEqualTo(1);
     }
 
     @Test

@@ -269,23 +269,7 @@ class RegionChangesTest {
 
     @Test
     void hubsThatAreEmptiedDuringTheVoteLearnFromTheVotersWhatIsInDoubt() {
-        var isAccepting = new AtomicBoolean();
-        hubs.world().network().addTap((_, _, bytes, _) -> {
-            if (LostMotions.requestIn(bytes).orElse(null) instanceof VoteRequest.Accept
-                    && !isAccepting.getAndSet(true)) {
-                List.of("s0", "s1", "s2")
-                        .forEach(site -> List.of("east", "west")
-                                .forEach(hub -> hubs.world().network().cut(site, hub)));
-            }
-        });
-        restart(EAST, moved);
-        motions.lose(VoteRequest.Fence.class);
-        hubs.world().hubs().forEach(SimulatedHub::kill);
-        hubs.run(20);
-        hubs.join("east", "s0", "s1", "s2");
-        hubs.join("west", "s0", "s1", "s2");
-        hubs.world().hubs().forEach(hub -> hub.replaceDisk(new Disk()));
-        hubs.world().hubs().forEach(SimulatedHub::start);
+        emptyHubsOnceAcceptedBy("s0", "s1", "s2");
 
         long window = assertRegionStaysInDoubtAt(EAST);
         motions.loseNone();
@@ -305,15 +289,57 @@ class RegionChangesTest {
     }
 
     @Test
-    @KnownBug(value = "no node in reach knows of the proposal", failsWith = "to contain only")
-    void alsoIfTheOtherIsOutOfReach() {
+    void aProposalLapsesIfAnEmptiedHubHasShownAnswersWithoutKnowingOfIt() {
+        List.of("count", "labelled", "in-r1")
+                .forEach(name -> hubs.call(EAST, (hub, now) -> hub.delete(name, OptionalLong.empty(), now)));
         motions.lose(VoteRequest.Fence.class);
         restart(EAST, moved);
-        hubs.run(20);
         hubs.separate("west", "east");
         hubs.restartOn(WEST, new Disk());
+        hubs.run(30);
+        long askedAt = now();
 
-        assertRegionStaysInDoubtAt(WEST);
+        motions.loseNone();
+        hubs.run(10);
+        hubs.join("west", "east");
+        hubs.run(30);
+
+        assertThat(changes()).singleElement().matches(change -> change.from() > askedAt);
+    }
+
+    @Test
+    @KnownBug(value = "no node in reach knows of the proposal", failsWith = "to contain only")
+    void emptiedHubsAlsoAllowForWhatOnlyAnAbsentVoterHasAccepted() {
+        emptyHubsOnceAcceptedBy("s0");
+        hubs.separate("s0", "east", "west");
+
+        assertRegionStaysInDoubtAt(EAST);
+    }
+
+    /** No voter's reply to the second phase arrives, and no later ballot reaches a voter. */
+    private void emptyHubsOnceAcceptedBy(String... voters) {
+        var isAccepting = new AtomicBoolean();
+        hubs.world().network().addTap((_, _, bytes, _) -> {
+            if (LostMotions.requestIn(bytes).orElse(null) instanceof VoteRequest.Accept
+                    && !isAccepting.getAndSet(true)) {
+                for (String site : List.of("s0", "s1", "s2")) {
+                    if (List.of(voters).contains(site)) {
+                        List.of("east", "west")
+                                .forEach(hub -> hubs.world().network().cut(site, hub));
+                    } else {
+                        hubs.separate(site, "east", "west");
+                    }
+                }
+            }
+        });
+        restart(EAST, moved);
+        motions.lose(VoteRequest.Fence.class);
+        hubs.world().hubs().forEach(SimulatedHub::kill);
+        hubs.run(20);
+        hubs.join("east", "s0", "s1", "s2");
+        hubs.join("west", "s0", "s1", "s2");
+        hubs.world().hubs().forEach(hub -> hub.replaceDisk(new Disk()));
+        hubs.world().hubs().forEach(SimulatedHub::start);
     }
 
     /** Returns the start of the window in which that hub has named s1 as missing in every answer. */
