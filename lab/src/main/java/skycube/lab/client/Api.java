@@ -6,23 +6,44 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLConnection;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import skycube.app.security.Tls;
 
 /** One node's HTTP port, under one token. Any thread may use it. */
-public record Api(String name, URI address, String token) {
+public record Api(String name, URI address, String token, Transport transport) {
     public static final ObjectMapper JSON = new ObjectMapper();
 
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final HttpClient CLIENT = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(5))
-            .build();
+
+    /** The JDK's two clients, which trust the same authorities. Both keep their connections, so make few of these. */
+    public record Transport(HttpClient client, SSLSocketFactory sockets) {
+        static final Transport PLAIN =
+                new Transport(builder().build(), HttpsURLConnection.getDefaultSSLSocketFactory());
+
+        static Transport trusting(Path authorityCertificate) {
+            SSLContext tls = Tls.forClients(authorityCertificate);
+            return new Transport(builder().sslContext(tls).build(), tls.getSocketFactory());
+        }
+
+        private static HttpClient.Builder builder() {
+            return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(5));
+        }
+    }
+
+    public Api(String name, URI address, String token) {
+        this(name, address, token, Transport.PLAIN);
+    }
 
     public record Reply(int status, JsonNode body) {
         public boolean isOk() {
@@ -37,7 +58,7 @@ public record Api(String name, URI address, String token) {
     }
 
     public Reply send(HttpRequest.Builder request) throws IOException, InterruptedException {
-        HttpResponse<byte[]> response = CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        HttpResponse<byte[]> response = transport.client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
         return new Reply(response.statusCode(), JSON.readTree(response.body()));
     }
 
@@ -63,7 +84,7 @@ public record Api(String name, URI address, String token) {
     /** The same, for a body that is long or endless. */
     public InputStream open(String path) throws IOException, InterruptedException {
         HttpResponse<InputStream> response =
-                CLIENT.send(request(path).build(), HttpResponse.BodyHandlers.ofInputStream());
+                transport.client.send(request(path).build(), HttpResponse.BodyHandlers.ofInputStream());
         if (response.statusCode() != 200) {
             try (InputStream body = response.body()) {
                 throw new IOException("%s answered %s with %d: %s"
@@ -75,12 +96,21 @@ public record Api(String name, URI address, String token) {
 
     /** An endless body, given up once it falls silent: a machine that has lost its power does not close its connections. */
     public InputStream follow(String path, Duration longestSilence) throws IOException {
-        URLConnection connection = address.resolve(path).toURL().openConnection();
-        connection.setRequestProperty("Authorization", "Bearer " + token);
+        URLConnection connection = connect(path);
         connection.setRequestProperty("Accept", "text/event-stream");
         connection.setConnectTimeout((int) longestSilence.toMillis());
         connection.setReadTimeout((int) longestSilence.toMillis());
         return connection.getInputStream();
+    }
+
+    /** A request by the JDK's blocking client, which has not been sent yet. */
+    public HttpURLConnection connect(String path) throws IOException {
+        var connection = (HttpURLConnection) address.resolve(path).toURL().openConnection();
+        if (connection instanceof HttpsURLConnection secure) {
+            secure.setSSLSocketFactory(transport.sockets);
+        }
+        connection.setRequestProperty("Authorization", "Bearer " + token);
+        return connection;
     }
 
     /** What {@code /health} says the node is, or nothing while it cannot serve. */

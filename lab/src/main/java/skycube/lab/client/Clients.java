@@ -2,19 +2,16 @@ package skycube.lab.client;
 
 import java.nio.file.Path;
 import java.util.List;
-import skycube.app.Failure;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import skycube.app.security.Secrets;
 import skycube.app.topology.Topology;
 import skycube.cube.Place;
 import skycube.wire.Layout;
 
-/** The HTTP ports of a cluster, each under the token that it needs. The lab speaks plain HTTP only. */
+/** The HTTP ports of a cluster, each under the token that it needs. */
 public record Clients(Topology topology) {
-    public Clients {
-        if (topology.https()) {
-            throw new Failure("the lab's clients speak plain HTTP; set `https: false` in the topology");
-        }
-    }
+    private static final Map<Path, Api.Transport> BY_AUTHORITY = new ConcurrentHashMap<>();
 
     public static Clients of(Path topologyFile) {
         return new Clients(Topology.load(topologyFile));
@@ -56,6 +53,10 @@ public record Clients(Topology topology) {
     }
 
     private Api api(String node, Path token) {
-        return new Api(node, topology.url(topology.httpOf(node)), Secrets.read(token));
+        Api.Transport transport = topology.https()
+                ? BY_AUTHORITY.computeIfAbsent(
+                        new Secrets(topology.secrets()).authorityCertificate(), Api.Transport::trusting)
+                : Api.Transport.PLAIN;
+        return new Api(node, topology.url(topology.httpOf(node)), Secrets.read(token), transport);
     }
 }

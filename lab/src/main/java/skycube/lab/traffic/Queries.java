@@ -46,6 +46,20 @@ public final class Queries {
                 .toList();
     }
 
+    /** Queries that each have a filter of their own, on the most popular domains. */
+    public static List<Query> oneForEachCustomer(int count, Profile profile) {
+        var domains = new Domains(profile);
+        return IntStream.range(0, count)
+                .mapToObj(rank -> new Query(
+                        "own-" + rank,
+                        grouped(
+                                "status_class",
+                                "count(*) AS requests, sum(bytes) AS total",
+                                "domain = '" + domains.name(rank) + "'"),
+                        60))
+                .toList();
+    }
+
     private Query next(int index) {
         // Of twenty queries, ten are about customers, six about the network and four about everything.
         int turn = index % 20;

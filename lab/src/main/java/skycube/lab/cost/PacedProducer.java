@@ -1,0 +1,103 @@
+package skycube.lab.cost;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import skycube.lab.client.Api;
+
+/** A named producer that sends ten batches a second. One that has fallen behind sends up to half a second's records at once. */
+final class PacedProducer {
+    private static final long BATCH_MILLIS = 100;
+    private static final long MAX_BATCH_MILLIS = 500;
+    private static final int MAX_BATCH_RECORDS = 20_000;
+
+    /** What all producers of a phase have in common. The run ends at the first reply that is not a full receipt. */
+    record Shared(Phase phase, List<Api> nodes, RecordPool pool, int rate, LongAdder saved, Queue<Long> receiptNanos) {}
+
+    private final Shared shared;
+    private final String name;
+    private final int index;
+    private final long rate;
+    private final ByteBuffer body;
+    private Api node;
+    private long sequence;
+    private long nextRecord;
+
+    PacedProducer(Shared shared, int index) {
+        this.shared = shared;
+        this.index = index;
+        name = "cost-" + UUID.randomUUID();
+        rate = shared.rate / shared.phase.producers();
+        node = shared.nodes.get(index % shared.nodes.size());
+        body = ByteBuffer.allocate(recordsIn(longestBatchMillis()) * RecordPool.MAX_LINE_BYTES);
+        nextRecord = Integer.toUnsignedLong(name.hashCode());
+    }
+
+    void sendUntil(long endMillis) throws IOException, InterruptedException {
+        long from = System.currentTimeMillis() + BATCH_MILLIS * index / shared.phase.producers();
+        while (System.currentTimeMillis() < endMillis) {
+            Thread.sleep(Math.max(0, from + BATCH_MILLIS - System.currentTimeMillis()));
+            long due = (System.currentTimeMillis() - from) / BATCH_MILLIS * BATCH_MILLIS;
+            long millis = Math.min(Math.max(due, BATCH_MILLIS), longestBatchMillis());
+            send(from, millis);
+            from += millis;
+        }
+    }
+
+    private void send(long fromMillis, long millis) throws IOException {
+        int records = recordsIn(millis);
+        body.clear();
+        for (int record = 0; record < records; record++) {
+            shared.pool.writeLine(nextRecord++, fromMillis + millis * record / records, body);
+        }
+        long sentAt = System.nanoTime();
+        JsonNode receipt = post();
+        if (receipt.path("saved").asInt() != records) {
+            throw new IOException(node + " did not save all of " + records + " records: " + receipt);
+        }
+        shared.receiptNanos.add(System.nanoTime() - sentAt);
+        shared.saved.add(records);
+    }
+
+    /** The JDK's blocking client takes a fraction of the CPU of its newer one. */
+    private JsonNode post() throws IOException {
+        HttpURLConnection call = node.connect("/v1/records");
+        call.setRequestProperty("Content-Type", "application/x-ndjson");
+        call.setRequestProperty("Skycube-Producer", name);
+        call.setRequestProperty("Skycube-Sequence", Long.toString(++sequence));
+        call.setDoOutput(true);
+        call.setFixedLengthStreamingMode(body.position());
+        try (OutputStream out = call.getOutputStream()) {
+            out.write(body.array(), 0, body.position());
+        }
+        try (InputStream reply = call.getInputStream()) {
+            if (shared.phase.followsLeader()) {
+                moveTo(call.getHeaderField("Skycube-Leader"));
+            }
+            return Api.JSON.readTree(reply.readAllBytes());
+        }
+    }
+
+    private void moveTo(@Nullable String leader) {
+        node = shared.nodes.stream()
+                .filter(each -> each.name().equals(leader))
+                .findFirst()
+                .orElse(node);
+    }
+
+    private long longestBatchMillis() {
+        return Math.min(MAX_BATCH_MILLIS, 1_000L * MAX_BATCH_RECORDS / rate);
+    }
+
+    private int recordsIn(long millis) {
+        return (int) Math.max(1, rate * millis / 1_000);
+    }
+}

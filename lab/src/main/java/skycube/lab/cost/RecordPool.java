@@ -1,0 +1,85 @@
+package skycube.lab.cost;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import skycube.lab.client.Api;
+import skycube.lab.traffic.Profile;
+import skycube.lab.traffic.Request;
+import skycube.lab.traffic.Traffic;
+
+/**
+ * A million generated records, from which bodies are put together by copying. A long line has twelve more members, which a site
+ * ignores, and about 500 bytes in all. Safe for any thread.
+ */
+final class RecordPool {
+    static final int MAX_LINE_BYTES = 700;
+
+    private static final int RECORDS = 1 << 20;
+    private static final int ENDINGS = 20_011;
+    private static final byte[] OPENING = "{\"ts\":".getBytes(UTF_8);
+    private static final List<String> AGENTS = List.of(
+            "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Safari/537.36",
+            "Mozilla/5.0 (Macintosh; Intel Mac OS X 10_15_7) AppleWebKit/605.1.15 (KHTML, like Gecko) Version/18.5 Safari/605.1.15",
+            "Mozilla/5.0 (Linux; Android 14; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Mobile Safari/537.36",
+            "Mozilla/5.0 (X11; Linux x86_64; rv:140.0) Gecko/20100101 Firefox/140.0",
+            "AppleCoreMedia/1.0.0.22F76",
+            "curl/8.14.1");
+
+    private final Request[] requests = new Request[RECORDS];
+    private final byte[][] members = new byte[RECORDS][];
+    private final byte[][] endings = new byte[ENDINGS][];
+
+    RecordPool(boolean hasLongLines) {
+        var traffic = new Traffic(Profile.DEFAULT, "s0");
+        var random = new SplittableRandom(Profile.DEFAULT.seed());
+        long now = System.currentTimeMillis();
+        Arrays.setAll(requests, _ -> traffic.next(now));
+        Arrays.setAll(members, record -> membersOf(requests[record]).getBytes(UTF_8));
+        Arrays.setAll(endings, _ -> ((hasLongLines ? ignoredMembers(random) : "") + "}\n").getBytes(UTF_8));
+    }
+
+    /** The records repeat, so any number names one. */
+    Request request(long number) {
+        return requests[(int) (number % RECORDS)];
+    }
+
+    void writeLine(long number, long timeMillis, ByteBuffer out) {
+        out.put(OPENING);
+        out.position(NumberOutput.outputLong(timeMillis, out.array(), out.position()));
+        out.put(members[(int) (number % RECORDS)]).put(endings[(int) (number % ENDINGS)]);
+    }
+
+    private static String membersOf(Request request) {
+        return ",\"domain\":\"" + new String(request.domain(), UTF_8) + "\",\"path\":\""
+                + new String(request.path(), UTF_8) + "\",\"status\":" + request.status() + ",\"bytes\":"
+                + request.bytes() + ",\"latency_us\":" + request.latencyMicros();
+    }
+
+    private static String ignoredMembers(SplittableRandom random) {
+        ObjectNode line = Api.JSON
+                .createObjectNode()
+                .put(
+                        "client",
+                        random.ints(4, 0, 256).mapToObj(Integer::toString).collect(Collectors.joining(".")))
+                .put("method", random.nextInt(10) == 0 ? "POST" : "GET")
+                .put("scheme", "https")
+                .put("http_version", random.nextInt(4) == 0 ? "1.1" : "2.0")
+                .put("cache_status", random.nextInt(5) == 0 ? "MISS" : "HIT")
+                .put("country", random.nextBoolean() ? "DE" : "BR")
+                .put("asn", random.nextInt(1, 150_000));
+        line.putObject("tls").put("protocol", "TLSv1.3").put("resumed", random.nextInt(3) == 0);
+        line.put("upstream_ms", random.nextInt(1_500) / 10.0)
+                .put("referer", "https://www.example.org/" + "page/".repeat(random.nextInt(8)))
+                .put("request_id", "%016x%016x".formatted(random.nextLong(), random.nextLong()))
+                .put("user_agent", AGENTS.get(random.nextInt(AGENTS.size())));
+        String json = line.toString();
+        return "," + json.substring(1, json.length() - 1);
+    }
+}

@@ -1,0 +1,180 @@
+package skycube.lab.cost;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import skycube.app.Subcommand;
+import skycube.cube.Span;
+import skycube.lab.client.Api;
+import skycube.lab.client.Folders;
+import skycube.lab.client.Standing;
+import skycube.lab.client.Tasks;
+import skycube.lab.cluster.Blueprint;
+import skycube.lab.cluster.Cluster;
+import skycube.lab.cluster.Launcher;
+import skycube.lab.cluster.NodeProcess;
+import skycube.lab.shaper.Link;
+import skycube.lab.traffic.Profile;
+import skycube.lab.traffic.Queries;
+import skycube.lab.traffic.Query;
+
+@Command(name = "site-cost", description = "Lab: measure the CPU that a record costs the three nodes of one warm site.")
+public final class SiteCostCommand implements Subcommand, Callable<Integer> {
+    private static final String SITE = "s0";
+    /** A phase is measured only once its producers have connected and found their pace. */
+    private static final Duration SETTLING = Duration.ofSeconds(2);
+
+    @Option(names = "--project", paramLabel = "DIR", description = "Run the nodes of another checkout.")
+    private @Nullable Path project;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "A new folder for the logs.")
+    private @Nullable Path named;
+
+    @Option(names = "--rate", description = "Records a second. Default: ${DEFAULT-VALUE}.")
+    private int rate = 200_000;
+
+    @Option(names = "--queries", description = "Of the operators' mix. Default: ${DEFAULT-VALUE}.")
+    private int queries = 3;
+
+    @Option(names = "--customers", description = "More queries, each with a filter on a domain of its own.")
+    private int customers;
+
+    @Option(names = "--short-lines", description = "Lines of about 120 bytes, not 500.")
+    private boolean hasShortLines;
+
+    @Option(names = "--http", description = "Plain HTTP, not HTTPS.")
+    private boolean isPlain;
+
+    @Option(
+            names = "--warm-up",
+            description = "Seconds of all phases together that are not measured. Default: ${DEFAULT-VALUE}.")
+    private int warmUpSeconds = 120;
+
+    @Option(names = "--seconds", description = "For which each phase is measured. Default: ${DEFAULT-VALUE}.")
+    private int seconds = 60;
+
+    @Parameters(
+            paramLabel = "PHASE",
+            description = "A number of producers. Add ,leader if they are to follow the leader. Default: 4 40.")
+    private List<String> phaseNames = List.of("4", "40");
+
+    private final LongAdder saved = new LongAdder();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        List<Phase> phases = phaseNames.stream().map(Phase::parse).toList();
+        System.setProperty("http.maxConnections", "10000"); // Each producer keeps its connection.
+        Path out = Folders.fresh(named, "skycube-site-cost");
+        try (Cluster cluster = newCluster(out)) {
+            long startMillis = System.currentTimeMillis();
+            start(cluster);
+            var pool = new RecordPool(!hasShortLines);
+            for (Phase phase : phases) {
+                System.out.println("warm-up " + measure(cluster, pool, phase, warmUpSeconds / phases.size()));
+            }
+            for (Phase phase : phases) {
+                System.out.println("phase " + measure(cluster, pool, phase, seconds));
+            }
+            return checkCount(cluster, startMillis);
+        } finally {
+            Folders.delete(out.resolve("data"));
+        }
+    }
+
+    private Cluster newCluster(Path out) throws IOException {
+        Blueprint blueprint = Blueprint.local(1);
+        blueprint.root().put("https", !isPlain);
+        blueprint.write(out.resolve(Cluster.TOPOLOGY));
+        Launcher launcher = project == null ? Launcher.ofThisBuild() : Launcher.of(project);
+        return new Cluster(
+                out.resolve(Cluster.TOPOLOGY),
+                launcher.withHeaps(2_048, 4_096),
+                out.resolve("data"),
+                out.resolve("logs"));
+    }
+
+    private void start(Cluster cluster) throws IOException, InterruptedException {
+        long startMillis = System.currentTimeMillis();
+        cluster.startOn(_ -> true, _ -> new Link(20, Duration.ofMillis(40)));
+        cluster.awaitHealthy();
+        System.out.printf(
+                Locale.ROOT,
+                "started in %.1f s, with %.1f CPU-s at the site%n",
+                (System.currentTimeMillis() - startMillis) / 1e3,
+                cpuMillis(cluster) / 1e3);
+        List<Query> mix =
+                Queries.mix(queries, Profile.DEFAULT, cluster.clients().places());
+        Standing.register(
+                cluster.clients().hubs(),
+                Stream.concat(mix.stream(), Queries.oneForEachCustomer(customers, Profile.DEFAULT).stream())
+                        .toList());
+    }
+
+    private String measure(Cluster cluster, RecordPool pool, Phase phase, int forSeconds)
+            throws IOException, InterruptedException {
+        var shared = new PacedProducer.Shared(
+                phase, cluster.clients().ingestAt(SITE), pool, rate, saved, new ConcurrentLinkedQueue<>());
+        long endMillis =
+                System.currentTimeMillis() + SETTLING.plusSeconds(forSeconds).toMillis();
+        try (var tasks = new Tasks()) {
+            for (int index = 0; index < phase.producers(); index++) {
+                var producer = new PacedProducer(shared, index);
+                tasks.start(() -> producer.sendUntil(endMillis));
+            }
+            Thread.sleep(SETTLING);
+            long cpuBefore = cpuMillis(cluster);
+            long savedBefore = saved.sum();
+            Thread.sleep(Duration.ofSeconds(forSeconds));
+            long records = Math.max(1, saved.sum() - savedBefore);
+            long nanos = 1_000_000 * (cpuMillis(cluster) - cpuBefore) / records;
+            tasks.join();
+            return "%s: %d ns a record at %d records/s; %s"
+                    .formatted(
+                            phase.name(),
+                            nanos,
+                            records / Math.max(1, forSeconds),
+                            describeReceipts(shared.receiptNanos()));
+        }
+    }
+
+    private static String describeReceipts(Collection<Long> nanos) {
+        long[] millis = nanos.stream().mapToLong(NANOSECONDS::toMillis).sorted().toArray();
+        return "receipts p50 %d ms, p99 %d ms, max %d ms"
+                .formatted(millis[millis.length / 2], millis[(int) (millis.length * 0.99)], millis[millis.length - 1]);
+    }
+
+    private static long cpuMillis(Cluster cluster) {
+        return cluster.nodesOf(SITE).stream().mapToLong(NodeProcess::cpuMillis).sum();
+    }
+
+    /** Returns the exit code: 0 if the site counts exactly the records that have receipts. */
+    private int checkCount(Cluster cluster, long startMillis) throws IOException, InterruptedException {
+        Api leader = cluster.clients().node(cluster.leaderOf(SITE));
+        String query = Api.JSON
+                .createObjectNode()
+                .put("sql", "SELECT count(*) AS n FROM requests")
+                .put("from", Span.sliceOf(startMillis))
+                .put("to", Span.sliceOf(System.currentTimeMillis()) + 2 * Span.SLICE_MILLIS)
+                .toString();
+        JsonNode answer = leader.send(leader.request("/v1/sql").POST(HttpRequest.BodyPublishers.ofString(query)))
+                .body();
+        long counted = answer.path("rows").path(0).path("n").asLong();
+        System.out.println(saved.sum() + " records have receipts, and the site counts " + counted);
+        return counted == saved.sum() ? 0 : 1;
+    }
+}
