@@ -60,6 +60,10 @@ final class Engine implements Raft.User {
         return isDead.get() ? Optional.empty() : Optional.ofNullable(raft);
     }
 
+    Raft.Progress progress() {
+        return raft().map(Raft::progress).orElse(Raft.Progress.NONE);
+    }
+
     /** Starts or stops Ratis as needed. One thread calls this, {@link #stop} and {@link #install}. */
     void tend() throws IOException {
         Raft running = raft;

@@ -59,6 +59,10 @@ public record LogConfig(
         return folder.resolve("raft");
     }
 
+    Path checkpointFile() {
+        return folder.resolve("checkpoint");
+    }
+
     Member self() {
         return members.stream()
                 .filter(member -> member.name().equals(node))

@@ -1,0 +1,169 @@
+package skycube.site.log;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import skycube.site.SiteLog.Health;
+import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.Refusal;
+import skycube.site.SiteLog.Role;
+import skycube.site.SiteLog.Trouble;
+import skycube.site.log.raft.Raft;
+import skycube.site.log.state.Command;
+import skycube.site.log.state.Commands;
+import skycube.site.log.state.FleetNews;
+import skycube.site.log.state.Outcomes;
+import skycube.site.log.state.SiteSettings;
+import skycube.wire.Catalog;
+import skycube.wire.ControlMessages;
+import skycube.wire.LogHistory;
+import skycube.wire.SignedEntry;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
+
+/** Takes each kind of command to the leader's {@link Proposer}, past the checks that it must pass. Safe for any thread. */
+final class CommandRouter {
+    private final LogParts parts;
+    private final NodeCondition condition;
+    private final Admission admission;
+    private final EpochStarter epochs;
+    private final ReceiptPacer pacer;
+    private volatile CompletableFuture<?> noting = CompletableFuture.completedFuture(null);
+    private volatile CompletableFuture<?> remembering = CompletableFuture.completedFuture(null);
+
+    CommandRouter(LogParts parts, NodeCondition condition) {
+        this.parts = parts;
+        this.condition = condition;
+        admission = new Admission(parts.surroundings.maxWaitingBytes(), parts.deadlines);
+        epochs = new EpochStarter(parts.proposer);
+        pacer = new ReceiptPacer(
+                parts.config.listener()::backlogMillis,
+                () -> parts.surroundings.now().elapsed());
+    }
+
+    long waitingBytes() {
+        return admission.waitingBytes();
+    }
+
+    CompletableFuture<Outcome> submit(Supplier<Command> command) {
+        Health health = parts.recovery.health();
+        if (health.role() == Role.NOT_SERVING) {
+            return CompletableFuture.completedFuture(
+                    new Refusal(condition.isDiskFull() ? Trouble.DISK_FULL : Trouble.UNAVAILABLE, health.detail()));
+        }
+        return admit(Commands.encode(command.get()), this::route).thenApply(Outcomes::decode);
+    }
+
+    void remember(List<SignedEntry> entries) {
+        List<SignedEntry> news =
+                entries.stream().filter(entry -> !catalog().has(entry)).toList();
+        if (!news.isEmpty() && remembering.isDone()) {
+            remembering = route(Commands.encode(new Command.Remember(news)));
+        }
+    }
+
+    CompletableFuture<VoteReply> vote(VoteRequest request) {
+        // A vote passes neither admission nor the pacer, so a site votes while it is flooded, and from its disks'
+        // reserve.
+        return parts.leadingTerm().isEmpty()
+                ? CompletableFuture.failedFuture(new IOException("this node does not lead"))
+                : propose(Commands.encode(new Command.Vote(request))).thenApply(ControlMessages::decodeReply);
+    }
+
+    void forget(List<Long> digests) {
+        if (parts.leadingTerm().isPresent() && remembering.isDone()) {
+            remembering = propose(Commands.encode(new Command.Forget(digests)));
+        }
+    }
+
+    void note(FleetNews news) {
+        if (!fleetNews().with(news).equals(fleetNews()) && parts.leadingTerm().isPresent() && noting.isDone()) {
+            noting = propose(Commands.encode(new Command.NoteFleetNews(news)));
+        }
+    }
+
+    CompletableFuture<byte[]> configure(SiteSettings changes) {
+        return parts.engine
+                .raft()
+                .flatMap(parts.recovery::leader)
+                .map(leader -> leader.configure(changes))
+                .orElseGet(() -> proposeSettings(changes));
+    }
+
+    CompletableFuture<byte[]> proposeSettings(SiteSettings changes) {
+        return parts.proposer.propose(Commands.encode(new Command.Configure(changes)));
+    }
+
+    CompletableFuture<byte[]> proposeForwarded(byte[] command) {
+        return ForwardedCommands.refusal(parts.config.schema(), command)
+                .map(reason -> Admission.refuse(Trouble.UNAVAILABLE, reason))
+                .orElseGet(() -> admit(command, this::proposePaced));
+    }
+
+    /** Returns the term, if this node leads. */
+    OptionalLong beginEpochIfLeading() {
+        OptionalLong term = parts.engine.raft().map(Raft::leadingTerm).orElse(OptionalLong.empty());
+        if (term.isPresent() && term.getAsLong() != parts.replica.summary().epochTerm()) {
+            epochs.onLeading(term.getAsLong(), parts.siteNow().wall(), folders());
+        }
+        return term;
+    }
+
+    void releaseReceipts() {
+        if (pacer.poll()) {
+            parts.sealer.onReceiptsPaced(parts.siteNow());
+        }
+    }
+
+    private LogHistory.Folders folders() {
+        Stream<FolderOrigin> ofPeers = parts.peers.all().stream()
+                .flatMap(peer -> peer.lastStatus().stream())
+                .map(Status::folder);
+        return FolderOrigin.ofSite(
+                Stream.concat(Stream.of(parts.copies.origin()), ofPeers).toList());
+    }
+
+    private CompletableFuture<byte[]> admit(byte[] command, Function<byte[], CompletableFuture<byte[]>> route) {
+        return condition
+                .fullDisks()
+                .refusal()
+                .map(reason -> Admission.refuse(Trouble.DISK_FULL, reason))
+                .or(() -> schemaConflict().map(reason -> Admission.refuse(Trouble.UNAVAILABLE, reason)))
+                .orElseGet(() -> admission.admit(command, route));
+    }
+
+    /** Once the log holds a fleet, the records are known to fit it. */
+    private Optional<String> schemaConflict() {
+        return fleetNews().schemaConflict().filter(_ -> catalog().fleet().isEmpty());
+    }
+
+    private CompletableFuture<byte[]> route(byte[] command) {
+        return parts.engine
+                .raft()
+                .flatMap(parts.recovery::leader)
+                .map(leader -> leader.forward(command))
+                .orElseGet(() -> proposePaced(command));
+    }
+
+    private CompletableFuture<byte[]> proposePaced(byte[] command) {
+        return pacer.pace(propose(command));
+    }
+
+    private CompletableFuture<byte[]> propose(byte[] command) {
+        beginEpochIfLeading();
+        return parts.proposer.propose(command);
+    }
+
+    private Catalog catalog() {
+        return parts.replica.summary().catalog();
+    }
+
+    private FleetNews fleetNews() {
+        return parts.replica.summary().fleetNews();
+    }
+}

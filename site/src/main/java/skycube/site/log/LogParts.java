@@ -1,0 +1,119 @@
+package skycube.site.log;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import skycube.cube.Now;
+import skycube.site.ingest.Attempts;
+import skycube.site.log.raft.Hint;
+import skycube.site.log.raft.Incarnations;
+import skycube.site.log.raft.NodeTls;
+import skycube.site.log.raft.Raft;
+import skycube.site.log.raft.RollbackGuard;
+import skycube.site.log.state.SiteClock;
+import skycube.site.log.store.CheckpointFile;
+import skycube.site.log.store.SegmentFolder;
+import skycube.site.log.store.SegmentRepairer;
+import skycube.site.log.store.SegmentStore;
+
+/** The parts of a node's log that its jobs share, put together. Nothing runs until {@link ReplicatedLog} starts those jobs. */
+final class LogParts {
+    static final Duration TICK = Duration.ofMillis(100);
+
+    /** Callers hold memory until a proposal ends, so none may hang for ever, whatever Ratis does. */
+    private static final Duration PROPOSAL_LIFE = Duration.ofMinutes(2);
+
+    final LogConfig config;
+    final Surroundings surroundings;
+    final Arrivals arrivals = new Arrivals();
+    final Deadlines deadlines = new Deadlines();
+    final SiteClock clock = new SiteClock();
+    final Proposer proposer = new Proposer(this::proposeEntry);
+    final Peers peers;
+    final Attempts attempts;
+    final SegmentFolder segments;
+    final SegmentStore store;
+    final SegmentRepairer segmentRepairer;
+    final Sealer sealer;
+    final Replica replica;
+    final Hint hint;
+    final CopyDetector copies;
+    final RollbackGuard gate;
+    final Membership membership;
+    final Engine engine;
+    final Recovery recovery;
+
+    LogParts(LogConfig config, Surroundings surroundings, PeerCall.Handler calls, Consumer<Tunnel> tunnels) {
+        this.config = config;
+        this.surroundings = surroundings;
+        long fieldsDigest = FieldAgreement.digest(config.schema());
+        var tls = new NodeTls(config.keys(), config.trust());
+        peers = new Peers(config.others().stream()
+                .map(member -> new PeerNode(member, fieldsDigest, tls, clock, surroundings::now))
+                .toList());
+        attempts = new Attempts(
+                config.node(),
+                peers.all().stream().collect(Collectors.toMap(PeerNode::name, peer -> peer::hasAttemptFailed)),
+                () -> surroundings.now().elapsed());
+
+        segments = new SegmentFolder(config.folder().resolve("records"));
+        store = new SegmentStore(segments, config.schema());
+        segmentRepairer = new SegmentRepairer(store, segments, peers::sourcesOfRecords, peers::keptFrom);
+        sealer = new Sealer(config, proposer, TICK);
+        replica = new Replica(
+                config.schema(),
+                (producer, batch) -> sealer.onBatch(producer, batch, siteNow()),
+                config.listener()::discardFrom);
+
+        hint = new Hint(surroundings.hints(), config.folder());
+        copies = new CopyDetector(config.folder());
+        if (copies.isCopy()) {
+            segments.suspectAllAtNextLoad();
+        }
+        gate = new RollbackGuard(hint, () -> segments.suspectCount() == 0);
+        var incarnations = new Incarnations(config.node(), hint);
+        if (incarnations.recalled() == Incarnations.NONE) {
+            copies.onStartWithoutHint();
+        }
+        membership = new Membership(config.node(), incarnations, gate, peers.all(), surroundings::now);
+
+        engine = new Engine(
+                replica,
+                new CheckpointFile(config.checkpointFile(), store, segments),
+                surroundings,
+                user -> new Raft.Parts(
+                        config.self(),
+                        config.members(),
+                        config.raftFolder(),
+                        tls,
+                        gate,
+                        incarnations,
+                        PeerCall.service(calls, tunnels),
+                        PeerCall.FORWARD.method,
+                        user),
+                new TunnelPort(config.self(), tls, tunnels),
+                new SpareRoom(config.folder()),
+                config.onFatal());
+        recovery = new Recovery(config, engine, replica, gate, membership, segments, segmentRepairer, peers.all());
+    }
+
+    /** The term, while this node leads, has caught up and has begun its epoch. */
+    OptionalLong leadingTerm() {
+        OptionalLong term = recovery.caughtUp().map(Raft::leadingTerm).orElse(OptionalLong.empty());
+        return term.equals(OptionalLong.of(replica.summary().epochTerm())) ? term : OptionalLong.empty();
+    }
+
+    Now siteNow() {
+        Now now = surroundings.now();
+        return new Now(now.elapsed(), clock.millis(now));
+    }
+
+    private CompletableFuture<byte[]> proposeEntry(byte[] entry) {
+        return engine.raft()
+                .map(raft -> deadlines.limit(raft.propose(entry), PROPOSAL_LIFE))
+                .orElseGet(() -> CompletableFuture.failedFuture(new IOException("the log is not running")));
+    }
+}

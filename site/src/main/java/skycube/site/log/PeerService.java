@@ -1,0 +1,83 @@
+package skycube.site.log;
+
+import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Disk;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.site.RollUpSource;
+import skycube.site.log.raft.Raft;
+import skycube.site.log.state.SiteSettings;
+import skycube.site.log.store.SegmentRepairer;
+
+/** Answers the other nodes' {@link PeerCall}s. Safe for any thread. */
+record PeerService(LogParts parts, NodeCondition condition, CommandRouter commands, long fieldsDigest) {
+    CompletableFuture<byte[]> serve(PeerCall call, byte[] request) throws IOException {
+        var in = new ByteReader(request);
+        return switch (call) {
+            case STATUS ->
+                CompletableFuture.completedFuture(status(StatusRequest.read(in)).encode());
+            case FORWARD -> commands.proposeForwarded(request);
+            case CHECKPOINT ->
+                CompletableFuture.completedFuture(
+                        Disk.read(parts.config.checkpointFile(), in.varint(), SegmentRepairer.CHUNK_BYTES));
+            case SEGMENT ->
+                CompletableFuture.completedFuture(
+                        Disk.read(parts.segments.file(in.varint()), in.varint(), SegmentRepairer.CHUNK_BYTES));
+            case PANE ->
+                CompletableFuture.completedFuture(
+                        parts.config.panes().readPane(in.varint(), in.below(Integer.MAX_VALUE), in.varint()));
+            case ROLL_UP ->
+                CompletableFuture.completedFuture(parts.config
+                        .rollUp()
+                        .readRollUp(
+                                RollUpSource.Family.values()[in.below(RollUpSource.Family.values().length)],
+                                new Span(in.varint(), in.varint()),
+                                in.varint()));
+            case CONFIGURE -> commands.proposeSettings(SiteSettings.read(in));
+            case ATTEMPT ->
+                parts.attempts
+                        .hasFailedHere(in.fixed())
+                        .thenApply(failed -> new ByteWriter().flag(failed).toArray());
+            case READ_INDEX -> readIndexReport().thenApply(ReadIndex.Report::encode);
+        };
+    }
+
+    /** A node that has not joined may be on an old disk, and so may have forgotten a vote. */
+    CompletableFuture<ReadIndex.Report> readIndexReport() {
+        if (!(parts.engine.raft().orElse(null) instanceof Raft raft) || !parts.membership.hasJoined()) {
+            return CompletableFuture.failedFuture(new IOException("this node takes no part in the log"));
+        }
+        OptionalLong leading = raft.leadingTerm();
+        return CompletableFuture.completedFuture(new ReadIndex.Report(
+                leading.orElseGet(raft::term),
+                leading.isPresent(),
+                parts.replica.summary().position()));
+    }
+
+    private Status status(StatusRequest caller) throws IOException {
+        Raft raft = parts.engine.raft().orElseThrow(() -> new IOException("the log is not running"));
+        Standing standing = parts.membership.answer(caller, parts.replica.summary());
+        boolean leads = raft.leadingTerm().isPresent();
+        Now now = parts.surroundings.now();
+        return new Status(
+                fieldsDigest,
+                now.wall(),
+                parts.arrivals.unsettledMillis(now),
+                parts.config.rolledUpBefore().getAsLong(),
+                parts.config.retainedBefore().getAsLong(),
+                raft.mark(),
+                parts.replica.summary().applied(),
+                leads,
+                condition.isDiskFull(),
+                parts.copies.isCopy(),
+                parts.store.keptFrom(),
+                standing,
+                condition.refuses(),
+                condition.isDiskSlow(),
+                parts.copies.origin());
+    }
+}

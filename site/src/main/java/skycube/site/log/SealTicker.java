@@ -1,0 +1,96 @@
+package skycube.site.log;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import skycube.cube.Now;
+import skycube.site.log.PeerNode.Attention;
+import skycube.site.log.raft.Raft;
+import skycube.site.log.state.Holdings;
+import skycube.site.log.state.SealPolicy;
+
+/** Polls the other nodes, and tells the {@link Sealer} all that may hold a seal back. One thread calls it, once a tick. */
+final class SealTicker {
+    private final LogParts parts;
+    private final NodeCondition condition;
+    private final CommandRouter commands;
+    private final StallDetector commits = new StallDetector(Duration.ofSeconds(2), LogParts.TICK);
+
+    SealTicker(LogParts parts, NodeCondition condition, CommandRouter commands) {
+        this.parts = parts;
+        this.condition = condition;
+        this.commands = commands;
+    }
+
+    void tick() {
+        condition.checkRoom();
+        OptionalLong term = commands.beginEpochIfLeading();
+        Now now = parts.siteNow();
+        Replica.Summary own = parts.replica.summary();
+        long unsettledMillis =
+                Math.max(parts.arrivals.unsettledMillis(now), pollPeers(own, attention(term.isPresent(), now), now));
+        Raft.Progress progress = parts.engine.progress();
+        boolean isStuck = commits.poll(progress.committed(), progress.appended());
+        Sealer sealer = parts.sealer;
+        if (condition.refuses() || parts.peers.statuses().anyMatch(Status::refuses)) {
+            sealer.onNodeRefusing(now);
+        }
+        sealer.onApplied(own.applied().index(), progress.committed(), now);
+        sealer.poll(
+                term,
+                parts.replica.summary(),
+                parts.replica.leaseSummary(),
+                holdings(),
+                savingPeers(isStuck),
+                unsettledMillis,
+                now);
+        if (term.isPresent()
+                && condition.fullDisks().refusal().isPresent()
+                && !parts.peers.reachable().isEmpty()) {
+            sealer.expire(holdings(), now);
+        }
+    }
+
+    /** Returns the greatest age that a request at one of them may have. */
+    private long pollPeers(Replica.Summary own, Attention attention, Now now) {
+        StatusRequest request = parts.membership.introduce(own);
+        long unsettledMillis = 0;
+        for (PeerNode peer : parts.peers.all()) {
+            if (peer.poll(now, attention, request, own.history())) {
+                parts.engine
+                        .raft()
+                        .ifPresent(running -> Thread.startVirtualThread(() -> running.reconnect(peer.name())));
+            }
+            unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
+            if (peer.status().map(Status::refuses).orElse(true)) {
+                parts.sealer.onFollowerAway(peer.name(), now);
+            }
+        }
+        return unsettledMillis;
+    }
+
+    private Attention attention(boolean leads, Now now) {
+        if (parts.recovery.caughtUp().isEmpty()
+                || leads
+                        && SealPolicy.isSliceFallingDue(
+                                parts.replica.summary().settings().latenessMillis(), now)) {
+            return Attention.URGENT;
+        }
+        return leads ? Attention.CLOSE : Attention.LOOSE;
+    }
+
+    private Holdings holdings() {
+        return new Holdings(
+                parts.peers.heldByQuorum(parts.config.rolledUpBefore().getAsLong(), Status::rolledUpBefore),
+                parts.peers.heldByQuorum(parts.config.retainedBefore().getAsLong(), Status::retainedBefore));
+    }
+
+    /** To the seals, a full disk is a failed node, and a site that refuses records or commits them too slowly has no quorum. */
+    private int savingPeers(boolean areCommitsStuck) {
+        return areCommitsStuck || condition.fullDisks().refusal().isPresent()
+                ? 0
+                : (int) parts.peers
+                        .statuses()
+                        .filter(status -> !status.isDiskFull())
+                        .count();
+    }
+}
