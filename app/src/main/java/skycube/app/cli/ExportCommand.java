@@ -4,14 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Instant;
-import java.util.LongSummaryStatistics;
-import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,11 +21,21 @@ import picocli.CommandLine.Option;
 import skycube.app.Failure;
 import skycube.app.Subcommand;
 import skycube.app.http.Json;
-import skycube.app.topology.Times;
+import skycube.cube.Span;
 
-@Command(name = "export", description = "Print a query's final answers, or a site's saved records, as CSV or NDJSON.")
+@Command(
+        name = "export",
+        description =
+                "Print a query's final answers, or a site's saved records, as CSV or NDJSON, or write them as Parquet.")
 public final class ExportCommand implements Subcommand, Callable<Integer> {
-    private static final int PAGE_ROWS = 50_000;
+    private static final long RECORDS_FILE_MILLIS = 60_000;
+    private static final int WINDOWS_PER_FILE = 60;
+
+    enum Format {
+        CSV,
+        NDJSON,
+        PARQUET
+    }
 
     static final class Source {
         @Option(
@@ -70,34 +81,111 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
             description = "Likewise (default: now).")
     private long to;
 
-    @Option(names = "--format", paramLabel = "FORMAT", description = "csv or ndjson (default: ndjson).")
-    private RowPrinter.Format format = RowPrinter.Format.NDJSON;
+    @Option(names = "--format", paramLabel = "FORMAT", description = "csv, ndjson or parquet (default: ndjson).")
+    private Format format = Format.NDJSON;
+
+    @Option(
+            names = "--out",
+            paramLabel = "DIR",
+            description = "The folder for Parquet files. What it has already is not exported again.")
+    private @Nullable Path out;
+
+    private final AtomicLong rowCount = new AtomicLong();
+    private boolean isAllSealed = true;
 
     @Override
     public Integer call() {
-        var printer = new RowPrinter(format, terminal);
-        try (var _ = new ProgressTicker(terminal, () -> "Exported " + printer.count() + " rows")) {
-            boolean whole = source.query != null
-                    ? answers(source.query, printer)
-                    : records(requireNonNull(source.site), printer);
-            return whole ? 0 : Failure.NOT_FINAL;
+        if ((format == Format.PARQUET) != (out != null)) {
+            throw new Failure("--format parquet and --out go together; the other formats are printed");
+        }
+        if (from > to) {
+            throw new Failure(Failure.REFUSED, "from must not be after to");
+        }
+        try (var _ = new ProgressTicker(terminal, () -> "Exported " + rowCount + " rows")) {
+            return (out == null ? print() : writeParquet(out)) ? 0 : Failure.NOT_FINAL;
+        } catch (IOException | UncheckedIOException e) {
+            throw new Failure("cannot write to " + out + ": " + e);
+        }
+    }
+
+    private boolean print() {
+        var printer = new RowPrinter(RowPrinter.Format.valueOf(format.name()), terminal);
+        try {
+            if (source.query == null) {
+                Client.Reply reply = askForRecords(cluster.site(requireNonNull(source.site)), from, to);
+                readRecords(reply, counted(printer::print));
+                return true;
+            }
+            var finals = new FinalsExport(cluster.hubs(), source.query, terminal);
+            Span starts = finals.startsBetween(from, to);
+            for (long next = starts.start(); next < starts.end(); ) {
+                next = finals.export(new Span(next, starts.end()), counted(printer::print)) + finals.slideMillis();
+            }
+            return finals.finish();
         } finally {
             printer.flush();
         }
     }
 
-    private boolean records(String site, RowPrinter printer) {
-        Client.Reply reply = cluster.site(site).send("GET", "/v1/records?from=" + from + "&to=" + to, null);
-        String sealedBefore = reply.headers().apply("Skycube-Sealed-Before");
-        if (sealedBefore != null && Long.parseLong(sealedBefore) < to) {
-            terminal.remark("The site has sealed only up to %s, so it may yet book more records in the span."
-                    .formatted(Instant.ofEpochMilli(Long.parseLong(sealedBefore))));
+    private boolean writeParquet(Path folder) throws IOException {
+        if (source.query == null) {
+            Client site = cluster.site(requireNonNull(source.site));
+            try (var files = new ParquetFolder(folder, source.site)) {
+                files.fill(
+                        new Span(from, to),
+                        RECORDS_FILE_MILLIS,
+                        RECORDS_FILE_MILLIS,
+                        (span, sink) -> sealedRecords(site, span, counted(sink)));
+            }
+            return isAllSealed;
         }
+        var finals = new FinalsExport(cluster.hubs(), source.query, terminal);
+        try (var files = new ParquetFolder(folder, finals.nameAndId())) {
+            files.fill(
+                    finals.startsBetween(from, to),
+                    WINDOWS_PER_FILE * finals.slideMillis(),
+                    finals.slideMillis(),
+                    (span, sink) -> finals.export(span, counted(sink)));
+        }
+        return finals.finish();
+    }
+
+    /** A file must never lack a record that the site books later, so it ends where the site has sealed. */
+    private long sealedRecords(Client site, Span span, Consumer<JsonNode> sink) {
+        if (!isAllSealed) {
+            return span.start();
+        }
+        Client.Reply reply = askForRecords(site, span.start(), span.end());
+        long end = Math.clamp(sealedBefore(reply), span.start(), span.end());
+        readRecords(reply, record -> {
+            if (record.get("booked").asLong() < end) {
+                sink.accept(record);
+            }
+        });
+        return end;
+    }
+
+    private Client.Reply askForRecords(Client site, long start, long end) {
+        Client.Reply reply = site.send("GET", "/v1/records?from=" + start + "&to=" + end, null);
+        if (sealedBefore(reply) < end) {
+            isAllSealed = false;
+            terminal.remark("The site has sealed only up to %s, so it may yet book more records in the span."
+                    .formatted(Instant.ofEpochMilli(sealedBefore(reply))));
+        }
+        return reply;
+    }
+
+    private static long sealedBefore(Client.Reply reply) {
+        return reply.headers().apply("Skycube-Sealed-Before") instanceof String time
+                ? Long.parseLong(time)
+                : Long.MAX_VALUE;
+    }
+
+    private static void readRecords(Client.Reply reply, Consumer<JsonNode> sink) {
         try (var lines = new BufferedReader(new InputStreamReader(reply.body(), UTF_8))) {
             for (String line; (line = lines.readLine()) != null; ) {
-                printer.print(Json.MAPPER.readTree(line));
+                sink.accept(Json.MAPPER.readTree(line));
             }
-            return true;
         } catch (IOException e) {
             throw new Failure(
                     Failure.UNAVAILABLE,
@@ -105,80 +193,7 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
         }
     }
 
-    private boolean answers(String name, RowPrinter printer) {
-        Client hubs = cluster.hubs();
-        JsonNode query = hubs.get(Client.queryPath(name));
-        long length = Times.duration(query.get("window").asText());
-        long slide = Times.duration(query.get("slide").asText());
-        if (Math.ceilDiv(from, slide) * slide < query.get("from").asLong()) {
-            terminal.remark("The query has no windows before " + Terminal.time(query.get("from")) + ".");
-        }
-        boolean whole = true;
-        var gone = new LongSummaryStatistics();
-        for (long start = Math.max(query.get("from").asLong(), Math.ceilDiv(from, slide) * slide);
-                start + length <= to;
-                start += slide) {
-            String path = Client.pathIn(query, "/windows/" + start) + "&limit=" + PAGE_ROWS;
-            if (firstPage(hubs, path).orElse(null) instanceof Client.Reply reply) {
-                whole &= window(hubs, path, reply, printer);
-            } else {
-                gone.accept(start);
-            }
-        }
-        if (gone.getCount() > 0) {
-            throw new Failure(
-                    Failure.REFUSED,
-                    "left out %d windows that have expired or are lost. The first starts at %s, and the last at %s"
-                            .formatted(
-                                    gone.getCount(),
-                                    Instant.ofEpochMilli(gone.getMin()),
-                                    Instant.ofEpochMilli(gone.getMax())));
-        }
-        return whole;
-    }
-
-    /** Empty if the window is gone. */
-    private static Optional<Client.Reply> firstPage(Client hubs, String path) {
-        try {
-            return Optional.of(hubs.send("GET", path, null));
-        } catch (Client.Refusal refusal) {
-            if (refusal.status != 410) {
-                throw refusal;
-            }
-            return Optional.empty();
-        }
-    }
-
-    private boolean window(Client hubs, String path, Client.Reply reply, RowPrinter printer) {
-        JsonNode page = reply.json();
-        if (!page.get("final").asBoolean()) {
-            terminal.remark("Left out " + AnswerText.headline(page));
-            return false;
-        }
-        if (AnswerText.mayLackRecords(page)) {
-            terminal.remark("Records may be lacking from " + AnswerText.headline(page));
-        }
-        var window = Json.object()
-                .put("window_start", page.at("/window/start").asLong())
-                .put("window_end", page.at("/window/end").asLong());
-        while (true) {
-            page.get("rows").forEach(row -> printer.print(joined(window, row)));
-            if (!page.hasNonNull("cursor")) {
-                return true;
-            }
-            page = hubs.only(reply.node())
-                    .get(path + "&cursor=" + Client.encode(page.get("cursor").asText()));
-        }
-    }
-
-    private static ObjectNode joined(ObjectNode window, JsonNode row) {
-        ObjectNode joined = window.deepCopy().setAll((ObjectNode) row);
-        if (joined.size() < window.size() + row.size()) {
-            throw new Failure(
-                    Failure.REFUSED,
-                    "the export adds the columns window_start and window_end, and the query has one of that"
-                            + " name. Add the query again with another alias and a `since`, or read it with `query show --json`");
-        }
-        return joined;
+    private Consumer<JsonNode> counted(Consumer<JsonNode> sink) {
+        return sink.andThen(_ -> rowCount.incrementAndGet());
     }
 }

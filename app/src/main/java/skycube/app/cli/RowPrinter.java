@@ -1,7 +1,6 @@
 package skycube.app.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,7 +23,7 @@ final class RowPrinter {
 
     private final Format format;
     private final Terminal terminal;
-    private final AtomicLong count = new AtomicLong();
+    private long count;
 
     RowPrinter(Format format, Terminal terminal) {
         this.format = format;
@@ -32,17 +31,13 @@ final class RowPrinter {
     }
 
     void print(JsonNode row) {
-        if (format == Format.CSV && count.get() == 0) {
+        if (format == Format.CSV && count == 0) {
             line(row.propertyStream().map(cell -> text(cell.getKey())));
         }
         line(format == Format.CSV ? row.valueStream().map(RowPrinter::cell) : Stream.of(row.toString()));
-        if (count.incrementAndGet() % ROWS_PER_FLUSH == 0) {
+        if (++count % ROWS_PER_FLUSH == 0) {
             flush();
         }
-    }
-
-    long count() {
-        return count.get();
     }
 
     void flush() {

@@ -14,6 +14,7 @@ import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -122,6 +123,34 @@ abstract class CommandChecks {
                         .out())
                 .startsWith("window_start,window_end,domain,path,requests,total\n" + stage.settled)
                 .contains(",plain.example,\"" + Stage.CONTROLS.replace("\"", "\"\"") + "\",");
+    }
+
+    @Test
+    void aParquetExportThatIsResumedHasTheRowsOfAPrintedOneOnce(@TempDir Path folder) throws Exception {
+        String from = "--from=" + stage.settled;
+        String to = "--to=" + (stage.settled + Stage.WINDOW_MILLIS);
+        for (String source : List.of("--site=s0", "--query=" + Stage.QUERY)) {
+            Path out = Files.createTempDirectory(folder, "it's");
+            for (String end : List.of("--to=" + (stage.settled + 5_000), to, to)) {
+                assertThat(run("export", source, from, end, "--format=parquet", "--out=" + out)
+                                .exitCode())
+                        .isZero();
+            }
+
+            assertThat(rowsOfParquetIn(out))
+                    .isNotEmpty()
+                    .containsExactlyElementsOf(
+                            rowsOf(run("export", source, from, to).out()));
+        }
+        assertThat(run(
+                                "export",
+                                "--site=s0",
+                                "--from=now",
+                                "--to=" + (System.currentTimeMillis() + 300_000),
+                                "--format=parquet",
+                                "--out=" + folder)
+                        .exitCode())
+                .isEqualTo(Failure.NOT_FINAL);
     }
 
     @Test
@@ -383,5 +412,21 @@ abstract class CommandChecks {
 
     private Stage.Ran run(String... arguments) {
         return stage.run(arguments);
+    }
+
+    private static List<JsonNode> rowsOfParquetIn(Path folder) throws Exception {
+        try (var duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                var query = duckDb.prepareStatement("SELECT to_json(saved)::VARCHAR FROM read_parquet(?) AS saved")) {
+            query.setString(1, folder + "/*.parquet");
+            var lines = new StringBuilder();
+            for (var rows = query.executeQuery(); rows.next(); ) {
+                lines.append(rows.getString(1));
+            }
+            return rowsOf(lines.toString());
+        }
+    }
+
+    private static List<JsonNode> rowsOf(String lines) throws Exception {
+        return Api.JSON.readerFor(JsonNode.class).<JsonNode>readValues(lines).readAll();
     }
 }

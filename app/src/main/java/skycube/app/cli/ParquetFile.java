@@ -1,0 +1,110 @@
+package skycube.app.cli;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.ZstdOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import skycube.app.http.Json;
+import skycube.cube.Disk;
+
+/**
+ * Collects flat JSON objects that all have the same keys, and has DuckDB write them as Parquet. The rows wait in a compressed
+ * draft beside the file, so memory does not limit their number. A column gets the narrowest type that holds all its values.
+ */
+final class ParquetFile implements Closeable {
+    /** Each holds the values of those before it. DuckDB's own guess would turn text that looks like a date into one. */
+    private enum Type {
+        BOOLEAN("BOOLEAN"),
+        INTEGER("BIGINT"),
+        LARGE_INTEGER("DECIMAL(38,0)"),
+        FRACTION("DOUBLE"),
+        TEXT("VARCHAR");
+
+        private final String sql;
+
+        Type(String sql) {
+            this.sql = sql;
+        }
+
+        static Type of(JsonNode value) {
+            if (value.isIntegralNumber()) {
+                return value.canConvertToLong() ? INTEGER : LARGE_INTEGER;
+            }
+            return value.isNull() || value.isBoolean() ? BOOLEAN : value.isNumber() ? FRACTION : TEXT;
+        }
+    }
+
+    private final Path rowsDraft;
+    private final Path parquetDraft;
+    private final JsonGenerator rows;
+    private final Map<String, Type> types = new LinkedHashMap<>();
+
+    /** It overwrites the drafts that an interrupted export has left in that folder. */
+    ParquetFile(Path folder, String source) throws IOException {
+        rowsDraft = folder.toAbsolutePath().resolve("." + source + ".rows-draft");
+        parquetDraft = rowsDraft.resolveSibling("." + source + ".parquet-draft");
+        rows = Json.MAPPER
+                .createGenerator(new ZstdOutputStream(Files.newOutputStream(rowsDraft), 1))
+                .disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM)
+                .setRootValueSeparator(null);
+    }
+
+    void add(JsonNode row) {
+        row.forEachEntry((name, value) -> types.merge(name, Type.of(value), BinaryOperator.maxBy(Type::compareTo)));
+        try {
+            rows.writeTree(row);
+            rows.writeRaw('\n');
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The file appears whole or not at all. Without rows there is none, since nothing tells its columns. */
+    void publishAs(Path file) throws IOException {
+        rows.close();
+        if (!types.isEmpty()) {
+            convert();
+            Disk.sync(parquetDraft);
+            Files.move(parquetDraft, file, StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (rows) {
+            Files.deleteIfExists(rowsDraft);
+            Files.deleteIfExists(parquetDraft);
+        }
+    }
+
+    private void convert() throws IOException {
+        String columns = types.entrySet().stream()
+                .map(column -> literal(column.getKey()) + ": " + literal(column.getValue().sql))
+                .collect(Collectors.joining(", "));
+        String withoutWildcards = rowsDraft.toString().replaceAll("[*?\\[]", "[$0]");
+        try (var duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                var statement = duckDb.createStatement()) {
+            statement.execute("""
+                    SET autoinstall_known_extensions = false;
+                    COPY (FROM read_ndjson(%s, compression = 'zstd', hive_partitioning = false, columns = {%s}))
+                    TO %s (FORMAT parquet, COMPRESSION zstd)""".formatted(literal(withoutWildcards), columns, literal(parquetDraft.toString())));
+        } catch (SQLException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private static String literal(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+}

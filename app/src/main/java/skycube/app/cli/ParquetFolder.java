@@ -1,0 +1,86 @@
+package skycube.app.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import skycube.cube.Disk;
+import skycube.cube.Span;
+
+/**
+ * The Parquet files of one site's records or one query's finals, named {@code SOURCE.START-END.parquet}. A file holds all the rows of its
+ * span. An export skips the time that files cover already, so it can be repeated or resumed with any span, and no row is there twice.
+ */
+final class ParquetFolder implements Closeable {
+    interface Rows {
+        /**
+         * Hands over the rows from the start of the span on, as far as they can no longer change.
+         *
+         * @return the time up to which it has handed them over, which may be the span's start
+         */
+        long export(Span span, Consumer<JsonNode> sink);
+    }
+
+    private final Path folder;
+    private final String source;
+    private final FileChannel lock;
+    /** The end of each file's span, by its start. */
+    private final NavigableMap<Long, Long> covered = new TreeMap<>();
+
+    ParquetFolder(Path folder, String source) throws IOException {
+        this.folder = Files.createDirectories(folder);
+        this.source = Client.encode(source);
+        lock = FileChannel.open(
+                folder.resolve("." + this.source + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (lock.tryLock() == null) {
+            lock.close();
+            throw new IOException("another export of " + source + " is writing there");
+        }
+        var name = Pattern.compile(Pattern.quote(this.source) + "\\.(\\d{1,18})-(\\d{1,18})\\.parquet");
+        Disk.list(folder).stream()
+                .map(file -> name.matcher(file.toFile().getName()))
+                .filter(Matcher::matches)
+                .forEach(file -> covered.put(Long.valueOf(file.group(1)), Long.valueOf(file.group(2))));
+    }
+
+    /**
+     * Writes the files that the span lacks.
+     *
+     * @param fileMillis no file reaches across a multiple of this
+     * @param stepMillis how much is left out where there are no lasting rows to be had
+     */
+    void fill(Span span, long fileMillis, long stepMillis, Rows rows) throws IOException {
+        for (long start = firstLacking(span.start()); start < span.end(); ) {
+            long nextFile = Objects.requireNonNullElse(covered.higherKey(start), Long.MAX_VALUE);
+            long end = Math.min(Math.min(span.end(), nextFile), (start / fileMillis + 1) * fileMillis);
+            try (var file = new ParquetFile(folder, source)) {
+                long reached = rows.export(new Span(start, end), file::add);
+                file.publishAs(folder.resolve(source + "." + start + "-" + reached + ".parquet"));
+                start = firstLacking(Math.min(end, reached + stepMillis));
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+
+    private long firstLacking(long from) {
+        long time = from;
+        while (covered.floorEntry(time) instanceof Map.Entry<Long, Long> file && file.getValue() > time) {
+            time = file.getValue();
+        }
+        return time;
+    }
+}
