@@ -2,6 +2,7 @@ package skycube.cube;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -11,13 +12,24 @@ import java.util.List;
  * @param times each record's own time, before booking
  */
 public record Batch(int size, long[] times, List<Values> columns) {
-    public sealed interface Values {}
+    public sealed interface Values {
+        /** The column of a field that the records do not have. */
+        static Values nulls(Column.Type type, int size) {
+            if (type == Column.Type.TEXT) {
+                return new Texts(1, NullText.bytes(), new int[] {0, 1}, new int[size]);
+            }
+            long[] values = new long[size];
+            Arrays.fill(values, Column.NULL);
+            return new Integers(values);
+        }
+    }
 
+    /** Null is {@link Column#NULL}. */
     public record Integers(long[] values) implements Values {}
 
     /**
      * Text by dictionary: record {@code i} has entry {@code codes[i]}, and entry {@code e} is the valid UTF-8 in
-     * {@code bytes[offsets[e], offsets[e + 1])}. No two entries are equal.
+     * {@code bytes[offsets[e], offsets[e + 1])}, or {@link NullText}. No two entries are equal.
      */
     public record Texts(int entries, byte[] bytes, int[] offsets, int[] codes) implements Values {
         public String text(int record) {

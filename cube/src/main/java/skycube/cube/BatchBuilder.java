@@ -3,6 +3,7 @@ package skycube.cube;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Column.Field;
 
 /**
@@ -11,6 +12,7 @@ import skycube.cube.Column.Field;
  */
 public final class BatchBuilder {
     private static final int FIRST_CAPACITY = 64;
+    private static final byte[] NULL_TEXT = NullText.bytes();
 
     private final Schema schema;
     /** By field, then by record. For text, the entry in the field's dictionary. */
@@ -51,6 +53,24 @@ public final class BatchBuilder {
         return text(field, utf8, 0, utf8.length);
     }
 
+    public BatchBuilder setNull(Field field) {
+        if (!field.canBeNull()) {
+            throw new IllegalArgumentException(field.name() + " cannot be null");
+        }
+        values[field.index()][size] = Column.NULL;
+        return field.type() == Column.Type.TEXT ? text(field, NULL_TEXT, 0, NULL_TEXT.length) : this;
+    }
+
+    /** Takes a string, a number or null, where speed does not matter. */
+    public BatchBuilder value(Field field, @Nullable Object value) {
+        if (value == null) {
+            return setNull(field);
+        }
+        return field.type() == Column.Type.TEXT
+                ? text(field, (String) value)
+                : integer(field, ((Number) value).longValue());
+    }
+
     /** Ends the record whose fields were just given. */
     public BatchBuilder end(long time) {
         times[size++] = time;
@@ -61,16 +81,13 @@ public final class BatchBuilder {
         return this;
     }
 
-    /** Adds a whole record, where speed does not matter: a string or a number for each field, in the schema's order. */
-    public BatchBuilder add(long time, Object... record) {
+    /** Adds a whole record, where speed does not matter: a {@link #value} for each field, in the schema's order. */
+    public BatchBuilder add(long time, @Nullable Object... record) {
         if (record.length != values.length) {
             throw new IllegalArgumentException("expected " + values.length + " values, found " + record.length);
         }
         for (Field field : schema.fields()) {
-            switch (field.type()) {
-                case TEXT -> text(field, (String) record[field.index()]);
-                case INTEGER -> integer(field, ((Number) record[field.index()]).longValue());
-            }
+            value(field, record[field.index()]);
         }
         return end(time);
     }

@@ -22,7 +22,9 @@ import skycube.cube.PackedColumns.Packed;
  * checksum        CRC-32C of all before it, four bytes, high byte first
  * </pre>
  *
- * Decoding checks the checksum and every length and range. That entries are distinct and valid UTF-8 rests on the
+ * A batch may lack the optional fields at the schema's end, which were added after it was saved. They are then null.
+ *
+ * <p>Decoding checks the checksum and every length and range. That entries are distinct and valid UTF-8 rests on the
  * checksum alone.
  */
 public final class BatchCodec {
@@ -71,7 +73,13 @@ public final class BatchCodec {
         expect("magic", MAGIC, in.oneByte());
         expect("version", VERSION, in.oneByte());
         int size = in.below(MAX_RECORDS + 1);
-        expect("number of fields", schema.fields().size(), in.count());
+        int fields = in.count();
+        int required = schema.fields().stream()
+                .filter(field -> !field.isOptional())
+                .mapToInt(field -> field.index() + 1)
+                .max()
+                .orElse(0);
+        expect("number of fields", Math.clamp(fields, required, schema.fields().size()), fields);
         if (in.remaining() < Integer.BYTES) {
             throw new CorruptException("a batch of " + bytes.length + " bytes has no room for its checksum");
         }
@@ -79,6 +87,10 @@ public final class BatchCodec {
         long[] times = unpack(Packing.read(size, in, bytes), size, Long.MIN_VALUE, Long.MAX_VALUE);
         var columns = new ArrayList<Packed>();
         for (Column.Field field : schema.fields()) {
+            if (field.index() >= fields) {
+                columns.add(new Packed(0, () -> Batch.Values.nulls(field.type(), size)));
+                continue;
+            }
             boolean isText = field.type() == Column.Type.TEXT;
             expect("type of " + field.name(), isText ? TEXTS : INTEGERS, in.oneByte());
             columns.add(isText ? readTexts(size, in, bytes) : readIntegers(size, in, bytes));
@@ -106,7 +118,7 @@ public final class BatchCodec {
 
     private static Packed readIntegers(int size, ByteReader in, byte[] bytes) {
         Packing values = Packing.read(size, in, bytes);
-        return new Packed(0, () -> new Batch.Integers(unpack(values, size, 0, Column.MAX_INTEGER)));
+        return new Packed(0, () -> new Batch.Integers(unpack(values, size, Column.NULL, Column.MAX_INTEGER)));
     }
 
     private static Packed readTexts(int size, ByteReader in, byte[] bytes) {

@@ -33,11 +33,11 @@ public sealed interface Coarsening {
         }
     }
 
-    /** The quotient, rounded down. */
+    /** The quotient, rounded down, which leaves {@link Column#NULL} as it is. */
     record DivideBy(long divisor) implements Coarsening {
         @Override
         public long apply(long value) {
-            return value / divisor;
+            return Math.floorDiv(value, divisor);
         }
     }
 

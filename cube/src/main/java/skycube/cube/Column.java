@@ -5,6 +5,9 @@ public sealed interface Column {
     /** Every integer in a record lies in 0 to this, so that a sum can only grow. */
     long MAX_INTEGER = 1L << 40;
 
+    /** It stands for null in an integer column, in a {@link Batch}, a {@link Key} and a {@link Filter} alike. */
+    long NULL = -1;
+
     /** Every time lies in 0 to this many milliseconds since the epoch, which is in the year 10889. */
     long MAX_TIME = 1L << 48;
 
@@ -32,14 +35,37 @@ public sealed interface Column {
         return MAX_INTEGER;
     }
 
-    /** A field of the record, at {@code index} in a {@link Batch}. A measure is an integer with very many values. */
-    record Field(String name, Type type, int index, boolean isMeasure) implements Column {}
+    default boolean canBeNull() {
+        return false;
+    }
+
+    /**
+     * A field of the record, at {@code index} in a {@link Batch}.
+     *
+     * @param isMeasure whether it is an integer with very many values. Any measure may be given as null
+     * @param isOptional whether a record may lack it, which makes it null
+     */
+    record Field(String name, Type type, int index, boolean isMeasure, boolean isOptional) implements Column {
+        public Field(String name, Type type, int index, boolean isMeasure) {
+            this(name, type, index, isMeasure, false);
+        }
+
+        @Override
+        public boolean canBeNull() {
+            return isMeasure || isOptional;
+        }
+    }
 
     /** A coarser level of a dimension, computed from it. */
     record Level(String name, Field source, Coarsening rule) implements Column {
         @Override
         public Type type() {
             return source.type();
+        }
+
+        @Override
+        public boolean canBeNull() {
+            return source.canBeNull();
         }
 
         /** It holds the rule, so that totals made under one rule are never taken for another's. */

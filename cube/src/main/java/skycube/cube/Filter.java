@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A condition on one record. No column is ever null, so the logic has two values. */
+/**
+ * A condition on one record, in a logic of two values. Null fails every test of text, and lies only in a range that holds
+ * {@link Column#NULL}.
+ */
 public sealed interface Filter {
     Filter ALL = new And(List.of());
     Filter NONE = new Or(List.of());
@@ -26,6 +29,13 @@ public sealed interface Filter {
 
     /** A text column matches: {@code %} is any text and {@code _} any one code point. Nothing escapes them. */
     record Like(Column column, String pattern) implements Filter {}
+
+    static Filter isNotNull(Column column) {
+        if (!column.canBeNull()) {
+            return ALL;
+        }
+        return column.type() == Column.Type.TEXT ? new Like(column, "%") : new Between(column, 0, column.greatest());
+    }
 
     default boolean tests(Column wanted) {
         return switch (this) {

@@ -5,7 +5,9 @@ public enum Fold {
     COUNT(0),
     SUM(0),
     MIN(Long.MAX_VALUE),
-    MAX(-1);
+    MAX(-1),
+    /** Counts the nulls that a sum or a distribution has passed over. It merges as a count, and is nearly always 0. */
+    NULLS(0);
 
     /** As an upper bound, no limit. The word of a {@linkplain Sums large sum} stays at it, and means "this or more". */
     public static final long UNBOUNDED = Long.MAX_VALUE;
@@ -22,12 +24,12 @@ public enum Fold {
     }
 
     public boolean isAdditive() {
-        return this == COUNT || this == SUM;
+        return this == COUNT || this == SUM || this == NULLS;
     }
 
     public long merge(long a, long b) {
         return switch (this) {
-            case COUNT, SUM -> add(a, b);
+            case COUNT, SUM, NULLS -> add(a, b);
             case MIN -> Math.min(a, b);
             case MAX -> Math.max(a, b);
         };

@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a group's key: its columns, one after another, in bytes that sort as the columns do.
@@ -15,6 +16,8 @@ import java.util.List;
  * text     its UTF-8, with 00 written as 01 01 and 01 as 01 02, then 00
  * integer  the number of bytes that follow (0 to 8), then the value, high byte first
  * </pre>
+ *
+ * Null is {@link NullText} or {@link Column#NULL}, and sorts last.
  */
 public final class Key {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -103,6 +106,34 @@ public final class Key {
             at = skip(types.get(column), key, at);
         }
         return at;
+    }
+
+    public static boolean isNull(Column.Type type, byte[] key, int at) {
+        return type == Column.Type.INTEGER
+                ? integerAt(key, at) == Column.NULL
+                : key[at] != 0 && key[at + 1] == 0 && NullText.is(key, at, at + 1);
+    }
+
+    /** A String, a Long or null. */
+    public static @Nullable Object valueAt(Column.Type type, byte[] key, int at) {
+        if (isNull(type, key, at)) {
+            return null;
+        }
+        return type == Column.Type.TEXT ? textAt(key, at) : Long.valueOf(integerAt(key, at));
+    }
+
+    /**
+     * Makes one column's bytes sort the other way, with null still last. No value's bytes begin with those of another, so their
+     * complements do that.
+     */
+    public Key reverse(Column.Type type, int from) {
+        reserve(1);
+        boolean isNull = isNull(type, bytes, from);
+        for (int at = length++; at > from; at--) {
+            bytes[at] = (byte) ~bytes[at - 1];
+        }
+        bytes[from] = (byte) (isNull ? 1 : 0);
+        return this;
     }
 
     public static long integerAt(byte[] key, int at) {

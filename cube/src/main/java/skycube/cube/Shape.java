@@ -8,6 +8,11 @@ public record Shape(List<Column.Type> keys, List<Fold> folds, int distributions)
         return folds.size();
     }
 
+    /** The number of measures before those of {@link Fold#NULLS}, which come last. */
+    public static int widthBeforeNulls(List<Fold> folds) {
+        return folds.contains(Fold.NULLS) ? folds.indexOf(Fold.NULLS) : folds.size();
+    }
+
     /** The totals of no records. */
     public long[] identities() {
         return folds.stream().mapToLong(Fold::identity).toArray();

@@ -40,6 +40,10 @@ public sealed class Totals permits Cells {
         return folds.length;
     }
 
+    public final List<Fold> folds() {
+        return List.of(folds);
+    }
+
     public long memoryBytes() {
         return words.size() + objectBytes();
     }

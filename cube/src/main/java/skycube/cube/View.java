@@ -19,7 +19,7 @@ public record View(
         List<Measure> measures,
         List<Distribution> distributions,
         @Nullable FirstRecords first) {
-    /** A total over the group's records that pass the filter. Only a count has no column. */
+    /** A total over the group's records that pass the filter. Only a count has no column, and the others pass over nulls. */
     public record Measure(Fold fold, @Nullable Column column, Filter filter) {
         public static final Measure RECORDS = new Measure(Fold.COUNT, null, Filter.ALL);
 
@@ -46,6 +46,20 @@ public record View(
         this(filter, keys, measures, distributions, null);
     }
 
+    /**
+     * Appends a count of nulls for each sum, and then for each distribution, of a column that can have any. They follow from the
+     * rest, so they are no part of the view's {@link #id}, and totals that were stored without them have had no nulls.
+     */
+    public View withNullCounts() {
+        Stream<Measure> counts = Stream.concat(
+                        measures.stream()
+                                .filter(one -> one.fold == Fold.SUM)
+                                .map(sum -> new Measure(Fold.NULLS, sum.column, sum.filter)),
+                        distributions.stream().map(values -> new Measure(Fold.NULLS, values.column, values.filter)))
+                .filter(count -> count.column != null && count.column.canBeNull());
+        return new View(filter, keys, Stream.concat(measures.stream(), counts).toList(), distributions, first);
+    }
+
     public boolean listsRecords() {
         return first != null;
     }
@@ -53,7 +67,9 @@ public record View(
     /** Text that is equal for equal views only, in every version. */
     public String canonical() {
         return Stream.concat(
-                                measures.stream().map(Measure::canonical),
+                                measures.stream()
+                                        .filter(one -> one.fold != Fold.NULLS)
+                                        .map(Measure::canonical),
                                 distributions.stream().map(Distribution::canonical))
                         .collect(Collectors.joining(", ", "[", "]"))
                 + where(filter) + " BY " + keys.stream().map(Column::canonical).toList()

@@ -12,6 +12,7 @@ import skycube.app.http.SiteHeader;
 import skycube.cube.Batch;
 import skycube.cube.Booked;
 import skycube.cube.Column;
+import skycube.cube.NullText;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.Records;
@@ -93,10 +94,15 @@ final class ExportApi {
         for (Column.Field field : schema.fields()) {
             json.writeFieldName(field.name());
             switch (booked.batch().columns().get(field.index())) {
+                case Batch.Integers(long[] values) when values[record] == Column.NULL -> json.writeNull();
                 case Batch.Integers(long[] values) -> json.writeNumber(values[record]);
                 case Batch.Texts(int _, byte[] bytes, int[] offsets, int[] codes) -> {
                     int entry = codes[record];
-                    json.writeUTF8String(bytes, offsets[entry], offsets[entry + 1] - offsets[entry]);
+                    if (NullText.is(bytes, offsets[entry], offsets[entry + 1])) {
+                        json.writeNull();
+                    } else {
+                        json.writeUTF8String(bytes, offsets[entry], offsets[entry + 1] - offsets[entry]);
+                    }
                 }
             }
         }

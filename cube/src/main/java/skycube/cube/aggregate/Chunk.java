@@ -6,9 +6,11 @@ import java.util.function.UnaryOperator;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Cells;
+import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.KeyList;
 import skycube.cube.Partial;
+import skycube.cube.Shape;
 
 /**
  * One view's totals over some records, as bytes. The two parts are apart because a load reads only the first and a
@@ -17,7 +19,8 @@ import skycube.cube.Partial;
  * <pre>
  * totals  varint, the size when unpacked; then, packed by zstd if that is 256 or more, a table of the groups and one of
  *         each histogram. A table is a count of rows, each row's key with its length, then each column as
- *         {@link Cells#write} has its totals.
+ *         {@link Cells#write} has its totals. The groups' columns of {@link Fold#NULLS} come after all tables, and
+ *         are missing before folder format 8.
  * values  for each distribution a count of cells, then each cell's key and its {@link Runs}, both with their lengths
  * </pre>
  */
@@ -48,6 +51,8 @@ public record Chunk(byte[] totals, byte[] values) {
         var totals = new ByteWriter();
         write(partial.groups(), totals);
         partial.histograms().forEach(histogram -> write(histogram, totals));
+        Cells groups = partial.groups();
+        writeColumns(groups, Shape.widthBeforeNulls(groups.folds()), groups.width(), totals);
         return pack(totals.toArray());
     }
 
@@ -73,8 +78,12 @@ public record Chunk(byte[] totals, byte[] values) {
     public static void addTotals(byte[] totals, Partial into) {
         byte[] unpacked = unpack(totals);
         var in = new ByteReader(unpacked);
-        read(unpacked, in, into.groups());
+        Cells groups = into.groups();
+        int[] rows = read(unpacked, in, groups);
         into.histograms().forEach(histogram -> read(unpacked, in, histogram));
+        if (in.remaining() > 0) {
+            readColumns(in, rows, Shape.widthBeforeNulls(groups.folds()), groups.width(), groups);
+        }
     }
 
     static void readValues(byte[] values, CellReader reader) {
@@ -93,14 +102,19 @@ public record Chunk(byte[] totals, byte[] values) {
             key.clear().encoded(cells.keys(), row);
             out.varint(key.length()).raw(key.bytes(), 0, key.length());
         }
-        for (int measure = 0; measure < cells.width(); measure++) {
+        writeColumns(cells, 0, Shape.widthBeforeNulls(cells.folds()), out);
+    }
+
+    private static void writeColumns(Cells cells, int from, int to, ByteWriter out) {
+        for (int measure = from; measure < to; measure++) {
             for (int row = 0; row < cells.size(); row++) {
                 cells.write(row, measure, out);
             }
         }
     }
 
-    private static void read(byte[] bytes, ByteReader in, Cells into) {
+    /** Returns the rows that the table's keys have. */
+    private static int[] read(byte[] bytes, ByteReader in, Cells into) {
         int[] rows = new int[in.count()];
         var keys = new KeyList();
         for (int done = 0; done < rows.length; done += keys.size()) {
@@ -115,7 +129,12 @@ public record Chunk(byte[] totals, byte[] values) {
             }
         }
         into.catchUp();
-        for (int measure = 0; measure < into.width(); measure++) {
+        readColumns(in, rows, 0, Shape.widthBeforeNulls(into.folds()), into);
+        return rows;
+    }
+
+    private static void readColumns(ByteReader in, int[] rows, int from, int to, Cells into) {
+        for (int measure = from; measure < to; measure++) {
             for (int row : rows) {
                 into.merge(row, measure, in);
             }

@@ -14,11 +14,26 @@ import skycube.cube.View;
 final class CompiledView {
     /** What a measure or distribution reads. A count has no column, and most have no filter of their own. */
     private record Input(@Nullable IntegerColumn column, Conditions.@Nullable Condition condition) {
-        Selection select(Selection all, Selection scratch) {
-            if (condition == null) {
+        /** The records that pass the filter, and have a value or else lack one. */
+        Selection select(Selection all, boolean wantsNulls, Selection scratch) {
+            boolean hasNulls = column != null && column.hasNulls();
+            if (wantsNulls && !hasNulls) {
+                scratch.size = 0;
+                return scratch;
+            }
+            if (condition == null && !hasNulls) {
                 return all;
             }
-            condition.narrow(scratch.copyOf(all));
+            scratch.copyOf(all);
+            if (hasNulls) {
+                scratch.keepBetween(
+                        requireNonNull(column).values(),
+                        wantsNulls ? Column.NULL : 0,
+                        wantsNulls ? Column.NULL : Long.MAX_VALUE);
+            }
+            if (condition != null) {
+                condition.narrow(scratch);
+            }
             return scratch;
         }
     }
@@ -48,9 +63,10 @@ final class CompiledView {
         groups.catchUp();
         grouper.countInto(groups);
         for (int measure = 1; measure < measures.length; measure++) {
-            Selection counted = measures[measure].select(selection, scratch);
+            boolean countsNulls = shape.folds().get(measure) == Fold.NULLS;
+            Selection counted = measures[measure].select(selection, countsNulls, scratch);
             IntegerColumn column = measures[measure].column;
-            if (column == null) {
+            if (column == null || countsNulls) {
                 groups.countEach(measure, counted.records, counted.size, rows);
             } else {
                 groups.mergeEach(measure, counted.records, counted.size, rows, column.values());
@@ -60,7 +76,7 @@ final class CompiledView {
             Input input = distributions[distribution];
             tally.samples(distribution)
                     .add(
-                            input.select(selection, scratch),
+                            input.select(selection, false, scratch),
                             rows,
                             requireNonNull(input.column).values());
         }

@@ -86,8 +86,8 @@ final class Conditions {
 
     private static Condition between(IntegerColumn column, long low, long high) {
         // Just outside what a record can hold, the ends mean the same and their differences cannot overflow.
-        long from = Math.clamp(low, -1, Column.MAX_TIME + 1);
-        long to = Math.clamp(high, -1, Column.MAX_TIME + 1);
+        long from = Math.clamp(low, Column.NULL - 1, Column.MAX_TIME + 1);
+        long to = Math.clamp(high, Column.NULL - 1, Column.MAX_TIME + 1);
         return selection -> selection.keepBetween(column.values(), from, to);
     }
 

@@ -126,10 +126,7 @@ public final class Derivation {
             byte[] key = cells.keys().get(row);
             int at = 0;
             for (Field field : cellSchema.fields()) {
-                switch (field.type()) {
-                    case TEXT -> builder.text(field, Key.textAt(key, at));
-                    case INTEGER -> builder.integer(field, Key.integerAt(key, at));
-                }
+                builder.value(field, Key.valueAt(field.type(), key, at));
                 at = Key.skip(field.type(), key, at);
             }
             builder.end(0);
@@ -145,7 +142,7 @@ public final class Derivation {
     }
 
     private Field keyField(Column key) {
-        return new Field(key.name(), key.type(), source.keys().indexOf(key), false);
+        return new Field(key.name(), key.type(), source.keys().indexOf(key), false, key.canBeNull());
     }
 
     private Column translate(Column column) {
@@ -157,7 +154,7 @@ public final class Derivation {
     private Measure translate(Measure measure) {
         int index = source.keys().size() + source.measures().indexOf(unfiltered(measure));
         return new Measure(
-                measure.fold() == Fold.COUNT ? Fold.SUM : measure.fold(),
+                measure.fold().isAdditive() ? Fold.SUM : measure.fold(),
                 new Field("total", Column.Type.INTEGER, index, true),
                 translate(measure.filter()));
     }

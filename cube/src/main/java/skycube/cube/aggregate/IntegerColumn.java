@@ -19,6 +19,8 @@ final class IntegerColumn extends CodedColumn {
     private final LongArrayList valueOfEntry = new LongArrayList();
     private long[] computed = {};
     private long computedTurn;
+    private boolean hasNulls;
+    private long nullsTurn;
 
     IntegerColumn(Columns columns, Column column) {
         super(columns);
@@ -38,6 +40,20 @@ final class IntegerColumn extends CodedColumn {
             compute(batch);
         }
         return computed;
+    }
+
+    /** Whether the batch at hand has any. It is looked through once, for all views. */
+    boolean hasNulls() {
+        if (nullsTurn != columns.turn() && column.canBeNull()) {
+            nullsTurn = columns.turn();
+            long[] values = values();
+            long signs = 0;
+            for (int record = 0, size = columns.batch().size(); record < size; record++) {
+                signs |= values[record];
+            }
+            hasNulls = signs < 0;
+        }
+        return hasNulls;
     }
 
     private void compute(Batch batch) {
@@ -97,16 +113,20 @@ final class IntegerColumn extends CodedColumn {
         var largeEntries = new Long2IntOpenHashMap();
         for (int record = 0; record < batch.size(); record++) {
             long value = values[record];
-            int entry = value < SMALL ? smallEntries[(int) value] : largeEntries.getOrDefault(value, -1);
+            int entry = isSmall(value) ? smallEntries[(int) value] : largeEntries.getOrDefault(value, -1);
             codes[record] = entry >= 0 ? entry : newEntry(value, largeEntries);
         }
         entries = valueOfEntry.size();
     }
 
+    private static boolean isSmall(long value) {
+        return Long.compareUnsigned(value, SMALL) < 0;
+    }
+
     private int newEntry(long value, Long2IntOpenHashMap largeEntries) {
         int entry = valueOfEntry.size();
         valueOfEntry.add(value);
-        if (value < SMALL) {
+        if (isSmall(value)) {
             smallEntries[(int) value] = entry;
         } else {
             largeEntries.put(value, entry);

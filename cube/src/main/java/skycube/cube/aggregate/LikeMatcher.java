@@ -54,7 +54,7 @@ public final class LikeMatcher implements TextMatcher {
     }
 
     @Override
-    public boolean passes(byte[] text, int from, int to) {
+    public boolean matches(byte[] text, int from, int to) {
         int end = startOfLast(text, from, to);
         int at = end == NO_MATCH ? NO_MATCH : endOfFirst(text, from, end);
         for (int i = 0; i < inner.length && at != NO_MATCH; i++) {

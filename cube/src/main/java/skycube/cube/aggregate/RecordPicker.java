@@ -177,7 +177,6 @@ public final class RecordPicker {
         };
     }
 
-    /** A column's bytes sort as it does and never begin with those of another value, so their complements sort the other way. */
     private KeyPart partOf(Column named, boolean descending) {
         if (isConstant(named)) {
             // As a term of the order, any constant does.
@@ -188,8 +187,8 @@ public final class RecordPicker {
         return (sortKey, place) -> {
             int from = sortKey.length();
             column.appendRecordTo(sortKey, selection.records[place]);
-            for (int at = from; descending && at < sortKey.length(); at++) {
-                sortKey.bytes()[at] ^= (byte) 0xff;
+            if (descending) {
+                sortKey.reverse(named.type(), from);
             }
         };
     }

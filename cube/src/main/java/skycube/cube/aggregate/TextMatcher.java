@@ -6,12 +6,18 @@ import java.util.Arrays;
 import skycube.cube.Column;
 import skycube.cube.Filter;
 import skycube.cube.Keys;
+import skycube.cube.NullText;
 
 /** A filter on one text column, compiled to work on UTF-8 as it lies in a batch. */
 public sealed interface TextMatcher permits TextMatcher.Among, TextMatcher.Below, LikeMatcher {
     Column column();
 
-    boolean passes(byte[] text, int from, int to);
+    default boolean passes(byte[] text, int from, int to) {
+        return !NullText.is(text, from, to) && matches(text, from, to);
+    }
+
+    /** As {@link #passes}, for text that is not null. */
+    boolean matches(byte[] text, int from, int to);
 
     static TextMatcher of(Filter filter) {
         return switch (filter) {
@@ -29,14 +35,14 @@ public sealed interface TextMatcher permits TextMatcher.Among, TextMatcher.Below
 
     record Among(Column column, Keys values) implements TextMatcher {
         @Override
-        public boolean passes(byte[] text, int from, int to) {
+        public boolean matches(byte[] text, int from, int to) {
             return values.find(text, from, to - from) != Keys.ABSENT;
         }
     }
 
     record Below(Column column, byte[] limit, boolean orEqual) implements TextMatcher {
         @Override
-        public boolean passes(byte[] text, int from, int to) {
+        public boolean matches(byte[] text, int from, int to) {
             int order = Arrays.compareUnsigned(text, from, to, limit, 0, limit.length);
             return order < 0 || (orEqual && order == 0);
         }

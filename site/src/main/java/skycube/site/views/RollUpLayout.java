@@ -50,7 +50,7 @@ record RollUpLayout(Schema schema, Place place, List<Field> dimensions) {
                 .forEach(field -> Stream.of(Fold.SUM, Fold.MIN, Fold.MAX)
                         .forEach(fold -> measures.add(new Measure(fold, field, Filter.ALL))));
         List<Column> keys = dimensions.stream().map(this::keyFor).toList();
-        return BoundView.of(new View(Filter.ALL, keys, List.copyOf(measures), List.of()), place);
+        return BoundView.of(new View(Filter.ALL, keys, List.copyOf(measures), List.of()).withNullCounts(), place);
     }
 
     /** The view, and the rows that name its dimensions. */

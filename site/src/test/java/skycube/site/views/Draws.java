@@ -60,20 +60,26 @@ final class Draws {
     Batch batch(int size, LongSupplier times) {
         var builder = new BatchBuilder(Schema.CDN);
         for (int i = 0; i < size; i++) {
-            builder.add(times.getAsLong(), pick(DOMAINS), pick(PATHS), pick(STATUSES), measure(), measure());
+            builder.add(
+                    times.getAsLong(), pick(DOMAINS), pick(PATHS), pick(STATUSES), measureOrNull(), measureOrNull());
         }
         return builder.build();
     }
 
     View view() {
         return new View(
-                maybeFilter(),
-                some(3, () -> anyColumn("domain path status parent_domain section status_class"))
-                        .distinct()
-                        .toList(),
-                Stream.concat(Stream.of(Measure.RECORDS), some(3, this::total)).toList(),
-                some(2, () -> new View.Distribution(anyColumn("latency_us latency_us bytes status"), maybeFilter()))
-                        .toList());
+                        maybeFilter(),
+                        some(3, () -> anyColumn("domain path status parent_domain section status_class"))
+                                .distinct()
+                                .toList(),
+                        Stream.concat(Stream.of(Measure.RECORDS), some(3, this::total))
+                                .toList(),
+                        some(
+                                        2,
+                                        () -> new View.Distribution(
+                                                anyColumn("latency_us latency_us bytes status"), maybeFilter()))
+                                .toList())
+                .withNullCounts();
     }
 
     /** Around a value that is likely to occur: its bucket, part of that, or far more. */
@@ -88,6 +94,11 @@ final class Draws {
         return choices.get(random.nextInt(choices.size()));
     }
 
+    private Long measureOrNull() {
+        long value = measure();
+        return value % 16 == 3 ? null : Long.valueOf(value);
+    }
+
     private long measure() {
         return switch (random.nextInt(8)) {
             case 0 -> random.nextLong(50);
@@ -98,7 +109,7 @@ final class Draws {
     }
 
     private Measure total() {
-        Fold fold = pick(List.of(Fold.values()));
+        Fold fold = pick(List.of(Fold.COUNT, Fold.SUM, Fold.MIN, Fold.MAX));
         return new Measure(
                 fold, fold == Fold.COUNT ? null : anyColumn("bytes bytes latency_us status_class"), maybeFilter());
     }

@@ -147,7 +147,8 @@ final class Oracle {
     private static LongStream values(View.Distribution distribution, List<Saved> records) {
         return records.stream()
                 .filter(record -> passes(distribution.filter(), record))
-                .mapToLong(record -> (Long) record.get(distribution.column()));
+                .mapToLong(record -> (Long) record.get(distribution.column()))
+                .filter(value -> value != Column.NULL);
     }
 
     private static long total(View.Measure measure, List<Saved> records) {
@@ -155,8 +156,9 @@ final class Oracle {
                 .filter(record -> passes(measure.filter(), record))
                 .mapToLong(record -> measure.column() == null ? 1 : (Long) record.get(measure.column()));
         return switch (measure.fold()) {
-            case COUNT, SUM -> values.sum();
-            case MIN -> values.min().orElse(Long.MAX_VALUE);
+            case COUNT, SUM -> values.filter(value -> value != Column.NULL).sum();
+            case NULLS -> values.filter(value -> value == Column.NULL).count();
+            case MIN -> values.filter(value -> value != Column.NULL).min().orElse(Long.MAX_VALUE);
             case MAX -> values.max().orElse(-1);
         };
     }
