@@ -17,16 +17,23 @@ import skycube.wire.vote.Quorum;
  * @param overridden the voters for which this hub may vote
  * @param ignored the voters for which the other hub may
  * @param isSure whether this hub has missed no override. If it may have, it needs every voter that stays.
+ * @param isOverrideCostly whether an override would cost windows their finals. It is then made only if the voters that stay are no quorum.
  */
-record Electorate(List<String> voters, Set<String> overridden, Set<String> ignored, boolean isSure) {
-    /** For the hub that has proposed that version. */
-    static Electorate proposing(Fleet fleet, Fleet next, boolean isSure) {
-        return new Electorate(fleet.voters(), writtenOffBy(List.of(next), fleet), Set.of(), isSure);
+record Electorate(
+        List<String> voters, Set<String> overridden, Set<String> ignored, boolean isSure, boolean isOverrideCostly) {
+    /**
+     * For the hub that has proposed that version.
+     *
+     * @param diskLostAt when either hub last lost its disk. An override must assume that all earlier windows were claimed.
+     */
+    static Electorate proposing(Fleet fleet, Fleet next, boolean isSure, long diskLostAt) {
+        boolean isCostly = next.firstDifferenceFrom(fleet) < diskLostAt;
+        return new Electorate(fleet.voters(), writtenOffBy(List.of(next), fleet), Set.of(), isSure, isCostly);
     }
 
     /** For a hub that only ends a vote on one of those versions. */
     static Electorate finishing(Fleet fleet, List<Fleet> ofOtherHub, boolean isSure) {
-        return new Electorate(fleet.voters(), Set.of(), writtenOffBy(ofOtherHub, fleet), isSure);
+        return new Electorate(fleet.voters(), Set.of(), writtenOffBy(ofOtherHub, fleet), isSure, false);
     }
 
     /** Whether those voters decide without an override. */
@@ -39,10 +46,15 @@ record Electorate(List<String> voters, Set<String> overridden, Set<String> ignor
     boolean decides(Collection<String> sites) {
         long staying = sites.stream().filter(site -> !overridden.contains(site)).count();
         return isQuorum(sites)
-                || (!overridden.isEmpty()
+                || (mayOverride()
                         && hasAllNeeded(sites)
                         && staying + overridden.size() >= Quorum.of(voters.size())
                         && (staying > 0 || overridden.size() == voters.size()));
+    }
+
+    private boolean mayOverride() {
+        return !overridden.isEmpty()
+                && !(isOverrideCostly && voters.size() - overridden.size() >= Quorum.of(voters.size()));
     }
 
     private boolean hasAllNeeded(Collection<String> sites) {

@@ -75,7 +75,7 @@ final class FleetProposer {
 
     /** Whether enough voters are in reach for this hub to have that version decided. */
     boolean canDecide(Fleet next, Now now) {
-        return isInReach(Electorate.proposing(active.get(), next, check.isSure()), now);
+        return isInReach(proposing(next), now);
     }
 
     void onVote(String site, VoteReply.Vote vote, Now now) {
@@ -157,8 +157,16 @@ final class FleetProposer {
 
     private Electorate electorate() {
         return open.state() == State.AGREED
-                ? Electorate.proposing(active.get(), open.newest(), check.isSure())
+                ? proposing(open.newest())
                 : Electorate.finishing(active.get(), open.agreed(), check.isSure());
+    }
+
+    private Electorate proposing(Fleet next) {
+        return Electorate.proposing(
+                active.get(),
+                next,
+                check.isSure(),
+                links.membership().diskLosses().atEitherHub());
     }
 
     /** A version that changes nothing need carry no claims, since it has the same voters, and those keep theirs. */

@@ -25,8 +25,8 @@ class ElectorateTest {
                         .collect(Collectors.toSet()))
                 .toList();
         for (Set<String> writtenOff : subsets) {
-            var proposer = new Electorate(voters, writtenOff, Set.of(), true);
-            var other = new Electorate(voters, Set.of(), writtenOff, true);
+            var proposer = new Electorate(voters, writtenOff, Set.of(), true, false);
+            var other = new Electorate(voters, Set.of(), writtenOff, true, false);
             subsets.stream()
                     .filter(proposer::decides)
                     .forEach(ours -> assertThat(subsets)
@@ -37,7 +37,7 @@ class ElectorateTest {
 
     @Test
     void anOverrideNeedsAVoterThatStays() {
-        var electorate = new Electorate(THREE, Set.of("s1", "s2"), Set.of(), true);
+        var electorate = new Electorate(THREE, Set.of("s1", "s2"), Set.of(), true, false);
 
         assertThat(electorate.decides(Set.of())).isFalse();
         assertThat(electorate.decides(Set.of("s0"))).isTrue();
@@ -45,7 +45,7 @@ class ElectorateTest {
 
     @Test
     void aHubThatMayHaveMissedAnOverrideNeedsEveryVoterThatStays() {
-        var electorate = new Electorate(THREE, Set.of("s2"), Set.of(), false);
+        var electorate = new Electorate(THREE, Set.of("s2"), Set.of(), false, false);
 
         assertThat(electorate.decides(Set.of("s1", "s2"))).isFalse();
         assertThat(electorate.decides(Set.of("s0", "s1"))).isTrue();

@@ -65,6 +65,25 @@ class FleetVotesTest {
     }
 
     @Test
+    void afterALostDiskAWriteOffWaitsForAnAbsentVoterRatherThanCostFinals() {
+        TwoHubs hubs = cluster(3);
+        hubs.stopSite(1);
+        hubs.runUntil(70);
+        hubs.restartOn(WEST, new Disk());
+        hubs.run(20);
+        hubs.separate("s2", "east", "west");
+        hubs.run(20);
+
+        writeOff(hubs, "s1");
+        hubs.join("s2", "east", "west");
+        hubs.run(20);
+        assertThat(writeOff(hubs, "s1")).isInstanceOf(ChangeOutcome.Made.class);
+        hubs.run(20);
+
+        assertIsFinalWithout(hubs.answer(WEST, "all", 50), "s1");
+    }
+
+    @Test
     void aWriteOffThatChangedNothingDoesNotTakeEffectWithALaterOne() {
         TwoHubs hubs = cluster(3);
         hubs.machine(WEST).kill();
