@@ -26,6 +26,9 @@ public final class FreshnessBudget {
     /** A window that has news is evaluated at least this often, however costly it is and however many frames wait. */
     public static final long EVALUATION_GAP_MILLIS = 2_500;
 
+    /** An evaluation waits at most this long for the other sites' reports. That runs during the gap, not after it. */
+    public static final long STRAGGLER_MILLIS = 1_000;
+
     /** How long an answer may wait for replies that would narrow its bounds. */
     public static final long HOLD_MILLIS = 2_000;
 

@@ -1,20 +1,25 @@
 package skycube.hub.answers;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import skycube.cube.Now;
+import skycube.hub.answers.EvaluationSchedule.Urgency;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.LinkState;
-import skycube.hub.links.SiteReceiver;
 
-/** Keeps every pending answer moving. Only what has changed and is needed gets evaluated. */
+/** Keeps every pending answer moving. It visits a plan only when the {@link Agenda} says so, and each visit arranges the next. */
 final class AnswerScheduler {
-    private static final long SWEEP_MILLIS = 40;
+    /** What happens within this time is dealt with in one round. */
+    private static final long ROUND_MILLIS = 40;
 
-    /** Of one plan at one site, each a microsecond or two. Thousands of plans are chased less often than each sweep. */
-    private static final long CHASES_PER_MILLISECOND = 150;
+    /** The windows that one round looks at only because they wait. Each takes a few microseconds. */
+    private static final long POLLED_WINDOWS = 1_000;
+
+    /** A plan to which nothing happens is still visited this often, to forget followers that have gone and answers that are old. */
+    private static final long IDLE_MILLIS = 10_000;
+
+    /** The plans' appointments are made anew once the cluster's time has moved this far against elapsed time. */
+    private static final long DRIFT_MILLIS = 250;
 
     private final SharedPlans sharedPlans;
     private final WindowStore windowStore;
@@ -27,11 +32,15 @@ final class AnswerScheduler {
     private final RefinementScheduler refinementScheduler;
     private final EvaluationBudget budget;
     private final Evaluator evaluator;
-    private final Map<String, List<Object>> siteStates = new HashMap<>();
+    private final SiteChanges siteChanges;
+    private final Agenda<SharedPlan> agenda;
 
-    private long sweptAt = Now.LONG_AGO;
+    private long roundAt = Now.LONG_AGO;
 
-    private long chasedAt = Now.LONG_AGO;
+    /** These two are as all plans were last visited. */
+    private long clockOffset;
+
+    private boolean wasPeerUp;
 
     AnswerScheduler(
             SharedPlans sharedPlans,
@@ -56,71 +65,119 @@ final class AnswerScheduler {
         this.refinementScheduler = refinementScheduler;
         this.budget = budget;
         this.evaluator = evaluator;
+        siteChanges = new SiteChanges(links.sites(), windowStore.siteNumbers());
+        agenda = sharedPlans.agenda();
     }
 
     void poll(Now now) {
-        if (now.since(sweptAt) >= SWEEP_MILLIS) {
-            sweptAt = now.elapsed();
-            sweep(now);
+        if (now.since(roundAt) < ROUND_MILLIS) {
+            return;
         }
-    }
-
-    private void sweep(Now now) {
-        long time = clock.time();
-        for (SiteReceiver receiver : links.sites().active()) {
-            List<Object> state = List.of(
-                    receiver.chain(),
-                    receiver.isReachable(now),
-                    receiver.leads(),
-                    receiver.recency().hasFreshNews(),
-                    receiver.progress().silentProducers() > 0);
-            if (!state.equals(siteStates.put(receiver.site().name(), state))) {
-                sharedPlans
-                        .all()
-                        .forEach(sharedPlan ->
-                                sharedPlan.onChangeOf(receiver.site().name()));
-            }
-        }
+        roundAt = now.elapsed();
         links.sites().time().noteSeals(now);
+        publisher.readTime(now);
+        noticeGeneralChanges(now);
+        List<SharedPlan> plans = agenda
+                .take(POLLED_WINDOWS, plan -> 1 + plan.pendingAnswers().size(), now)
+                .stream()
+                .filter(plan -> !plan.queries().isEmpty())
+                .toList();
         long confirmedTime = links.sites().time().confirmed(now);
-        for (Query query : sharedPlans.queries()) {
-            query.onFinalsExpired(links.sites().time().expiredBy());
-            query.openWindows(time, confirmedTime, expiry.keptFrom(query));
-            if (clock.wasInDoubt()) {
-                query.extendReplays(time);
-            }
-            query.serveFollowers(now);
-        }
+        plans.forEach(plan -> plan.queries().forEach(query -> visit(query, confirmedTime, now)));
         clock.reviewDoubt(now);
-        if (expiry.giveUpLost()) {
+        if (expiry.giveUpLost(plans)) {
             recovery.onFinalsMissing();
         }
         gate.review(sharedPlans.pendingAnswers(), now);
-        var due = new ArrayList<PendingAnswer>();
-        publisher.readTime(now);
-        for (SharedPlan sharedPlan : sharedPlans.all()) {
-            for (PendingAnswer pending : List.copyOf(sharedPlan.pendingAnswers().values())) {
-                if (pending.answer().isKeptBack() && gate.objectionTo(pending).isEmpty()) {
-                    pending.onObjectionEnded(now);
-                }
-                pending.poll(now);
-                publisher.resumeIfDeferred(pending);
-                if (pending.isOpen()
-                        && pending.schedule().isDue(pending.answer().isHeld(), now)
-                        && isNeeded(pending, now)
-                        && !restsOnPeer(pending)) {
-                    due.add(pending);
-                }
-            }
+        plans.forEach(plan -> visit(plan, now));
+        if (budget.isTrimDue(now)) {
+            budget.trim(sharedPlans.all(), windowStore, now);
+            links.sites().active().forEach(receiver -> receiver.orders().forgetIfOver(budget.orderBytes()));
         }
-        if (now.since(chasedAt)
-                >= (long) sharedPlans.all().size() * links.sites().active().size() / CHASES_PER_MILLISECOND) {
-            chasedAt = now.elapsed();
-            sharedPlans.all().forEach(sharedPlan -> refinementScheduler.chase(sharedPlan, time, now));
+        evaluator.evaluate(now);
+    }
+
+    /** Wakes the plans for what concerns them all. These events are rare. */
+    private void noticeGeneralChanges(Now now) {
+        BitSet changed = siteChanges.take(now);
+        if (!changed.isEmpty()) {
+            sharedPlans.pendingAnswers().forEach(pending -> pending.onChangeOf(changed));
         }
-        budget.trim(sharedPlans.all(), windowStore, now);
-        links.sites().active().forEach(receiver -> receiver.orders().forgetIfOver(budget.orderBytes()));
-        evaluator.evaluate(due, time, now);
+        sharedPlans.onFinalsExpired(links.sites().time().expiredBy());
+        long offset = clock.time() - now.elapsed();
+        if (Math.abs(offset - clockOffset) > DRIFT_MILLIS || links.peer().isUp() != wasPeerUp) {
+            clockOffset = offset;
+            wasPeerUp = links.peer().isUp();
+            sharedPlans.wakeAll();
+        }
+    }
+
+    private void visit(Query query, long confirmedTime, Now now) {
+        query.openWindows(clock.time(), confirmedTime, expiry.keptFrom(query));
+        if (clock.wasInDoubt()) {
+            query.extendReplays(clock.time());
+        }
+        if (query.serveFollowers(now) || query.nextStart() <= clock.time()) {
+            agenda.poll(query.sharedPlan());
+        } else {
+            wakeAtTime(query.sharedPlan(), query.nextStart(), now);
+        }
+    }
+
+    private void visit(SharedPlan plan, Now now) {
+        agenda.wakeAt(plan, now.elapsed() + IDLE_MILLIS);
+        List.copyOf(plan.pendingAnswers().values()).forEach(pending -> visit(pending, now));
+        if (refinementScheduler.chase(plan, clock.time(), now)) {
+            agenda.poll(plan);
+        }
+    }
+
+    private void visit(PendingAnswer pending, Now now) {
+        SharedPlan plan = pending.sharedPlan();
+        if (pending.answer().isKeptBack() && gate.objectionTo(pending).isEmpty()) {
+            pending.onObjectionEnded(now);
+        }
+        pending.poll(now);
+        publisher.resumeIfDeferred(pending);
+        long dueAt = pending.schedule().hasNews()
+                ? pending.schedule().dueAt(urgencyOf(pending, now))
+                : EvaluationSchedule.NEVER;
+        if (dueAt <= now.elapsed()) {
+            evaluator.enqueue(pending, clock.time());
+        } else {
+            agenda.wakeAt(plan, dueAt);
+        }
+        agenda.wakeAt(plan, pending.answer().changesAt(now));
+        if (pending.window().end() > clock.time()) {
+            wakeAtTime(plan, pending.window().end(), now);
+        }
+        if (pending.answer().isKeptBack()
+                || pending.isFinalDeferred()
+                || pending.merge().isPaused()
+                || pending.merge().isUnderWay()) {
+            agenda.poll(plan);
+        }
+    }
+
+    private void wakeAtTime(SharedPlan plan, long time, Now now) {
+        agenda.wakeAt(plan, now.elapsed() + time - clock.time());
+    }
+
+    /** An open window that nobody reads is still evaluated if the sites withhold from it or could, to steer them. */
+    private Urgency urgencyOf(PendingAnswer pending, Now now) {
+        if (restsOnPeer(pending)) {
+            return Urgency.NONE;
+        }
+        if (pending.isFollowed()
+                || pending.answer().isRead(now)
+                || pending.missedFrames().isSharpened(now)) {
+            return pending.answer().isHeld() ? Urgency.REPLIES : Urgency.ANSWER;
+        }
+        if (pending.window().end() <= clock.time() || gate.awaitsReports(pending)) {
+            return Urgency.ANSWER;
+        }
+        boolean steers = !pending.sharedPlan().plan().listsAll() || windowStore.withholds(pending.windowId());
+        return steers ? Urgency.STEERING : Urgency.NONE;
     }
 
     /** Nothing of that window is here or at the sites, so its readers wait for the copy or the denial. */
@@ -128,17 +185,5 @@ final class AnswerScheduler {
         return pending.inquiry().isExpiredAtSite()
                 && links.peer().isUp()
                 && windowStore.totalsOf(pending.windowId()) == null;
-    }
-
-    /** An open window that nobody reads is still evaluated if the sites withhold from it or could, to steer them. */
-    private boolean isNeeded(PendingAnswer pending, Now now) {
-        return pending.window().end() <= clock.time()
-                || pending.answer().hasReaders()
-                || pending.answer().isHeld()
-                || gate.awaitsReports(pending)
-                || pending.missedFrames().isSharpened(now)
-                || pending.sharedPlan().isFollowed(pending.window())
-                || !pending.sharedPlan().plan().listsAll()
-                || windowStore.withholds(pending.windowId());
     }
 }

@@ -33,12 +33,20 @@ final class EvaluationBudget {
 
     private static final int MOST_MERGES = 6;
 
+    /** An answer also grows dearer without an evaluation, when its window leaves memory. */
+    private static final long TRIM_MILLIS = 2_000;
+
     private final int mergesAtOnce;
     private final long workBytes;
     private final long keptBytes;
     private final long orderBytes;
     private final Map<PendingAnswer, Long> inWork = new HashMap<>();
     private long bytesInWork;
+
+    /** What the answers kept at the last {@link #trim}, and the most that the evaluations since then can have added. */
+    private long mostKeptBytes;
+
+    private long trimmedAt = Now.LONG_AGO;
 
     EvaluationBudget(Capacity capacity) {
         workBytes = capacity.heapBytes() / 6;
@@ -95,6 +103,7 @@ final class EvaluationBudget {
         if (hasRoom) {
             inWork.put(pending, bytes);
             bytesInWork += bytes;
+            mostKeptBytes += bytes;
         }
         return hasRoom;
     }
@@ -103,6 +112,10 @@ final class EvaluationBudget {
     void reclaim() {
         inWork.keySet().removeIf(pending -> !pending.schedule().isEvaluating() || !pending.isOpen());
         bytesInWork = inWork.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    boolean isTrimDue(Now now) {
+        return mostKeptBytes > keptBytes || now.since(trimmedAt) >= TRIM_MILLIS;
     }
 
     /** Has the pending answers that keep the most forget it until the rest fit. A reader then has an answer made again. */
@@ -123,6 +136,9 @@ final class EvaluationBudget {
                 next.pending.evict(now);
             }
         }
+        reclaim();
+        mostKeptBytes = keptBytes + excess + bytesInWork;
+        trimmedAt = now.elapsed();
     }
 
     private static long keptBytesOf(PendingAnswer pending, WindowStore windowStore) {

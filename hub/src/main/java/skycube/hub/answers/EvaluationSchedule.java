@@ -1,74 +1,117 @@
 package skycube.hub.answers;
 
+import java.util.BitSet;
 import skycube.cube.Now;
+import skycube.hub.model.SiteNumbers;
 import skycube.wire.FreshnessBudget;
 
 /**
- * Says when one window is next evaluated.
+ * Says when one window is next evaluated. The sites report at nearly the same moments, so it waits until all that it expects
+ * have done so, and one evaluation serves a whole refresh. It waits for a straggler only briefly.
  *
  * <pre>
- * IDLE ──onBegun──► EVALUATING ──onEnded, onFailed──► IDLE
- *                       └──onHubResumed──► OUTDATED ──onDiscarded──► IDLE
+ * IDLE ──onQueued──► QUEUED ──onBegun──► EVALUATING ──onEnded, onFailed──► IDLE
+ *                                            └──onHubResumed──► OUTDATED ──onDiscarded──► IDLE
  * </pre>
  */
 final class EvaluationSchedule {
-    /** Sites' frames come close together, and one evaluation can serve several. */
+    static final long NEVER = Long.MAX_VALUE;
+
     private static final long LEAST_GAP_MILLIS = 250;
 
     /** An evaluation is followed by a rest this many times as long, so that a costly query cannot crowd out the others. */
     private static final int REST_FACTOR = 4;
 
+    /** A little more of a backlog is not worth evaluating a large answer for each time. */
     private static final int TRICKLE_FACTOR = 100;
+
+    /** Who waits for the next evaluation. */
+    enum Urgency {
+        /** Nobody does, so news only piles up. */
+        NONE,
+        /** Nobody reads the answer, but the sites are steered by it. */
+        STEERING,
+        /** The answer is read, or on its way to being final. */
+        ANSWER,
+        /** An answer is held back until the sites' replies are in. */
+        REPLIES
+    }
 
     private enum State {
         IDLE,
+        QUEUED,
         EVALUATING,
         /** The evaluation that is under way began before the hub was paused, so its result must not be shown. */
         OUTDATED
     }
 
-    /** What has happened since the last evaluation began, from the least to the most. */
-    private enum Change {
-        NONE,
-        /** A little more of a backlog has come, which is not worth evaluating a large answer for each time. */
-        TRICKLE,
-        NEWS
-    }
-
     private final FailureStreak failures = new FailureStreak();
+
+    /** The sites that have reported in the present round, and those that the round is complete with. */
+    private final BitSet heard = new BitSet();
+
+    private BitSet expected = new BitSet();
     private State state = State.IDLE;
-    private Change change = Change.NEWS;
+
+    /** From when on the news since the last evaluation began is worth another; {@link #NEVER} if there is none. */
+    private long ripeAt = Now.LONG_AGO;
+
+    private boolean hasTrickle;
     private long workMillis;
     private long evaluatedAt = Now.LONG_AGO;
     private long retryAt = Now.LONG_AGO;
 
-    void onNews() {
-        change = Change.NEWS;
+    /** Something other than a site's report has changed the answer. */
+    void onChange() {
+        ripeAt = Now.LONG_AGO;
+    }
+
+    /** @param deadline until when the other sites' reports are waited for */
+    void onReports(BitSet sites, long deadline) {
+        heard.or(sites);
+        ripeAt = isRoundComplete() ? Now.LONG_AGO : Math.min(ripeAt, deadline);
     }
 
     void onTrickle() {
-        change = change == Change.NONE ? Change.TRICKLE : change;
+        hasTrickle = true;
+    }
+
+    /** Sets the sites whose reports or replies will come next. Nobody changes the set afterwards. */
+    void expect(BitSet sites) {
+        expected = sites;
+        ripeAt = ripeAt != NEVER && isRoundComplete() ? Now.LONG_AGO : ripeAt;
     }
 
     /** Whether the last evaluation has ended, and nothing of weight has happened since it began. */
     boolean isCurrent() {
-        return state == State.IDLE && change != Change.NEWS;
+        return !isEvaluating() && ripeAt == NEVER;
     }
 
     boolean isEvaluating() {
-        return state != State.IDLE;
+        return state == State.EVALUATING || state == State.OUTDATED;
     }
 
     boolean isOutdated() {
         return state == State.OUTDATED;
     }
 
-    /** @param awaitsReplies whether an answer is held for replies, which come in a trickle too */
-    boolean isDue(boolean awaitsReplies, Now now) {
-        long rest = change == Change.NEWS || awaitsReplies
-                ? Math.clamp(REST_FACTOR * workMillis, LEAST_GAP_MILLIS, FreshnessBudget.EVALUATION_GAP_MILLIS)
-                : Math.clamp(TRICKLE_FACTOR * workMillis, LEAST_GAP_MILLIS, FreshnessBudget.LIMIT_MILLIS);
-        return state == State.IDLE && change != Change.NONE && now.elapsed() >= Math.max(evaluatedAt + rest, retryAt);
+    /** Whether it has news that no evaluation is about to take in. */
+    boolean hasNews() {
+        return state == State.IDLE && (ripeAt != NEVER || hasTrickle);
+    }
+
+    /** The elapsed time at which the window should be queued, or {@link #NEVER}. */
+    long dueAt(Urgency urgency) {
+        long rested = restedAt(REST_FACTOR, FreshnessBudget.EVALUATION_GAP_MILLIS);
+        long forTrickle = hasTrickle ? restedAt(TRICKLE_FACTOR, FreshnessBudget.LIMIT_MILLIS) : NEVER;
+        long forAnswer = Math.min(Math.max(ripeAt, rested), forTrickle);
+        long due = switch (urgency) {
+            case NONE -> NEVER;
+            case STEERING -> Math.max(forAnswer, evaluatedAt + FreshnessBudget.EVALUATION_GAP_MILLIS);
+            case ANSWER -> forAnswer;
+            case REPLIES -> rested;
+        };
+        return hasNews() ? Math.max(due, retryAt) : NEVER;
     }
 
     /** What the last evaluation took, roughly. */
@@ -76,21 +119,26 @@ final class EvaluationSchedule {
         return workMillis;
     }
 
-    long evaluatedAt() {
-        return evaluatedAt;
-    }
-
     FailureStreak failures() {
         return failures;
     }
 
+    void onQueued() {
+        state = State.QUEUED;
+    }
+
+    /** A round that lacks some site goes on, so that the straggler's report is shown as soon as it comes. */
     void onBegun() {
         state = State.EVALUATING;
-        change = Change.NONE;
+        ripeAt = NEVER;
+        hasTrickle = false;
+        if (isRoundComplete()) {
+            heard.clear();
+        }
     }
 
     void onHubResumed() {
-        state = state == State.IDLE ? state : State.OUTDATED;
+        state = state == State.EVALUATING ? State.OUTDATED : state;
     }
 
     void onEnded(long tookMillis, Now now) {
@@ -102,11 +150,20 @@ final class EvaluationSchedule {
 
     void onDiscarded() {
         state = State.IDLE;
-        onNews();
+        onChange();
     }
 
     void onFailed(Now now) {
         retryAt = now.elapsed() + failures.onFailure(now);
-        onDiscarded();
+        state = state == State.QUEUED ? state : State.IDLE;
+        onChange();
+    }
+
+    private boolean isRoundComplete() {
+        return SiteNumbers.both(expected, heard).equals(expected);
+    }
+
+    private long restedAt(int factor, long longestMillis) {
+        return evaluatedAt + Math.clamp(factor * workMillis, LEAST_GAP_MILLIS, longestMillis);
     }
 }

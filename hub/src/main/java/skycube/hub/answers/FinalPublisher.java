@@ -67,9 +67,11 @@ final class FinalPublisher {
      */
     boolean mayBeFinal(PendingAnswer pending, Roll roll) {
         long end = pending.window().end();
-        pending.setFinalDeferred(
-                end > latestTime || (roll.contributions().isEmpty() && end > endedBy) || isBlocked(pending));
-        return !pending.isFinalDeferred()
+        boolean isComplete = roll.isComplete();
+        pending.setFinalDeferred(isComplete
+                && (end > latestTime || (roll.contributions().isEmpty() && end > endedBy) || isBlocked(pending)));
+        return isComplete
+                && !pending.isFinalDeferred()
                 && !waiting.isOverdue(pending)
                 && roll.unreachable().isEmpty();
     }

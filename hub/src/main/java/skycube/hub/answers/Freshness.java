@@ -37,6 +37,10 @@ final class Freshness {
         return now.elapsed() >= endsAt;
     }
 
+    long endsAt() {
+        return endsAt;
+    }
+
     List<String> overdueSites(Now now) {
         return cutAt.entrySet().stream()
                 .filter(site -> now.since(site.getValue()) >= FreshnessBudget.LIMIT_MILLIS)

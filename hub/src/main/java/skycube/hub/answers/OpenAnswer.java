@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.asks.Focus.Blur;
 import skycube.hub.model.Lookup;
+import skycube.wire.FreshnessBudget;
 
 /** What the readers of one window are given until its answer is final, and those of them who wait. */
 final class OpenAnswer {
@@ -40,6 +41,7 @@ final class OpenAnswer {
     private State state = new Published();
     private @Nullable AnswerVersion shown;
     private long shownAt;
+    private long readAt = Now.LONG_AGO;
 
     /** When it was last seen to lack only sites that were out of reach. Their backlog is under no limit of 15 s. */
     private long arrearsAt = Now.LONG_AGO;
@@ -65,6 +67,19 @@ final class OpenAnswer {
         return !readers.isEmpty();
     }
 
+    /** Whether a reader waits, or has been here lately and is likely to come again. */
+    boolean isRead(Now now) {
+        return hasReaders() || now.since(readAt) < FreshnessBudget.LIMIT_MILLIS;
+    }
+
+    /** The elapsed time at which {@link #poll} may have something new to show. */
+    long changesAt(Now now) {
+        if (isHeld()) {
+            return now.elapsed();
+        }
+        return shown == null ? Long.MAX_VALUE : shown.freshness().endsAt();
+    }
+
     /** Whether the answer that readers have is exact. */
     boolean wasExact() {
         return shown != null && shown.answer().exact();
@@ -88,6 +103,7 @@ final class OpenAnswer {
     /** A followed answer is kept fresh, so a reader need not wait for a new one. */
     CompletableFuture<Lookup> read(@Nullable Revision after, Now now) {
         nameOverdueSites(now);
+        readAt = now.elapsed();
         var reader = new Reader(after, now.elapsed(), new CompletableFuture<>());
         if (shown != null && (current().isPresent() || (pending.isFollowed() && shown.follows(after)))) {
             reply(reader, shown, now);

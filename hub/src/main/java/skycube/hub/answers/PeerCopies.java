@@ -79,6 +79,7 @@ final class PeerCopies {
     private void onCopyEnded(FinalsCopier.Outcome outcome) {
         recovery.onCopyEnded(outcome);
         SharedPlan sharedPlan = outcome.sharedPlan();
+        sharedPlan.wake();
         if (outcome.isCopied()) {
             expiry.onCopied(sharedPlan, outcome.window());
             sharedPlan.queries().stream()

@@ -47,9 +47,9 @@ final class PeerInquiry {
         return isExpiredAtSite() || isUnsettled();
     }
 
-    /** Whether it is time to ask. The pauses between tries double. */
-    boolean isDue(Now now) {
-        return now.elapsed() >= askAt;
+    /** The elapsed time from which it may be asked again. The pauses between tries double. */
+    long askAt() {
+        return askAt;
     }
 
     boolean wasTried() {

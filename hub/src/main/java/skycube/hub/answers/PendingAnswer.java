@@ -1,5 +1,7 @@
 package skycube.hub.answers;
 
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +120,7 @@ final class PendingAnswer {
     }
 
     CompletableFuture<Lookup> read(@Nullable Revision after, Now now) {
+        sharedPlan.wake();
         return schedule.failures().lastingCause().isPresent()
                 ? CompletableFuture.completedFuture(EVALUATION_FAILED)
                 : answer.read(after, now);
@@ -125,13 +128,49 @@ final class PendingAnswer {
 
     /** Something has changed that its answer depends on. */
     void touch() {
-        schedule.onNews();
+        schedule.onChange();
+        sharedPlan.wake();
+    }
+
+    /**
+     * @param isTrickle whether they bring only a little more of a backlog
+     * @param deadline until when the other sites' reports are waited for
+     */
+    void onReports(BitSet sites, boolean isTrickle, long deadline) {
+        if (isTrickle) {
+            schedule.onTrickle();
+        } else {
+            schedule.onReports(sites, deadline);
+        }
+        sharedPlan.wakeAt(schedule.dueAt(
+                answer.isHeld() ? EvaluationSchedule.Urgency.REPLIES : EvaluationSchedule.Urgency.ANSWER));
+    }
+
+    /** See {@link SiteChanges}. A site that owes the window nothing more makes no difference to it. */
+    void onChangeOf(BitSet sites) {
+        if (schedule.isEvaluating() || asks.sites().intersects(sites)) {
+            touch();
+        }
     }
 
     /** @param wanted by site */
     void want(Map<String, Ask> wanted, Haste wantedHaste, Now now) {
+        sharedPlan.wake();
         haste = wantedHaste;
         asks = asks.replacedBy(wanted, sharedPlan.siteNumbers(), now);
+    }
+
+    /** The next evaluation waits for the sites that still owe the window something, other than those. */
+    void expectAllBut(List<String> unreachable) {
+        var expected = (BitSet) asks.sites().clone();
+        expected.andNot(sharedPlan.siteNumbers().setOf(unreachable.stream()));
+        schedule.expect(expected);
+    }
+
+    /** Its evaluation could not begin, or its result is of no use. It is queued again. */
+    void postpone() {
+        schedule.onDiscarded();
+        sharedPlan.wake();
     }
 
     /** Without the frames behind a revision, only exact totals are sure not to regress from it. */
@@ -160,13 +199,13 @@ final class PendingAnswer {
 
     /** @param workMillis about how long it took */
     void onEvaluated(AnswerVersion result, Roll roll, Blur blur, boolean isBehindBacklog, long workMillis, Now now) {
-        schedule.onEnded(workMillis, now);
+        endEvaluation(workMillis, now);
         answer.offer(result, roll, blur, isBehindBacklog, now);
     }
 
     /** It was evaluated, but the result must not be shown, for that reason. */
     void onKeptBack(String reason, long workMillis, Now now) {
-        schedule.onEnded(workMillis, now);
+        endEvaluation(workMillis, now);
         answer.keepBack(reason);
     }
 
@@ -177,13 +216,13 @@ final class PendingAnswer {
 
     /** Readers have the answer before the final one while that is claimed and stored. */
     void onAwaitingStore(long workMillis, Now now) {
-        schedule.onEnded(workMillis, now);
+        endEvaluation(workMillis, now);
         answer.serveLastAnswer(now);
     }
 
     /** There is no answer that readers may have before the final one, for that reason. */
     void onAnswerWithheld(String reason, Now now) {
-        schedule.onEnded(schedule.workMillis(), now);
+        endEvaluation(schedule.workMillis(), now);
         answer.evict(now);
         close(new Lookup.NotYet(reason));
     }
@@ -203,6 +242,7 @@ final class PendingAnswer {
     }
 
     void onPeerLacksFinal() {
+        sharedPlan.wake();
         if (inquiry.onDenied()) {
             touch();
         }
@@ -221,10 +261,17 @@ final class PendingAnswer {
     }
 
     void closeWith(AnswerVersion finalAnswer) {
+        sharedPlan.wake();
         answer.dismissReaders(after -> finalAnswer.asFinalAfter(after.orElse(null)));
     }
 
     void close(Lookup outcome) {
+        sharedPlan.wake();
         answer.dismissReaders(_ -> outcome);
+    }
+
+    private void endEvaluation(long workMillis, Now now) {
+        schedule.onEnded(workMillis, now);
+        sharedPlan.wake();
     }
 }

@@ -1,8 +1,12 @@
 package skycube.hub.answers;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -23,10 +27,11 @@ final class Query {
     private static final long RECENT_MILLIS = 600_000;
 
     private static final int OLD_AT_ONCE = 64;
+    private static final int SPARE_VERDICTS = 4;
 
     /**
      * Windows that only wait for an absent site leave room for older ones, until this many are open for each query. Each takes
-     * under a kilobyte, and a visit in every sweep.
+     * under a kilobyte.
      */
     private static final int MAX_OPEN = 4_096;
 
@@ -49,6 +54,10 @@ final class Query {
     private Optional<Span> newestCopy = Optional.empty();
 
     private final AnswerCache answerCache = new AnswerCache();
+
+    /** What the store says of the windows lately asked about, so that showing an answer reads no disk. */
+    private final Map<Span, Boolean> givenUp = new HashMap<>();
+
     /** The windows not yet opened: old ones, up to where the recent ones began, and those that have not begun. */
     private Series old;
 
@@ -186,8 +195,14 @@ final class Query {
         old = definition.isLookBack() ? old : old.endingAfter(keptFrom);
         for (long room = old.first() < recentFrom ? roomForOld() : 0; room > 0 && old.first() < recentFrom; room--) {
             recentFrom -= old.slide();
+            sharedPlan.wake(); // If that window is final already, it leaves room for the next.
             open(old.window(recentFrom));
         }
+    }
+
+    /** The start of the next window to begin, once {@link #openWindows} has run. */
+    long nextStart() {
+        return requireNonNull(coming).first();
     }
 
     /** Which windows are old, recent or yet to come was decided by a wrong time, so it is decided again as at a start. */
@@ -201,10 +216,22 @@ final class Query {
     void giveUp(Span window) {
         holdFinal(window);
         finals.putGivenUp(sharedPlan.plan().fingerprint(), window, definition.id());
+        givenUp.put(window, true);
+    }
+
+    void undoGivingUp(Span window) {
+        if (hasGivenUp(window)) {
+            finals.deleteGivenUp(sharedPlan.plan().fingerprint(), window, definition.id());
+            givenUp.put(window, false);
+        }
     }
 
     boolean hasGivenUp(Span window) {
-        return finals.isGivenUp(sharedPlan.plan().fingerprint(), window, definition.id());
+        if (givenUp.size() > 2 * sharedPlan.pendingAnswers().size() + SPARE_VERDICTS) {
+            givenUp.clear();
+        }
+        return givenUp.computeIfAbsent(
+                window, _ -> finals.isGivenUp(sharedPlan.plan().fingerprint(), window, definition.id()));
     }
 
     /** Finals of windows that ended by that time may have been deleted. A query that was added later has shown none. */
@@ -236,6 +263,8 @@ final class Query {
     void follow(Follower follower, OptionalLong from, @Nullable Revision after, long time) {
         var subscription = new Subscription(this, finals, follower, from, after, time);
         subscriptions.add(subscription);
+        sharedPlan.onFollowersChanged(this);
+        sharedPlan.wake();
         follower.onBegin(neededFrom());
         if (from.isEmpty()) {
             newestCopy.ifPresent(follower::onCopied);
@@ -249,11 +278,17 @@ final class Query {
         subscriptions.forEach(subscription -> subscription.extendReplay(time));
     }
 
-    /** Forgets the followers that have gone, and shows the others some more of what they are owed. */
-    void serveFollowers(Now now) {
-        subscriptions.removeIf(subscription -> !subscription.follower().isOpen());
+    /** Forgets the followers that have gone, and shows the others some of what they are owed. Returns whether more is. */
+    boolean serveFollowers(Now now) {
+        if (subscriptions.removeIf(subscription -> !subscription.follower().isOpen())) {
+            sharedPlan.onFollowersChanged(this);
+        }
         answerCache.poll(hasFollowers(), now);
-        subscriptions.forEach(subscription -> subscription.serve(now));
+        boolean owesMore = false;
+        for (Subscription subscription : subscriptions) {
+            owesMore |= subscription.serve(now);
+        }
+        return owesMore;
     }
 
     void onCopied(Span window) {
@@ -271,6 +306,8 @@ final class Query {
 
     void end() {
         subscriptions.forEach(subscription -> subscription.follower().onEnd());
+        subscriptions.clear();
+        sharedPlan.onFollowersChanged(this);
     }
 
     private boolean isOver(Span window) {

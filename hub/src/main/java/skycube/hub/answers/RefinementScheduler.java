@@ -57,25 +57,48 @@ final class RefinementScheduler {
         this.gate = gate;
     }
 
-    void chase(SharedPlan sharedPlan, long time, Now now) {
+    /** Returns whether it must be called again although nothing happens to the plan, since an ask or a copy has yet to go. */
+    boolean chase(SharedPlan sharedPlan, long time, Now now) {
         var inWork = new HashMap<String, Integer>();
+        boolean isUnfinished = false;
         for (PendingAnswer pending : sharedPlan.pendingAnswers().descendingMap().values()) {
             var _ = workerPool.succeeds(pending.window(), () -> chase(pending, inWork, time, now));
+            isUnfinished = isUnfinished || isUnfinished(pending, time, now);
         }
+        return isUnfinished;
+    }
+
+    private boolean isUnfinished(PendingAnswer pending, long time, Now now) {
+        return !pending.missedFrames().bySite(now).isEmpty()
+                || (links.peer().isUp() && copyDueAt(pending, time, now) <= now.elapsed())
+                || (maySendAsks(pending, time, now)
+                        && pending.asks().bySite().keySet().stream()
+                                .anyMatch(site -> links.sites().get(site).isSpeaking(now)));
+    }
+
+    /** The elapsed time from which the other hub should be asked for the final answer. */
+    private long copyDueAt(PendingAnswer pending, long time, Now now) {
+        boolean isAwaited = pending.inquiry().isAwaited() || gate.awaitsPeer(pending);
+        long overdueAt = now.elapsed() + pending.window().end() + OVERDUE_MILLIS + 1 - time;
+        return Math.max(pending.inquiry().askAt(), isAwaited ? Now.LONG_AGO : overdueAt);
+    }
+
+    private static boolean maySendAsks(PendingAnswer pending, long time, Now now) {
+        return time >= pending.window().end() || pending.missedFrames().isSharpened(now);
     }
 
     /** @param inWork by site, about how many of the plan's windows it has been asked so far */
     private void chase(PendingAnswer pending, Map<String, Integer> inWork, long time, Now now) {
         SharedPlan sharedPlan = pending.sharedPlan();
         boolean overdue = time - pending.window().end() > OVERDUE_MILLIS;
-        if (pending.inquiry().isDue(now)
-                && (overdue || pending.inquiry().isAwaited() || gate.awaitsPeer(pending))
-                && copier.begin(sharedPlan, pending.window(), urgencyOf(pending), now)) {
+        long copyDueAt = copyDueAt(pending, time, now);
+        if (copyDueAt > now.elapsed()) {
+            sharedPlan.wakeAt(copyDueAt);
+        } else if (copier.begin(sharedPlan, pending.window(), urgencyOf(pending), now)) {
             pending.inquiry().onTried(now);
         }
         makeUpForLacks(pending, now);
-        if ((time < pending.window().end() && !pending.missedFrames().isSharpened(now))
-                || copier.isCopying(sharedPlan, pending.window())) {
+        if (!maySendAsks(pending, time, now) || copier.isCopying(sharedPlan, pending.window())) {
             return;
         }
         boolean tailsWait = doTailsWait(pending, time);

@@ -55,4 +55,8 @@ record Roll(
         return unreachable.containsAll(unheard)
                 && contributions.stream().allMatch(one -> one.isComplete() || unreachable.contains(one.site()));
     }
+
+    boolean isComplete() {
+        return unheard.isEmpty() && contributions.stream().allMatch(SiteContribution::isComplete);
+    }
 }

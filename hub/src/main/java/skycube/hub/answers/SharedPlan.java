@@ -3,15 +3,16 @@ package skycube.hub.answers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import skycube.cube.Now;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.aggregate.ExactValues;
@@ -24,6 +25,7 @@ import skycube.hub.model.SiteNumbers;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
+import skycube.wire.FreshnessBudget;
 import skycube.wire.RegionPeriod;
 
 /** One plan, and its windows that are not final. All queries with that plan share them. */
@@ -37,10 +39,13 @@ final class SharedPlan {
     /** By the start of each {@link RegionPeriod} that matters to the plan, the id under which sites report its view. */
     private NavigableMap<Long, Long> views = new TreeMap<>();
 
+    private final long ownView;
     private final Shape shape;
+    private final Agenda<SharedPlan> agenda;
     private final SiteNumbers siteNumbers;
 
     private final List<Query> queries = new ArrayList<>();
+    private final Set<Query> followed = new LinkedHashSet<>();
     private final NavigableMap<Span, PendingAnswer> pendingAnswers = new TreeMap<>();
     /** Readers come for the newest, and share the pages that were rendered from one object. */
     private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
@@ -50,12 +55,17 @@ final class SharedPlan {
 
     private long finalsMillis;
 
+    /** How long an evaluation waits for the slower sites. It is at most half a refresh, so no two rounds run together. */
+    private long stragglerMillis = FreshnessBudget.STRAGGLER_MILLIS;
+
     /** For a plan that is used by itself. */
     SharedPlan(Plan plan, Fleet fleet) {
-        this(plan, fleet, new SiteNumbers());
+        this(plan, fleet, new SiteNumbers(), new Agenda<>());
     }
 
-    SharedPlan(Plan plan, Fleet fleet, SiteNumbers siteNumbers) {
+    SharedPlan(Plan plan, Fleet fleet, SiteNumbers siteNumbers, Agenda<SharedPlan> agenda) {
+        this.agenda = agenda;
+        ownView = plan.view().id();
         this.siteNumbers = siteNumbers;
         this.plan = plan;
         rolledUp = plan.rolledUp(fleet.schema(), ROLLUP_ROWS);
@@ -71,7 +81,7 @@ final class SharedPlan {
                 .filter(site -> plan.covers(site.firstPlace())
                         || site.regionChanges().stream().anyMatch(change -> plan.covers(site.placeAt(change.from()))))
                 .forEach(site -> covered.put(site.name(), site));
-        var ids = new TreeMap<>(Map.of(Long.MIN_VALUE, plan.view().id()));
+        var ids = new TreeMap<>(Map.of(Long.MIN_VALUE, ownView));
         if (plan.usesRegion()) {
             RegionPeriod.allOf(fleet).forEach(period -> ids.put(period.from(), period.idOf(plan.view())));
         }
@@ -104,7 +114,7 @@ final class SharedPlan {
     /** The view's own id, and each under which sites report it or its exact values. */
     Set<Long> views() {
         var ids = new TreeSet<>(views.values());
-        ids.add(plan.view().id());
+        ids.add(ownView);
         if (hasPercentiles()) {
             views.values().forEach(view -> ids.add(ExactValues.idOf(view)));
         }
@@ -117,7 +127,7 @@ final class SharedPlan {
 
     /** @param view one of its {@link #views} */
     Shape shapeOf(long view) {
-        return view == plan.view().id() || views.containsValue(view) ? shape : mergedShape();
+        return view == ownView || views.containsValue(view) ? shape : mergedShape();
     }
 
     boolean hasPercentiles() {
@@ -236,6 +246,12 @@ final class SharedPlan {
         return queries;
     }
 
+    void add(Query query) {
+        queries.add(query);
+        stragglerMillis = Math.min(stragglerMillis, query.definition().refreshMillis() / 2);
+        wake();
+    }
+
     NavigableMap<Span, PendingAnswer> pendingAnswers() {
         return pendingAnswers;
     }
@@ -250,19 +266,21 @@ final class SharedPlan {
         return answer;
     }
 
-    void onNews(WindowStore.News news) {
+    void onNews(WindowStore.News news, Now now) {
         if (!siteSet.intersects(news.sites())) {
             return;
         }
-        news.named().stream()
-                .map(pendingAnswers::get)
-                .filter(Objects::nonNull)
-                .forEach(news.unfinished() ? pending -> pending.schedule().onTrickle() : PendingAnswer::touch);
+        long deadline = now.elapsed() + stragglerMillis;
+        for (Span window : news.named()) {
+            if (window.start() < news.grownFrom() && pendingAnswers.get(window) instanceof PendingAnswer pending) {
+                pending.onReports(news.sites(), news.unfinished(), deadline);
+            }
+        }
         for (PendingAnswer pending : pendingAnswers
                 .tailMap(new Span(Long.MIN_VALUE, news.grownFrom()))
                 .values()) {
             if (pending.window().start() >= news.grownFrom()) {
-                pending.touch();
+                pending.onReports(news.sites(), false, deadline);
             }
         }
     }
@@ -271,6 +289,7 @@ final class SharedPlan {
     void onGone(String site, Span window) {
         if (restsOn(site, window) && pendingAnswers.get(window) instanceof PendingAnswer pending) {
             pending.inquiry().onExpiredAt(site);
+            wake();
         }
     }
 
@@ -310,15 +329,25 @@ final class SharedPlan {
         queries.stream().filter(query -> query.windows().has(window)).forEach(query -> query.giveUp(window));
     }
 
-    void onChangeOf(String site) {
-        if (sites.containsKey(site)) {
-            pendingAnswers.values().forEach(PendingAnswer::touch);
-        }
+    /** Has the {@link AnswerScheduler} visit it in the next round. */
+    void wake() {
+        agenda.wake(this);
+    }
+
+    void wakeAt(long elapsed) {
+        agenda.wakeAt(this, elapsed);
     }
 
     boolean isFollowed(Span window) {
-        return queries.stream()
-                .anyMatch(query -> query.hasFollowers() && query.windows().has(window));
+        return followed.stream().anyMatch(query -> query.windows().has(window));
+    }
+
+    /** Thousands of queries may share a plan, and showing an answer concerns only those that are followed. */
+    void onFollowersChanged(Query query) {
+        followed.remove(query);
+        if (query.hasFollowers()) {
+            followed.add(query);
+        }
     }
 
     /** Readers of that window must go by its pending answer from now on. */
@@ -329,12 +358,11 @@ final class SharedPlan {
     }
 
     void publish(AnswerVersion shown) {
-        List<Query> concerned = queries.stream()
+        List<Query> concerned = followed.stream()
                 .filter(query -> query.windows().has(shown.answer().window()))
                 .toList();
         concerned.stream()
-                .filter(query -> query.hasFollowers()
-                        && !query.hasRenounced(shown.answer().window()))
+                .filter(query -> !query.hasRenounced(shown.answer().window()))
                 .forEach(query -> query.answerCache().put(shown));
         concerned.forEach(query -> query.publish(shown));
     }

@@ -48,7 +48,9 @@ public final class SharedPlans implements KnownViews {
     private final Map<Long, Long> savedProgress = new HashMap<>();
     private final Set<Long> unfit = new HashSet<>();
     private final SiteNumbers siteNumbers;
+    private final Agenda<SharedPlan> agenda = new Agenda<>();
     private Fleet fleet;
+    private long expiredBy;
 
     SharedPlans(Fleet fleet, Store store, Finals finals, SiteNumbers siteNumbers) {
         this.siteNumbers = siteNumbers;
@@ -63,6 +65,22 @@ public final class SharedPlans implements KnownViews {
 
     Collection<Query> queries() {
         return queries.values();
+    }
+
+    Agenda<SharedPlan> agenda() {
+        return agenda;
+    }
+
+    void wakeAll() {
+        all().forEach(agenda::wake);
+    }
+
+    /** See {@link Query#onFinalsExpired}. */
+    void onFinalsExpired(long time) {
+        if (time != expiredBy) {
+            expiredBy = time;
+            queries().forEach(query -> query.onFinalsExpired(time));
+        }
     }
 
     Stream<PendingAnswer> pendingAnswers() {
@@ -137,6 +155,7 @@ public final class SharedPlans implements KnownViews {
         byView.clear();
         for (SharedPlan sharedPlan : all()) {
             sharedPlan.onFleet(next);
+            sharedPlan.wake();
             index(sharedPlan);
         }
     }
@@ -218,14 +237,15 @@ public final class SharedPlans implements KnownViews {
             return;
         }
         SharedPlan sharedPlan =
-                byPlan.computeIfAbsent(plan.fingerprint(), _ -> new SharedPlan(plan, fleet, siteNumbers));
+                byPlan.computeIfAbsent(plan.fingerprint(), _ -> new SharedPlan(plan, fleet, siteNumbers, agenda));
         if (sharedPlan.queries().isEmpty()) {
             index(sharedPlan);
         }
         byte[] progress = store.get(key(definition));
         var query = new Query(
                 definition, sharedPlan, finals, progress == null ? Long.MIN_VALUE : new ByteReader(progress).signed());
-        sharedPlan.queries().add(query);
+        sharedPlan.add(query);
+        query.onFinalsExpired(expiredBy);
         queries.put(definition.id(), query);
     }
 

@@ -12,7 +12,7 @@ import skycube.hub.model.Follower;
 
 /** One follower of one query: which windows it has yet to be shown, and from where it would have to resume. */
 final class Subscription {
-    /** It bounds the windows that one sweep replays to a follower, or passes over. */
+    /** It bounds the windows that one visit replays to a follower, or passes over. */
     private static final int WINDOWS_AT_ONCE = 16;
 
     private final Query query;
@@ -89,8 +89,9 @@ final class Subscription {
         replayUpTo = Math.max(replayUpTo, time);
     }
 
-    /** Shows it some more of what it is owed. */
-    void serve(Now now) {
+    /** Shows it some more of what it is owed. Returns whether there may be more. */
+    boolean serve(Now now) {
+        long settledBefore = unsettled.first();
         for (int shown = 0; replay.first() <= replayUpTo && shown < WINDOWS_AT_ONCE; shown++) {
             Span window = replay.window(replay.first());
             replay = pastEmptyHours(replay.endingAfter(window.end()));
@@ -107,7 +108,9 @@ final class Subscription {
                 && sharedPlan.pendingAnswers().get(query.windows().window(after.start()))
                         instanceof PendingAnswer awaited) {
             awaited.answer().await(after, now);
+            return true;
         }
+        return replay.first() <= replayUpTo || unsettled.first() != settledBefore;
     }
 
     /** Moves {@link #unsettled} past the windows of which the follower needs nothing more, and tells it so. */

@@ -50,13 +50,13 @@ final class WindowExpiry {
     }
 
     /**
-     * Gives up the windows that can never be final, and returns whether there were any. The other hub may have one's final and
+     * Gives up the windows of those plans that can never be final, and returns whether there were any. The other hub may have one's final and
      * lack the next, so it is asked for each.
      */
-    boolean giveUpLost() {
+    boolean giveUpLost(List<SharedPlan> plans) {
         boolean isOnlyHub = links.peer().name().isEmpty();
-        List<PendingAnswer> lost = sharedPlans
-                .pendingAnswers()
+        List<PendingAnswer> lost = plans.stream()
+                .flatMap(plan -> plan.pendingAnswers().values().stream())
                 .filter(pending -> (changed.isLost(pending) && isOwedByStandingQuery(pending))
                         || (pending.inquiry().isExpiredAtSite()
                                 && (isOnlyHub || pending.inquiry().isLost())))
@@ -95,12 +95,7 @@ final class WindowExpiry {
      * claimed window while a query that may have shown the first is still there.
      */
     void onCopied(SharedPlan sharedPlan, Span window) {
-        sharedPlan.queries().stream()
-                .filter(query -> query.hasGivenUp(window))
-                .forEach(query -> finals.deleteGivenUp(
-                        sharedPlan.plan().fingerprint(),
-                        window,
-                        query.definition().id()));
+        sharedPlan.queries().forEach(query -> query.undoGivingUp(window));
     }
 
     /** A one-time question is given the open answer instead. A final one could be copied, and pass for the one that was lost. */

@@ -80,8 +80,8 @@ final class EvaluationBudgetTest {
                 .count();
         assertThat(asking * NAMES * NAME_BYTES).isBetween(1L, CAPACITY.heapBytes() / 4);
         assertThat(pendingAnswers)
-                .allMatch(
-                        one -> !one.asks().bySite().isEmpty() || one.schedule().isDue(false, new Now(5_000, 0)));
+                .allMatch(one -> !one.asks().bySite().isEmpty()
+                        || one.schedule().dueAt(EvaluationSchedule.Urgency.STEERING) <= 5_000);
     }
 
     private long shown() {
