@@ -3,6 +3,8 @@ package skycube.app.answers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,6 +35,13 @@ import skycube.sql.Row;
  * @param after likewise, those that come after the cursor
  */
 record Heading(@Nullable String query, Span window, List<String> columns, String before, String after) {
+    /** Answers that are in step share one list of sites, so its text is found by the list's identity. */
+    private static final Cache<List<Answer.Coverage>, String> SITES_TEXTS = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .weakKeys()
+            .maximumSize(256)
+            .build();
+
     private interface Members {
         void writeTo(JsonGenerator json) throws IOException;
     }
@@ -41,7 +50,9 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
         String before = render(json -> {
             if (form == HeadingForm.FULL) {
                 writeHead(query, answer, answer.revision(), json);
-                writeSites(answer.sites(), json);
+                json.writeFieldName("sites");
+                json.writeRawValue(SITES_TEXTS.get(
+                        answer.sites(), sites -> "{" + render(entries -> writeSites(sites, entries)) + "}"));
             } else {
                 writeHead(query, answer, shortened(answer.revision()), json);
                 writeSummary(answer.sites(), json);
@@ -105,7 +116,7 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
     }
 
     private static void writeSites(List<Answer.Coverage> sites, JsonGenerator json) throws IOException {
-        json.writeObjectFieldStart("sites");
+
         for (Answer.Coverage site : sites) {
             json.writeObjectFieldStart(site.site());
             json.writeNumberField("through", site.through());
@@ -124,7 +135,6 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
             }
             json.writeEndObject();
         }
-        json.writeEndObject();
     }
 
     private static void writeSummary(List<Answer.Coverage> sites, JsonGenerator json) throws IOException {

@@ -1,7 +1,9 @@
 package skycube.hub.answers;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.links.LinkState;
 
@@ -21,12 +23,20 @@ final class AnswerGate {
 
     private boolean knowsRegions;
     private long caughtUpAt;
+
+    /** The sites on whose history the hubs may differ. They are found once in a turn, for all its answers. */
+    private @Nullable List<String> disputedSites;
+
     /** The cluster's time when the hub last caught up. */
     private long awayUntil = Long.MIN_VALUE;
 
     AnswerGate(LinkState links) {
 
         this.links = links;
+    }
+
+    void onTurnBegun() {
+        disputedSites = null;
     }
 
     void onResumed() {
@@ -109,9 +119,19 @@ final class AnswerGate {
     private boolean mayFallToPeersFinal(PendingAnswer pending) {
         return links.peer().name().isPresent()
                 && !pending.inquiry().wasDenied()
-                && pending.sharedPlan().sitesIn(pending.window()).stream()
-                        .anyMatch(site -> site.countsIn(pending.window())
-                                && links.membership().mayBeFinalFromLostRecords(site.name(), pending.window()));
+                && disputedSites().stream()
+                        .anyMatch(site -> pending.sharedPlan().restsOn(site, pending.window())
+                                && links.membership().mayBeFinalFromLostRecords(site, pending.window()));
+    }
+
+    private List<String> disputedSites() {
+        if (disputedSites == null) {
+            disputedSites = links.sites().all().stream()
+                    .map(receiver -> receiver.site().name())
+                    .filter(site -> links.membership().finalsHeldAfter(site).isPresent())
+                    .toList();
+        }
+        return disputedSites;
     }
 
     /** Whether the window ended while this hub was away, and the other hub is in reach and has yet to say if it is final. */

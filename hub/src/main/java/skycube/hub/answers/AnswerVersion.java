@@ -47,7 +47,7 @@ record AnswerVersion(Answer answer, Revision revision, boolean rowsExact, long s
                 .sorted()
                 .toList();
         return new AnswerVersion(
-                answer.withMissing(missing), revision, rowsExact, staleSince, freshness.without(overdue));
+                answer.withMissing(missing), revision, rowsExact, staleSince, freshness.withoutOverdue(now));
     }
 
     Revision owedOf(Revision after) {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -39,10 +40,14 @@ final class FinalParts {
             List<Coverage> sites,
             @Nullable IntList firstRows) {
         static Heading read(byte[] bytes) {
+            return read(bytes, sites -> sites);
+        }
+
+        static Heading read(byte[] bytes, UnaryOperator<List<Coverage>> share) {
             var in = new ByteReader(bytes);
             int rows = in.below(Integer.MAX_VALUE);
             long fleetVersion = in.varint();
-            List<Coverage> sites = in.list(() -> readSite(in));
+            List<Coverage> sites = share.apply(in.list(() -> readSite(in)));
             return new Heading(rows, fleetVersion, sites, in.remaining() == 0 ? null : readFirstRows(in));
         }
 

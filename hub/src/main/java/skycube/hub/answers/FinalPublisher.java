@@ -2,13 +2,14 @@ package skycube.hub.answers;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import skycube.cube.Now;
-import skycube.cube.Span;
 import skycube.hub.answers.WaitingFinals.Need;
 import skycube.hub.answers.WaitingFinals.Offer;
 import skycube.hub.claims.ClaimSender;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.links.LinkState;
+import skycube.hub.model.Answer;
 import skycube.hub.model.Store;
 import skycube.wire.Fleet;
 
@@ -17,12 +18,14 @@ import skycube.wire.Fleet;
  * then offer it the finished answer. It has a quorum of the sites record a claim, then stores the answer, and then shows it.
  */
 final class FinalPublisher {
+    /** One claim can release the finals of all queries. A turn stores only this many. */
+    private static final int STORED_AT_ONCE = 1_024;
+
     private final LinkState links;
     private final Finals finals;
     private final ClaimSender claims;
     private final ChangedWindows changed;
     private final WaitingFinals waiting = new WaitingFinals();
-    private final List<PendingAnswer> stored = new ArrayList<>();
     private Fleet fleet;
     private boolean isSureOfFleet;
     /** Later windows stay open, even if a site whose clocks are ahead has sealed them. */
@@ -41,7 +44,9 @@ final class FinalPublisher {
     /** The answers that wait were made under the earlier version. */
     void onFleet(Fleet next) {
         fleet = next;
-        waiting.take(_ -> true).forEach(offer -> offer.pending().touch());
+        waiting.take(_ -> true, Integer.MAX_VALUE).values().stream()
+                .flatMap(List::stream)
+                .forEach(offer -> offer.pending().touch());
     }
 
     /** @param isSure false while the hub may have missed a change of the fleet */
@@ -108,19 +113,23 @@ final class FinalPublisher {
 
     /** Stores and shows the answers whose claims are granted. */
     void poll(Now now) {
-        for (Offer offer : waiting.take(this::isClaimed)) {
-            PendingAnswer pending = offer.pending();
-            if (pending.isOpen() && !offer.encoded().isEmpty() && !isBlocked(pending)) {
-                finals.put(pending.window(), offer.encoded());
-                stored.add(pending);
-            } else {
-                pending.touch();
+        var stored = new ArrayList<Offer>();
+        waiting.take(this::isClaimed, STORED_AT_ONCE).forEach((need, offers) -> {
+            boolean isDisputed = isDisputed(need);
+            for (Offer offer : offers) {
+                PendingAnswer pending = offer.pending();
+                if (pending.isOpen() && !offer.encoded().isEmpty() && !isDisputed && !isBlockedByFleet(pending)) {
+                    finals.put(pending.window(), offer.encoded());
+                    stored.add(offer);
+                } else {
+                    pending.touch();
+                }
             }
-        }
+        });
         if (!stored.isEmpty()) {
             finals.sync();
-            stored.forEach(this::show);
-            stored.clear();
+            stored.forEach(offer ->
+                    show(offer.pending(), plan -> plan.answerOf(offer.pending().window(), offer.heading(), finals)));
         }
         waiting.markOverdue(now);
     }
@@ -131,10 +140,15 @@ final class FinalPublisher {
 
     /** Hands out the window's final answer, which must be synced in {@link Finals}, and forgets the window. */
     void show(PendingAnswer pending) {
+        show(pending, plan -> plan.finalAnswer(pending.window(), finals).orElseThrow());
+    }
+
+    private static void show(PendingAnswer pending, Function<SharedPlan, Answer> stored) {
         SharedPlan sharedPlan = pending.sharedPlan();
-        if (sharedPlan.pendingAnswers().remove(pending.window(), pending)) {
-            AnswerVersion answer = AnswerVersion.ofFinal(
-                    sharedPlan.finalAnswer(pending.window(), finals).orElseThrow());
+        sharedPlan.wake();
+        if (sharedPlan.pendingAnswers().remove(pending.window(), pending)
+                && (pending.isFollowed() || pending.answer().hasReaders())) {
+            AnswerVersion answer = AnswerVersion.ofFinal(stored.apply(sharedPlan));
             sharedPlan.publish(answer);
             pending.closeWith(answer);
         }
@@ -142,7 +156,14 @@ final class FinalPublisher {
 
     /** Whether something other than its claim keeps the window from becoming final. That can begin at any time. */
     boolean isBlocked(PendingAnswer pending) {
-        return fleet.isDraft() || !isSureOfFleet || !changed.isFree(pending) || isDisputed(pending);
+        return isBlockedByFleet(pending)
+                || isDisputed(new Need(
+                        pending.sharedPlan().sitesCountedIn(pending.window()),
+                        pending.window().end()));
+    }
+
+    private boolean isBlockedByFleet(PendingAnswer pending) {
+        return fleet.isDraft() || !isSureOfFleet || !changed.isFree(pending);
     }
 
     /** The witnesses rule out a second history of a site's log. They are asked at the same time as the voters. */
@@ -152,11 +173,10 @@ final class FinalPublisher {
     }
 
     /** Whether the hubs differ on the history of one of the window's sites. */
-    private boolean isDisputed(PendingAnswer pending) {
-        Span window = pending.window();
-        return pending.sharedPlan().sitesCountedIn(window).stream()
-                .anyMatch(site ->
-                        window.end() > links.membership().finalsHeldAfter(site).orElse(Long.MAX_VALUE));
+    private boolean isDisputed(Need need) {
+        return need.sites().stream()
+                .anyMatch(site -> need.windowEnd()
+                        > links.membership().finalsHeldAfter(site).orElse(Long.MAX_VALUE));
     }
 
     private static Need needOf(Roll roll, PendingAnswer pending) {

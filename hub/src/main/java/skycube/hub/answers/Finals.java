@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongBinaryOperator;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
@@ -65,7 +66,7 @@ final class Finals {
 
     void putPart(long plan, Span window, int part, byte[] bytes) {
 
-        expiry.write(hourOf(window), new Store.Put(key(plan, window, part), bytes));
+        expiry.write(hourOf(window), List.of(new Store.Put(key(plan, window, part), bytes)));
     }
 
     byte @Nullable [] note(long plan, Span window) {
@@ -78,7 +79,7 @@ final class Finals {
 
     /** Notes that the query will never have that answer. A later query may fare better, as after a write-off. */
     void putGivenUp(long plan, Span window, long query) {
-        expiry.write(hourOf(window), new Store.Put(givenUpKey(plan, window, query), new byte[0]));
+        expiry.write(hourOf(window), List.of(new Store.Put(givenUpKey(plan, window, query), new byte[0])));
     }
 
     void deleteGivenUp(long plan, Span window, long query) {
@@ -126,7 +127,7 @@ final class Finals {
 
     void put(Span window, List<Store.Change> encoded) {
 
-        encoded.forEach(part -> expiry.write(hourOf(window), part));
+        expiry.write(hourOf(window), encoded);
     }
 
     /** Call it before an answer is shown. After a crash the fleet may change before the window store has given it again. */
@@ -142,27 +143,30 @@ final class Finals {
      */
     Optional<Answer> get(Plan plan, Span window, List<String> writtenOff) {
         return Optional.ofNullable(part(plan.fingerprint(), window, 0))
-                .map(FinalParts.Heading::read)
-                .map(heading -> {
-                    var rows = new StoredRows(plan, window, heading);
-                    List<Coverage> sites = heading.sites();
-                    return new Answer(
-                            window,
-                            Revision.ofFinal(window).text(),
-                            true,
-                            true,
-                            sites,
-                            List.of(),
-                            writtenOff.stream()
-                                    .filter(name -> sites.stream()
-                                            .noneMatch(site -> site.site().equals(name)))
-                                    .toList(),
-                            plan.outputs(),
-                            rows,
-                            null,
-                            List.of(),
-                            List.of());
-                });
+                .map(heading -> answerOf(plan, window, heading, writtenOff, sites -> sites));
+    }
+
+    /** As {@link #get}, from the stored heading. The function may swap its sites for an equal list. */
+    Answer answerOf(
+            Plan plan, Span window, byte[] stored, List<String> writtenOff, UnaryOperator<List<Coverage>> share) {
+        FinalParts.Heading heading = FinalParts.Heading.read(stored, share);
+        List<String> leftOut = writtenOff.stream()
+                .filter(name ->
+                        heading.sites().stream().noneMatch(site -> site.site().equals(name)))
+                .toList();
+        return new Answer(
+                window,
+                Revision.ofFinal(window).text(),
+                true,
+                true,
+                heading.sites(),
+                List.of(),
+                leftOut,
+                plan.outputs(),
+                new StoredRows(plan, window, heading),
+                null,
+                List.of(),
+                List.of());
     }
 
     /** No stored answer has a window that ends at that time or later, and before the time returned. */

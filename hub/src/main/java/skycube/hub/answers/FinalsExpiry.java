@@ -53,9 +53,13 @@ final class FinalsExpiry {
         });
     }
 
-    /** Writes one part of a final of that hour. */
-    synchronized void write(long hour, Store.Change part) {
-        store.write(hours.add(hour) ? List.of(new Store.Put(hourKey(hour), new byte[0]), part) : List.of(part));
+    /** Writes parts of finals of that hour. */
+    synchronized void write(long hour, List<Store.Change> parts) {
+        var changes = new ArrayList<>(parts);
+        if (hours.add(hour)) {
+            changes.addFirst(new Store.Put(hourKey(hour), new byte[0]));
+        }
+        store.write(changes);
         if (holdsByHourAndPlan.containsKey(hour)) {
             heldAndWritten.add(hour);
         }

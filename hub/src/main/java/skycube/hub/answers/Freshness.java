@@ -1,9 +1,6 @@
 package skycube.hub.answers;
 
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import skycube.cube.Now;
 import skycube.wire.FreshnessBudget;
 
@@ -12,22 +9,28 @@ import skycube.wire.FreshnessBudget;
  * missing, whatever kept the batch: the site's link, a busy node, or this hub's own absence. Immutable.
  */
 final class Freshness {
-    static final Freshness UNLIMITED = new Freshness(Map.of());
+    static final Freshness UNLIMITED = new Freshness(List.of());
 
-    private final SortedMap<String, Long> cutAt;
+    /** @param at a time until which the answer has all the site's batches, by this hub's elapsed time */
+    record Cut(String site, long at) {
+        boolean isOverdue(Now now) {
+            return now.since(at) >= FreshnessBudget.LIMIT_MILLIS;
+        }
+    }
+
+    private final List<Cut> cuts;
     private final long endsAt;
     private final boolean hasNamedSites;
 
-    /** @param cutAt by site, a time until which the answer has all its batches, by this hub's elapsed time */
-    Freshness(Map<String, Long> cutAt) {
-        this(cutAt, false);
+    Freshness(List<Cut> cuts) {
+        this(cuts, false);
     }
 
-    private Freshness(Map<String, Long> cutAt, boolean hasNamedSites) {
+    private Freshness(List<Cut> cuts, boolean hasNamedSites) {
+        this.cuts = cuts;
         this.hasNamedSites = hasNamedSites;
-        this.cutAt = new TreeMap<>(cutAt);
-        endsAt = cutAt.values().stream()
-                .mapToLong(time -> time + FreshnessBudget.LIMIT_MILLIS)
+        endsAt = cuts.stream()
+                .mapToLong(cut -> cut.at + FreshnessBudget.LIMIT_MILLIS)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
@@ -42,10 +45,7 @@ final class Freshness {
     }
 
     List<String> overdueSites(Now now) {
-        return cutAt.entrySet().stream()
-                .filter(site -> now.since(site.getValue()) >= FreshnessBudget.LIMIT_MILLIS)
-                .map(Map.Entry::getKey)
-                .toList();
+        return cuts.stream().filter(cut -> cut.isOverdue(now)).map(Cut::site).toList();
     }
 
     /** Whether the answer names a site because that is overdue. */
@@ -53,10 +53,8 @@ final class Freshness {
         return hasNamedSites;
     }
 
-    /** What is left once the answer names those sites. */
-    Freshness without(List<String> sites) {
-        var rest = new TreeMap<>(cutAt);
-        sites.forEach(rest::remove);
-        return new Freshness(rest, true);
+    /** What is left once the answer names the sites that are overdue by then. */
+    Freshness withoutOverdue(Now now) {
+        return new Freshness(cuts.stream().filter(cut -> !cut.isOverdue(now)).toList(), true);
     }
 }

@@ -1,7 +1,6 @@
 package skycube.hub.answers;
 
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -160,10 +159,11 @@ final class PendingAnswer {
         asks = asks.replacedBy(wanted, sharedPlan.siteNumbers(), now);
     }
 
-    /** The next evaluation waits for the sites that still owe the window something, other than those. */
-    void expectAllBut(List<String> unreachable) {
+    /** The next evaluation waits for the sites that still owe the window something, if they are in reach. */
+    void expectSitesOf(Roll roll) {
+        asks = asks.alsoOwedBy(roll.open().numbers());
         var expected = (BitSet) asks.sites().clone();
-        expected.andNot(sharedPlan.siteNumbers().setOf(unreachable.stream()));
+        expected.andNot(sharedPlan.siteNumbers().setOf(roll.unreachable().stream()));
         schedule.expect(expected);
     }
 

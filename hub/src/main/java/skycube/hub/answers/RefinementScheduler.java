@@ -123,9 +123,11 @@ final class RefinementScheduler {
     }
 
     private boolean doTailsWait(PendingAnswer pending, long time) {
-        boolean hasStraggler = pending.asks().bySite().values().stream()
-                .anyMatch(want -> want.ask.restart()
-                        && want.ask.view() == pending.windowId().view());
+        boolean hasStraggler =
+                pending.asks().sites().cardinality() > pending.asks().bySite().size()
+                        || pending.asks().bySite().values().stream()
+                                .anyMatch(want -> want.ask.restart()
+                                        && want.ask.view() == pending.windowId().view());
         return windowStore.full().contains(pending.windowId())
                 && time - pending.window().end() < (hasStraggler ? STRAGGLER_MILLIS : RANKINGS_FIRST_MILLIS);
     }

@@ -3,7 +3,9 @@ package skycube.hub.answers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -18,9 +20,9 @@ import skycube.hub.ledger.Source;
 /**
  * What an answer was made of, so that any hub can tell whether its own answer is at least as good.
  *
- * @param sites empty for a final answer, which only the final answer can follow
+ * @param sites in the order of their names; empty for a final answer, which only the final answer can follow
  */
-record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites) {
+record Revision(long start, boolean isFinal, Map<String, Knowledge> sites) {
     /**
      * @param lossAt names the history of the site's log: when its newest loss of data was agreed, or 0
      * @param wholeAt the last position at which the site is known to have withheld nothing, or -1; not written, since
@@ -38,7 +40,7 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
     }
 
     static Revision of(Span window, List<SiteContribution> contributions, ToLongFunction<String> lossAt) {
-        var sites = new TreeMap<String, Knowledge>();
+        var sites = LinkedHashMap.<String, Knowledge>newLinkedHashMap(contributions.size());
         for (SiteContribution contribution : contributions) {
             SiteTotals siteTotals = contribution.siteTotals();
             sites.put(
@@ -79,7 +81,9 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
     }
 
     String text() {
-        var out = new ByteWriter().signed(start / Span.SLICE_MILLIS).flag(isFinal);
+        var out = new ByteWriter(24 * (1 + sites.size()))
+                .signed(start / Span.SLICE_MILLIS)
+                .flag(isFinal);
         out.list(
                 sites.entrySet(),
                 site -> out.text(site.getKey())
@@ -100,7 +104,11 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
 
     /** Lower bounds never fall at one hub, so a site that was once whole there need not be whole still. */
     Revision remembering(Revision earlier) {
-        var merged = new TreeMap<>(sites);
+        if (sites.values().stream().allMatch(site -> site.wholeAt >= 0)
+                || earlier.sites.values().stream().allMatch(site -> site.wholeAt < 0)) {
+            return this;
+        }
+        var merged = new LinkedHashMap<>(sites);
         earlier.sites.forEach((site, old) -> merged.computeIfPresent(
                 site,
                 (_, mine) -> mine.lossAt != old.lossAt

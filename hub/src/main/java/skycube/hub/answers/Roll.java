@@ -1,9 +1,10 @@
 package skycube.hub.answers;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
-import skycube.cube.Now;
 import skycube.hub.ledger.SiteContribution;
 
 /**
@@ -12,32 +13,24 @@ import skycube.hub.ledger.SiteContribution;
  * @param fleetVersion the version of the fleet that says so
  * @param unheard those that have said nothing of it
  * @param unreachable those, heard or not, that are not complete and have fallen silent
- * @param returns when those that have been out of reach were heard again
- * @param cutAt for those that can become overdue, see {@link Freshness}
  */
 record Roll(
         long fleetVersion,
         List<SiteContribution> contributions,
         List<String> unheard,
-        List<String> unreachable,
+        Set<String> unreachable,
         List<String> writtenOff,
-        Map<String, Long> returns,
-        Map<String, Long> cutAt,
-        Map<String, Integer> silentProducers) {
+        OpenSites open) {
+    /** More sites can be added to it, if they can to that list. */
+    Roll(long fleetVersion, List<SiteContribution> contributions) {
+        this(fleetVersion, contributions, new ArrayList<>(), new HashSet<>(), new ArrayList<>(), new OpenSites());
+    }
+
     List<String> missing() {
         return Stream.concat(unheard.stream(), unreachable.stream())
                 .distinct()
                 .sorted()
                 .toList();
-    }
-
-    /** When the oldest batch may have been saved that is owed and not covered. */
-    long staleSince() {
-        return contributions.stream()
-                .filter(one -> !one.isComplete() && !unreachable.contains(one.site()))
-                .mapToLong(one -> Math.max(one.cutAt(), returns.getOrDefault(one.site(), Now.LONG_AGO)))
-                .min()
-                .orElse(Now.LONG_AGO);
     }
 
     /** Whether some site withholds groups and is out of reach, so that no reply can lower its caps. */

@@ -1,20 +1,23 @@
 package skycube.hub.answers;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.cube.Place;
 import skycube.cube.Shape;
+import skycube.cube.Span;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowReader;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
 import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
+import skycube.hub.links.SiteRecency;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 
@@ -63,74 +66,78 @@ final class RollCall {
     /** @param leftOut see {@link ChangedWindows#sitesToLeaveOut} */
     Roll call(
             PendingAnswer pending, WindowId id, @Nullable WindowTotals windowTotals, List<FleetSite> leftOut, Now now) {
-        var roll = new Roll(
-                fleet.version(),
-                new ArrayList<>(),
-                new ArrayList<>(),
-                new ArrayList<>(),
-                new ArrayList<>(),
-                new HashMap<>(),
-                new HashMap<>(),
-                new HashMap<>());
-        Set<String> inDoubt = alternatives.stream()
-                .flatMap(other -> new RegionDoubt(fleet, other)
-                        .sitesIn(pending.window(), pending.sharedPlan().plan()).stream())
-                .collect(Collectors.toSet());
+        Span window = pending.window();
+        List<FleetSite> sites = pending.sharedPlan().sitesIn(window);
+        var roll = new Roll(fleet.version(), new ArrayList<>(sites.size()));
+        WindowReader reader = windowStore.reader(id, windowTotals);
+        Set<String> inDoubt = sitesInDoubt(pending);
         // They count as out of reach, so the answer names them as missing and does not wait for them.
-        inDoubt.stream().sorted().forEach(roll.unreachable()::add);
-        for (FleetSite site : pending.sharedPlan().sitesIn(pending.window())) {
-            if (!site.existsIn(pending.window()) || inDoubt.contains(site.name())) {
+        roll.unreachable().addAll(inDoubt);
+        for (FleetSite site : sites) {
+            if (!site.existsIn(window) || inDoubt.contains(site.name())) {
                 continue;
             }
-            if (site.isWrittenOffIn(pending.window())) {
+            if (site.isWrittenOffIn(window)) {
                 roll.writtenOff().add(site.name());
                 continue;
             }
-            Optional<SiteContribution> contribution = leftOut.contains(site)
-                    ? Optional.of(SiteContribution.atStartOfLog(
-                            site.placeAt(pending.window().start())))
-                    : contributionOf(site, pending, id, windowTotals);
-            contribution.ifPresentOrElse(
-                    roll.contributions()::add, () -> roll.unheard().add(site.name()));
-            SiteReceiver receiver = links.sites().get(site.name());
-            if (receiver.progress().silentProducers() > 0) {
-                roll.silentProducers().put(site.name(), receiver.progress().silentProducers());
-            }
-            if (contribution.filter(SiteContribution::isComplete).isEmpty() && !receiver.isReachable(now)) {
-                roll.unreachable().add(site.name());
-                continue;
-            }
-            long knownPosition = windowStore.knownLog(site.name()).position();
-            contribution
-                    .filter(one -> canBeOverdue(one, receiver, id))
-                    .ifPresent(one ->
-                            roll.cutAt().put(site.name(), receiver.recency().cutTimeOf(one, knownPosition)));
-            if (receiver.recency().returnedAt() != Now.LONG_AGO
-                    && !pending.sharedPlan().plan().listsAll()) {
-                // A ranking is narrow after a round of replies. A listing may need more than a starved link will bring.
-                roll.returns().put(site.name(), receiver.recency().returnedAt() - FIRST_FRAME_MILLIS);
+            Optional<SiteContribution> part = contributionOf(site, pending, reader, leftOut);
+            part.ifPresentOrElse(roll.contributions()::add, () -> roll.unheard().add(site.name()));
+            if (part.isEmpty() || !part.get().isComplete()) {
+                noteOpen(links.sites().get(site.name()), part.orElse(null), window, reader, roll, now);
             }
         }
         return roll;
     }
 
-    /** A part that starts over at position 0 bears its own mark, and the backlog of an outage is under no limit of 15 s. */
-    private boolean canBeOverdue(SiteContribution contribution, SiteReceiver receiver, WindowId id) {
-        return !contribution.isComplete()
-                && contribution.through() > 0
-                && (!receiver.recency().isBacklog(id.window())
-                        || windowStore.isFollowed(contribution.site(), receiver.chain(), id));
+    private Set<String> sitesInDoubt(PendingAnswer pending) {
+        return alternatives.stream()
+                .flatMap(other -> new RegionDoubt(fleet, other)
+                        .sitesIn(pending.window(), pending.sharedPlan().plan()).stream())
+                .collect(Collectors.toSet());
     }
 
     /** A site that starts over after a loss stays in the answer, so that its entry can carry the mark. */
-    private Optional<SiteContribution> contributionOf(
-            FleetSite site, PendingAnswer pending, WindowId id, @Nullable WindowTotals windowTotals) {
-        return windowStore
-                .contribution(site.placeAt(pending.window().start()), id, windowTotals)
-                .or(() -> pending.sharedPlan().startsOver(site.name(), pending.window())
-                        ? Optional.of(SiteContribution.atStartOfLog(
-                                site.placeAt(pending.window().start())))
-                        : Optional.empty());
+    private static Optional<SiteContribution> contributionOf(
+            FleetSite site, PendingAnswer pending, WindowReader reader, List<FleetSite> leftOut) {
+        Place place = site.placeAt(pending.window().start());
+        Optional<SiteContribution> part = reader.contribution(place);
+        return leftOut.contains(site)
+                        || (part.isEmpty() && pending.sharedPlan().startsOver(site.name(), pending.window()))
+                ? Optional.of(SiteContribution.atStartOfLog(place))
+                : part;
+    }
+
+    private void noteOpen(
+            SiteReceiver receiver,
+            @Nullable SiteContribution part,
+            Span window,
+            WindowReader reader,
+            Roll roll,
+            Now now) {
+        String site = receiver.site().name();
+        boolean isFollowed = part != null && reader.isFollowed(site, receiver.chain());
+        roll.open()
+                .add(
+                        site,
+                        windowStore.siteNumbers().of(site),
+                        isFollowed,
+                        receiver.progress().silentProducers());
+        SiteRecency recency = receiver.recency();
+        if (!recency.isReachable(now)) {
+            roll.unreachable().add(site);
+        } else if (part != null) {
+            roll.open().noteOwedSince(part.cutAt(), recency.returnedAt() - FIRST_FRAME_MILLIS);
+            // A part that starts over at position 0 bears its own mark, and the backlog of an outage is under no limit
+            // of 15 s.
+            if (part.through() > 0 && (isFollowed || !recency.isBacklog(window))) {
+                roll.open()
+                        .addCut(
+                                site,
+                                recency.cutTimeOf(
+                                        part, windowStore.knownLog(site).position()));
+            }
+        }
     }
 
     private @Nullable WindowTotals totalsOf(WindowId id, Shape shape) {

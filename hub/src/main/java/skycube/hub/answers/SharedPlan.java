@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import skycube.cube.Now;
@@ -37,12 +36,12 @@ final class SharedPlan {
     private final Plan rolledUp;
 
     /** By the start of each {@link RegionPeriod} that matters to the plan, the id under which sites report its view. */
-    private NavigableMap<Long, Long> views = new TreeMap<>();
+    private NavigableMap<Long, Long> views;
 
     private final long ownView;
     private final Shape shape;
     private final Agenda<SharedPlan> agenda;
-    private final SiteNumbers siteNumbers;
+    private final SiteSelection.Pool selections;
 
     private final List<Query> queries = new ArrayList<>();
     private final Set<Query> followed = new LinkedHashSet<>();
@@ -50,8 +49,7 @@ final class SharedPlan {
     /** Readers come for the newest, and share the pages that were rendered from one object. */
     private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
 
-    private SortedMap<String, FleetSite> sites = new TreeMap<>();
-    private BitSet siteSet = new BitSet();
+    private SiteSelection selection;
 
     private long finalsMillis;
 
@@ -60,37 +58,44 @@ final class SharedPlan {
 
     /** For a plan that is used by itself. */
     SharedPlan(Plan plan, Fleet fleet) {
-        this(plan, fleet, new SiteNumbers(), new Agenda<>());
+        this(plan, fleet, new SiteSelection.Pool(new SiteNumbers()), new Agenda<>());
     }
 
-    SharedPlan(Plan plan, Fleet fleet, SiteNumbers siteNumbers, Agenda<SharedPlan> agenda) {
+    SharedPlan(Plan plan, Fleet fleet, SiteSelection.Pool selections, Agenda<SharedPlan> agenda) {
         this.agenda = agenda;
         ownView = plan.view().id();
-        this.siteNumbers = siteNumbers;
+        this.selections = selections;
         this.plan = plan;
         rolledUp = plan.rolledUp(fleet.schema(), ROLLUP_ROWS);
 
         shape = plan.view().shape();
-        onFleet(fleet);
+        finalsMillis = fleet.finalsMillis();
+        selection = selections.of(plan, fleet);
+        views = viewsUnder(fleet);
     }
 
     void onFleet(Fleet fleet) {
         finalsMillis = fleet.finalsMillis();
-        var covered = new TreeMap<String, FleetSite>();
-        fleet.sites().stream()
-                .filter(site -> plan.covers(site.firstPlace())
-                        || site.regionChanges().stream().anyMatch(change -> plan.covers(site.placeAt(change.from()))))
-                .forEach(site -> covered.put(site.name(), site));
+        SiteSelection covered = selections.of(plan, fleet);
+        NavigableMap<Long, Long> ids = viewsUnder(fleet);
+        boolean hasChanged = !covered.sites().equals(selection.sites()) || !ids.equals(views);
+        selection = covered;
+        views = ids;
+        if (hasChanged) {
+            pendingAnswers.values().forEach(PendingAnswer::onFleetChanged);
+        }
+    }
+
+    private NavigableMap<Long, Long> viewsUnder(Fleet fleet) {
         var ids = new TreeMap<>(Map.of(Long.MIN_VALUE, ownView));
         if (plan.usesRegion()) {
             RegionPeriod.allOf(fleet).forEach(period -> ids.put(period.from(), period.idOf(plan.view())));
         }
-        if (!covered.equals(sites) || !ids.equals(views)) {
-            sites = covered;
-            siteSet = siteNumbers.setOf(covered.keySet().stream());
-            views = ids;
-            pendingAnswers.values().forEach(PendingAnswer::onFleetChanged);
-        }
+        return ids;
+    }
+
+    SiteSelection selection() {
+        return selection;
     }
 
     Plan plan() {
@@ -164,7 +169,11 @@ final class SharedPlan {
 
     /** The sites that WHERE does not rule out of that window. */
     List<FleetSite> sitesIn(Span window) {
-        return sites.values().stream().filter(site -> covers(site, window)).toList();
+        return selection.hasRegionChanges() && plan.usesRegion()
+                ? selection.sites().stream()
+                        .filter(site -> covers(site, window))
+                        .toList()
+                : selection.sites();
     }
 
     private boolean covers(FleetSite site, Span window) {
@@ -180,14 +189,14 @@ final class SharedPlan {
     }
 
     private List<String> writtenOffIn(Span window) {
-        return sitesIn(window).stream()
-                .filter(site -> site.existsIn(window) && site.isWrittenOffIn(window))
+        return selection.changed().stream()
+                .filter(site -> covers(site, window) && site.existsIn(window) && site.isWrittenOffIn(window))
                 .map(FleetSite::name)
                 .toList();
     }
 
     boolean wasChangedAfter(Span window) {
-        return sitesIn(window).stream().anyMatch(site -> site.wasChangedAfter(window));
+        return selection.changed().stream().anyMatch(site -> covers(site, window) && site.wasChangedAfter(window));
     }
 
     /** Whether the fleet allows the window a final answer with just those sites. It may have been made before a write-off. */
@@ -212,7 +221,7 @@ final class SharedPlan {
     }
 
     boolean hasLoss(String site, Span window) {
-        return sites.get(site) instanceof FleetSite found && found.hasLossIn(window);
+        return selection.findWithLosses(site) instanceof FleetSite found && found.hasLossIn(window);
     }
 
     /**
@@ -220,26 +229,25 @@ final class SharedPlan {
      * hub drops them all, also in windows from before the loss.
      */
     boolean startsOver(String site, Span window) {
-        return sites.get(site) instanceof FleetSite found
-                && !found.losses().isEmpty()
+        return selection.findWithLosses(site) instanceof FleetSite found
                 && window.start() < found.losses().getLast().to()
                 && queries.stream().anyMatch(query -> query.definition().createdAt() <= newestLossAt(site));
     }
 
     /** When the site's newest loss of data was agreed, or 0. */
     long newestLossAt(String site) {
-        return sites.get(site) instanceof FleetSite found && !found.losses().isEmpty()
+        return selection.findWithLosses(site) instanceof FleetSite found
                 ? found.losses().getLast().agreedBy()
                 : 0;
     }
 
     /** The sites that WHERE does not rule out of all windows, by {@link #siteNumbers}. The caller must not change it. */
     BitSet siteSet() {
-        return siteSet;
+        return selection.numbers();
     }
 
     SiteNumbers siteNumbers() {
-        return siteNumbers;
+        return selections.numbers();
     }
 
     List<Query> queries() {
@@ -257,8 +265,9 @@ final class SharedPlan {
     }
 
     Optional<Answer> finalAnswer(Span window, Finals finals) {
-        Optional<Answer> answer =
-                Optional.ofNullable(recentFinals.get(window)).or(() -> finals.get(plan, window, writtenOffIn(window)));
+        Optional<Answer> answer = Optional.ofNullable(recentFinals.get(window))
+                .or(() -> Optional.ofNullable(finals.part(plan.fingerprint(), window, 0))
+                        .map(heading -> answerOf(window, heading, finals)));
         answer.ifPresent(found -> recentFinals.put(window, found));
         if (recentFinals.size() > RECENT_FINALS) {
             recentFinals.pollFirstEntry();
@@ -266,8 +275,13 @@ final class SharedPlan {
         return answer;
     }
 
+    /** The final answer that is stored under that heading. */
+    Answer answerOf(Span window, byte[] heading, Finals finals) {
+        return finals.answerOf(plan, window, heading, writtenOffIn(window), selection::share);
+    }
+
     void onNews(WindowStore.News news, Now now) {
-        if (!siteSet.intersects(news.sites())) {
+        if (!siteSet().intersects(news.sites())) {
             return;
         }
         long deadline = now.elapsed() + stragglerMillis;
@@ -295,7 +309,7 @@ final class SharedPlan {
 
     /** Whether the window's answer needs that site. One that has left still reports it, and keeps nothing for it. */
     boolean restsOn(String site, Span window) {
-        return sites.get(site) instanceof FleetSite found && covers(found, window) && found.countsIn(window);
+        return selection.find(site) instanceof FleetSite found && covers(found, window) && found.countsIn(window);
     }
 
     /** Closes the windows that a wrong time had opened too soon, and lets the queries begin anew from that time. */

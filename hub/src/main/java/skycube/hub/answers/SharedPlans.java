@@ -48,12 +48,14 @@ public final class SharedPlans implements KnownViews {
     private final Map<Long, Long> savedProgress = new HashMap<>();
     private final Set<Long> unfit = new HashSet<>();
     private final SiteNumbers siteNumbers;
+    private final SiteSelection.Pool selections;
     private final Agenda<SharedPlan> agenda = new Agenda<>();
     private Fleet fleet;
     private long expiredBy;
 
     SharedPlans(Fleet fleet, Store store, Finals finals, SiteNumbers siteNumbers) {
         this.siteNumbers = siteNumbers;
+        selections = new SiteSelection.Pool(siteNumbers);
         this.fleet = fleet;
         this.store = store;
         this.finals = finals;
@@ -237,7 +239,7 @@ public final class SharedPlans implements KnownViews {
             return;
         }
         SharedPlan sharedPlan =
-                byPlan.computeIfAbsent(plan.fingerprint(), _ -> new SharedPlan(plan, fleet, siteNumbers, agenda));
+                byPlan.computeIfAbsent(plan.fingerprint(), _ -> new SharedPlan(plan, fleet, selections, agenda));
         if (sharedPlan.queries().isEmpty()) {
             index(sharedPlan);
         }

@@ -10,8 +10,8 @@ import skycube.wire.OrderMessage.Ask;
 /**
  * What the last evaluation of a window wants from the sites. Nobody changes the map or the sets.
  *
- * @param sites those that are asked anything, by their {@link SiteNumbers}
- * @param sitesToRestart those of them that must report the window from its beginning
+ * @param sites those that owe the window anything, asked or not, by their {@link SiteNumbers}
+ * @param sitesToRestart those of them that have yet to report the whole window
  * @param nameBytes what the names in the asks cost
  */
 record SiteAsks(Map<String, TimedAsk> bySite, BitSet sites, BitSet sitesToRestart, long nameBytes) {
@@ -46,5 +46,16 @@ record SiteAsks(Map<String, TimedAsk> bySite, BitSet sites, BitSet sitesToRestar
                 asked,
                 toRestart,
                 asks.values().stream().mapToLong(Ask::nameBytes).sum());
+    }
+
+    /** Those sites have yet to complete the window, whether they are asked or not. */
+    SiteAsks alsoOwedBy(BitSet open) {
+        return new SiteAsks(bySite, either(sites, open), either(sitesToRestart, open), nameBytes);
+    }
+
+    private static BitSet either(BitSet one, BitSet other) {
+        var either = (BitSet) one.clone();
+        either.or(other);
+        return either;
     }
 }

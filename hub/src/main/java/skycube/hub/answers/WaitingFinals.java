@@ -1,7 +1,6 @@
 package skycube.hub.answers;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,7 +23,11 @@ final class WaitingFinals {
     record Need(List<String> sites, long windowEnd) {}
 
     /** @param encoded empty if the answer is not kept, and has to be made again */
-    record Offer(PendingAnswer pending, List<Store.Change> encoded) {}
+    record Offer(PendingAnswer pending, List<Store.Change> encoded) {
+        byte[] heading() {
+            return ((Store.Put) encoded.getLast()).value();
+        }
+    }
 
     private record Arrival(PendingAnswer pending, Need need, long at) {}
 
@@ -45,15 +48,23 @@ final class WaitingFinals {
         }
     }
 
-    /** Removes and returns the offers whose need is met. */
-    List<Offer> take(Predicate<Need> isMet) {
-        var taken = new ArrayList<Offer>();
-        for (Need need : List.copyOf(byNeed.keySet())) {
-            if (isMet.test(need) && byNeed.remove(need) instanceof Map<PendingAnswer, Offer> offers) {
-                taken.addAll(offers.values());
+    /** Removes and returns up to that many of the offers whose need is met. */
+    Map<Need, List<Offer>> take(Predicate<Need> isMet, int most) {
+        var taken = new LinkedHashMap<Need, List<Offer>>();
+        int left = most;
+        for (var waiting : byNeed.entrySet()) {
+            if (isMet.test(waiting.getKey())) {
+                List<Offer> offers =
+                        waiting.getValue().values().stream().limit(left).toList();
+                for (Offer offer : offers) {
+                    waiting.getValue().remove(offer.pending);
+                    overdue.remove(offer.pending);
+                }
+                taken.put(waiting.getKey(), offers);
+                left -= offers.size();
             }
         }
-        taken.forEach(offer -> overdue.remove(offer.pending));
+        byNeed.values().removeIf(Map::isEmpty);
         return taken;
     }
 

@@ -3,9 +3,9 @@ package skycube.hub.links;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -29,8 +29,8 @@ public final class SiteRoster {
     private final SortedMap<String, SiteReceiver> all = new TreeMap<>();
     /** The same, less the retired sites whose nodes have stopped. */
     private final SortedMap<String, SiteReceiver> active = new TreeMap<>();
-    /** The receivers of sites that only a draft had. An evaluation that is under way may still name them. */
-    private final Map<String, SiteReceiver> dropped = new TreeMap<>();
+    /** It also has the sites that only a draft had. An evaluation that is under way may still name them. */
+    private final Map<String, SiteReceiver> everKnown = new HashMap<>();
 
     private Fleet fleet;
     private Set<String> voters = Set.of();
@@ -46,11 +46,10 @@ public final class SiteRoster {
     void onFleet(Fleet next, Function<FleetSite, SiteReceiver> newReceiver, Now now) {
         fleet = next;
         voters = Set.copyOf(next.voters());
-        dropped.putAll(all);
+
         all.clear();
         for (FleetSite site : next.sites()) {
-            SiteReceiver receiver =
-                    Objects.requireNonNullElseGet(dropped.remove(site.name()), () -> newReceiver.apply(site));
+            SiteReceiver receiver = everKnown.computeIfAbsent(site.name(), _ -> newReceiver.apply(site));
             receiver.update(site);
             if (hasCaughtUp) {
                 receiver.recency().expectReports(now);
@@ -94,7 +93,7 @@ public final class SiteRoster {
 
     /** Some version of the fleet that this process has gone by must have had that site. */
     public SiteReceiver get(String site) {
-        return requireNonNull(all.getOrDefault(site, dropped.get(site)));
+        return requireNonNull(everKnown.get(site));
     }
 
     /** Empty if the present version of the fleet lacks that site. */

@@ -99,8 +99,7 @@ final class EvaluationBudgetTest {
     private void show(PendingAnswer pending) {
         WindowTotals windowTotals = report(pending);
         var contribution = windowStore.contribution(new Place("fra", "europe"), pending.windowId(), windowTotals);
-        var roll = new Roll(
-                1, contribution.stream().toList(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of());
+        var roll = new Roll(1, contribution.stream().toList());
         pending.schedule().onBegun();
         AnswerVersion shown = Evaluation.gather(pending, Schema.CDN, windowTotals, roll, false)
                 .conclude()

@@ -441,7 +441,7 @@ final class LargeFinalBuilderTest {
                         .contribution(new Place(site, "europe"), pending.windowId(), windowTotals)
                         .orElseThrow())
                 .toList();
-        return new Roll(1, contributions, List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of());
+        return new Roll(1, contributions);
     }
 
     private void consider(String... sites) {

@@ -1,0 +1,116 @@
+package skycube.hub.answers;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.hub.model.Answer;
+import skycube.hub.model.SiteNumbers;
+import skycube.sql.Plan;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+
+/** The sites that some WHERE clauses leave of one version of the fleet. Most plans have the same ones, and share this object. */
+final class SiteSelection {
+    /** Windows that are in step have equal coverage, so only a few are in use at a time. */
+    private static final int COVERAGES = 64;
+
+    /** Makes the selections of the newest fleet. Only the hub's thread uses it. */
+    static final class Pool {
+        private static final int MOST_KEPT = 1_024;
+
+        private final SiteNumbers numbers;
+        private final Map<BitSet, SiteSelection> byNumbers = new HashMap<>();
+        private @Nullable Fleet fleet;
+
+        Pool(SiteNumbers numbers) {
+            this.numbers = numbers;
+        }
+
+        SiteNumbers numbers() {
+            return numbers;
+        }
+
+        /** The sites that the plan does not rule out of all windows. */
+        SiteSelection of(Plan plan, Fleet newest) {
+            if (newest != fleet || byNumbers.size() > MOST_KEPT) {
+                byNumbers.clear();
+                fleet = newest;
+            }
+            List<FleetSite> sites = newest.sites().stream()
+                    .filter(site -> plan.covers(site.firstPlace())
+                            || site.regionChanges().stream()
+                                    .anyMatch(change -> plan.covers(site.placeAt(change.from()))))
+                    .toList();
+            return byNumbers.computeIfAbsent(
+                    numbers.setOf(sites.stream().map(FleetSite::name)), set -> new SiteSelection(sites, set));
+        }
+    }
+
+    private final List<FleetSite> sites;
+    private final BitSet numbers;
+    private final Map<String, FleetSite> byName;
+    private final Map<String, FleetSite> withLosses;
+    private final List<FleetSite> changed;
+    private final boolean hasRegionChanges;
+    private final AtomicReferenceArray<List<Answer.Coverage>> coverages = new AtomicReferenceArray<>(COVERAGES);
+
+    private SiteSelection(List<FleetSite> sites, BitSet numbers) {
+        this.sites = sites;
+        this.numbers = numbers;
+        byName = byName(sites.stream());
+        withLosses = byName(sites.stream().filter(site -> !site.losses().isEmpty()));
+        changed = sites.stream()
+                .filter(site -> site.writeOff().isPresent() || !site.losses().isEmpty())
+                .toList();
+        hasRegionChanges = sites.stream().anyMatch(site -> !site.regionChanges().isEmpty());
+    }
+
+    /** In the order of their names. */
+    List<FleetSite> sites() {
+        return sites;
+    }
+
+    /** The caller must not change it. */
+    BitSet numbers() {
+        return numbers;
+    }
+
+    @Nullable
+    FleetSite find(String name) {
+        return byName.get(name);
+    }
+
+    /** Null unless that site has ever lost data. */
+    @Nullable
+    FleetSite findWithLosses(String name) {
+        return withLosses.get(name);
+    }
+
+    /** Those that are written off, or have lost data. */
+    List<FleetSite> changed() {
+        return changed;
+    }
+
+    boolean hasRegionChanges() {
+        return hasRegionChanges;
+    }
+
+    /** An equal list that other answers already have, or else that one. Readers then render it once. Any thread may call it. */
+    List<Answer.Coverage> share(List<Answer.Coverage> coverage) {
+        long positions = 0;
+        for (Answer.Coverage site : coverage) {
+            positions = 31 * positions + site.through() + 7L * site.degradedBy().size();
+        }
+        return coverages.updateAndGet(
+                Math.floorMod(positions, COVERAGES), known -> coverage.equals(known) ? known : coverage);
+    }
+
+    private static Map<String, FleetSite> byName(Stream<FleetSite> sites) {
+        return sites.collect(Collectors.toMap(FleetSite::name, site -> site));
+    }
+}
