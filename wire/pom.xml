@@ -34,6 +34,10 @@
       <groupId>skycube</groupId>
       <artifactId>skycube-testing</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.pcollections</groupId>
+      <artifactId>pcollections</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

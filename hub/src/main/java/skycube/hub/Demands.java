@@ -1,10 +1,9 @@
 package skycube.hub;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import skycube.cube.Column;
 import skycube.cube.Demand;
@@ -32,8 +31,8 @@ public final class Demands {
 
     private final Function<String, Plan> compiler;
     private final String site;
-    private Optional<Fleet> fleet = Optional.empty();
-    private Map<Definition, List<Demand>> byDefinition = Map.of();
+    private final SortedMap<Long, List<Demand>> byQuery = new TreeMap<>();
+    private Catalog known = Catalog.EMPTY;
 
     public Demands(Function<String, Plan> compiler, String site) {
         this.compiler = compiler;
@@ -42,14 +41,17 @@ public final class Demands {
 
     /** A definition is compiled only if it is new since the last call, or if the fleet has changed. */
     public List<Demand> of(Catalog catalog) {
-        Map<Definition, List<Demand>> known = catalog.fleet().equals(fleet) ? byDefinition : Map.of();
-        fleet = catalog.fleet();
-        byDefinition = new LinkedHashMap<>();
-        for (Definition definition : catalog.liveParts()) {
-            List<Demand> demands = known.get(definition);
-            byDefinition.put(definition, demands != null ? demands : compile(definition));
+        if (!catalog.fleet().equals(known.fleet())) {
+            byQuery.clear();
+            known = Catalog.EMPTY;
         }
-        return byDefinition.values().stream().flatMap(List::stream).toList();
+        Catalog before = known;
+        known = catalog;
+        Catalog.livePartsOf(catalog.removedSince(before)).forEach(part -> byQuery.remove(part.id()));
+        Catalog.livePartsOf(catalog.addedSince(before)).forEach(part -> byQuery.put(part.id(), compile(part)));
+        var all = new ArrayList<Demand>(byQuery.size());
+        byQuery.values().forEach(demands -> demands.forEach(all::add));
+        return all;
     }
 
     /** The list is empty if the query does not concern this site, or cannot be compiled, which the hubs report. */
@@ -61,7 +63,8 @@ public final class Demands {
             return List.of();
         }
         if (plan.usesRegion()) {
-            return fleet.flatMap(known -> known.site(site).map(member -> byPeriod(definition, plan, known, member)))
+            return known.fleet()
+                    .flatMap(fleet -> fleet.site(site).map(member -> byPeriod(definition, plan, fleet, member)))
                     .orElse(List.of());
         }
         return plan.covers(new Place(site, ""))

@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteWriter;
@@ -32,11 +30,11 @@ public final class Catalog {
         }
     }
 
-    public static final Catalog EMPTY = new Catalog(new TreeMap<>(), new TreeMap<>(), Optional.empty(), 0);
+    public static final Catalog EMPTY = new Catalog(EntryMap.EMPTY, EntryMap.EMPTY, Optional.empty(), 0);
 
-    private final NavigableMap<Long, SignedEntry> byId;
+    private final EntryMap byId;
     /** By their first ids. None lies within another, or holds an id of {@link #byId}. */
-    private final NavigableMap<Long, SignedEntry> deletedIds;
+    private final EntryMap deletedIds;
 
     private final Optional<SignedEntry> fleet;
     private final long fleetDigest;
@@ -47,16 +45,12 @@ public final class Catalog {
 
     private record Excess(long overDigest, List<SignedEntry> entries) {}
 
-    private Catalog(
-            NavigableMap<Long, SignedEntry> byId,
-            NavigableMap<Long, SignedEntry> deletedIds,
-            Optional<SignedEntry> fleet,
-            long fleetDigest) {
+    private Catalog(EntryMap byId, EntryMap deletedIds, Optional<SignedEntry> fleet, long fleetDigest) {
         this.byId = byId;
         this.deletedIds = deletedIds;
         this.fleet = fleet;
         this.fleetDigest = fleetDigest;
-        this.digest = withoutFleet().mapToLong(SignedEntry::digest).sum() + fleetDigest;
+        this.digest = byId.digest() + deletedIds.digest() + fleetDigest;
     }
 
     /** Equal for equal catalogs, so that two nodes can tell in eight bytes that they agree. */
@@ -87,12 +81,12 @@ public final class Catalog {
     }
 
     public Stream<SignedEntry> withoutFleet() {
-        return Stream.concat(deletedIds.values().stream(), byId.values().stream());
+        return Stream.concat(deletedIds.entries().values().stream(), byId.entries().values().stream());
     }
 
     /** The live definitions and the tombstones, in the order of their ids. */
     public List<Definition> all() {
-        return byId.values().stream().map(Catalog::definitionIn).toList();
+        return byId.entries().values().stream().map(Catalog::definitionIn).toList();
     }
 
     public List<Definition> live() {
@@ -101,9 +95,30 @@ public final class Catalog {
 
     /** What sites and hubs total for the live definitions: see {@link Definition#parts}. */
     public List<Definition> liveParts() {
-        return live().stream()
-                .flatMap(definition -> definition.parts().stream())
+        return livePartsOf(withoutFleet());
+    }
+
+    /** The same for those entries. */
+    public static List<Definition> livePartsOf(Stream<SignedEntry> entries) {
+        return entries.flatMap(signed -> signed.entry() instanceof Definition one && !one.deleted()
+                        ? one.parts().stream()
+                        : Stream.empty())
                 .toList();
+    }
+
+    /** The live definition or the tombstone with that id. */
+    public Optional<Definition> find(long id) {
+        return Optional.ofNullable(byId.get(id)).map(Catalog::definitionIn);
+    }
+
+    /** Its entries, other than the fleet, that the earlier catalog does not list. It is quick if this one was made from that one. */
+    public Stream<SignedEntry> addedSince(Catalog earlier) {
+        return Stream.concat(deletedIds.addedSince(earlier.deletedIds), byId.addedSince(earlier.byId));
+    }
+
+    /** Likewise, the entries of the earlier catalog that this one has dropped or replaced. */
+    public Stream<SignedEntry> removedSince(Catalog earlier) {
+        return Stream.concat(deletedIds.removedSince(earlier.deletedIds), byId.removedSince(earlier.byId));
     }
 
     /** Whether the catalog has that entry, with any proof, or one that replaces it. */
@@ -113,7 +128,7 @@ public final class Catalog {
                 byId.get(definition.id()) instanceof SignedEntry known
                         ? Definition.PRECEDENCE.compare(definitionIn(known), definition) <= 0
                         : has(DeletedIds.of(definition));
-            case DeletedIds ids -> rangeAround(ids, deletedIds) != null;
+            case DeletedIds ids -> rangeAround(ids) != null;
             case Fleet other -> fleet.isPresent() && !other.supersedes(fleetIn(fleet.get()));
         };
     }
@@ -144,7 +159,9 @@ public final class Catalog {
         if (excess == null || excess.overDigest != other.digest) {
             excess = new Excess(
                     other.digest,
-                    signedEntries().stream().filter(one -> !other.has(one)).toList());
+                    Stream.concat(fleet.stream(), addedSince(other))
+                            .filter(one -> !other.has(one))
+                            .toList());
             lastExcess = excess;
         }
         return excess.entries;
@@ -152,32 +169,26 @@ public final class Catalog {
 
     /** This very catalog, if none of them is news. */
     public Catalog with(Collection<SignedEntry> entries) {
-        List<SignedEntry> news = entries.stream().filter(one -> !has(one)).toList();
-        if (news.isEmpty()) {
-            return this;
+        Catalog merged = this;
+        for (SignedEntry signed : entries) {
+            merged = has(signed) || merged.has(signed) ? merged : merged.withNews(signed);
         }
-        var definitions = new TreeMap<>(byId);
-        var ranges = new TreeMap<>(deletedIds);
-        Optional<SignedEntry> newest = fleet;
-        for (SignedEntry signed : news) {
-            switch (signed.entry()) {
-                case Definition one -> definitions.merge(one.id(), signed, Catalog::prevailing);
-                case DeletedIds _ -> addRange(signed, ranges);
-                case Fleet one ->
-                    newest = newest.filter(known -> fleetIn(known).supersedes(one))
-                            .or(() -> Optional.of(signed));
-            }
-        }
-        for (SignedEntry signed : news) {
-            if (signed.entry() instanceof DeletedIds(long first, long last)) {
-                definitions.subMap(first, true, last, true).clear();
-            }
-        }
-        return new Catalog(
-                definitions,
-                ranges,
-                newest,
-                newest.equals(fleet) ? fleetDigest : newest.orElseThrow().digest());
+        return merged;
+    }
+
+    private Catalog withNews(SignedEntry signed) {
+        return switch (signed.entry()) {
+            case Definition one -> new Catalog(byId.with(one.id(), signed), deletedIds, fleet, fleetDigest);
+            case DeletedIds(long first, long last) ->
+                new Catalog(
+                        byId.without(first, last, _ -> true),
+                        deletedIds
+                                .without(first, last, other -> rangeIn(other).last() <= last)
+                                .with(first, signed),
+                        fleet,
+                        fleetDigest);
+            case Fleet _ -> new Catalog(byId, deletedIds, Optional.of(signed), signed.digest());
+        };
     }
 
     /** Drops the entries with those {@linkplain SignedEntry#digest digests}. It returns this very catalog if there are none. */
@@ -192,7 +203,7 @@ public final class Catalog {
     /** One range for each run of several that overlap or touch. Only a hub can sign these, and they then replace the runs. */
     public List<DeletedIds> joinedRanges() {
         var runs = new ArrayList<DeletedIds>();
-        for (SignedEntry signed : deletedIds.values()) {
+        for (SignedEntry signed : deletedIds.entries().values()) {
             DeletedIds next = rangeIn(signed);
             boolean continuesRun =
                     !runs.isEmpty() && next.first() - 1 <= runs.getLast().last();
@@ -215,24 +226,8 @@ public final class Catalog {
         };
     }
 
-    private static SignedEntry prevailing(SignedEntry known, SignedEntry added) {
-        return Definition.PRECEDENCE.compare(definitionIn(known), definitionIn(added)) < 0 ? known : added;
-    }
-
-    /** Puts the range in the place of all that lie within it, unless it lies within a larger one. */
-    private static void addRange(SignedEntry added, NavigableMap<Long, SignedEntry> ranges) {
-        DeletedIds ids = rangeIn(added);
-        if (rangeAround(ids, ranges) instanceof DeletedIds around && !around.equals(ids)) {
-            return;
-        }
-        ranges.subMap(ids.first(), true, ids.last(), true)
-                .values()
-                .removeIf(other -> rangeIn(other).last() <= ids.last());
-        ranges.put(ids.first(), added);
-    }
-
-    private static @Nullable DeletedIds rangeAround(DeletedIds ids, NavigableMap<Long, SignedEntry> ranges) {
-        Map.Entry<Long, SignedEntry> before = ranges.floorEntry(ids.first());
+    private @Nullable DeletedIds rangeAround(DeletedIds ids) {
+        Map.Entry<Long, SignedEntry> before = deletedIds.entries().floorEntry(ids.first());
         return before != null && rangeIn(before.getValue()).last() >= ids.last() ? rangeIn(before.getValue()) : null;
     }
 

@@ -102,6 +102,11 @@ final class SharedPlan {
         return plan;
     }
 
+    /** The id of its view, as the plan has it. */
+    long ownView() {
+        return ownView;
+    }
+
     /** How long the fleet keeps final answers. */
     long finalsMillis() {
         return finalsMillis;

@@ -114,10 +114,7 @@ public final class SharedPlans implements KnownViews {
     }
 
     public int views() {
-        return (int) all().stream()
-                .map(sharedPlan -> sharedPlan.plan().view())
-                .distinct()
-                .count();
+        return (int) all().stream().map(SharedPlan::ownView).distinct().count();
     }
 
     Optional<Query> query(Definition definition) {
@@ -165,17 +162,20 @@ public final class SharedPlans implements KnownViews {
     /** Forgets how far the queries have become final, so that all their windows are opened again. */
     void startOver() {
         List<Definition> live = queries.values().stream().map(Query::definition).toList();
-        update(List.of());
-        update(live);
+        update(live, List.of());
+        update(List.of(), live);
     }
 
-    void update(List<Definition> live) {
-        Set<Long> ids = live.stream().map(Definition::id).collect(Collectors.toSet());
-        List.copyOf(queries.values()).stream()
-                .filter(query -> !ids.contains(query.definition().id()))
-                .forEach(this::remove);
-        unfit.retainAll(ids);
-        live.stream()
+    /** A query that is in both lists has only been signed anew, and goes on as it is. */
+    public void update(List<Definition> removed, List<Definition> added) {
+        Set<Long> staying = added.stream().map(Definition::id).collect(Collectors.toSet());
+        removed.stream()
+                .filter(definition -> !staying.contains(definition.id()))
+                .forEach(definition -> {
+                    unfit.remove(definition.id());
+                    query(definition).ifPresent(this::remove);
+                });
+        added.stream()
                 .filter(definition -> !queries.containsKey(definition.id()) && !unfit.contains(definition.id()))
                 .forEach(this::add);
     }

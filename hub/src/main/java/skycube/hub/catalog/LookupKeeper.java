@@ -7,6 +7,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skycube.hub.model.LookupIndex;
 import skycube.hub.model.LookupUpload;
 import skycube.wire.Catalog;
@@ -28,10 +29,13 @@ public final class LookupKeeper {
     }
 
     LookupIndex index() {
-        if (indexed != catalog.get()) {
-            indexed = catalog.get();
-            index = new LookupIndex(indexed);
+        Catalog newest = catalog.get();
+        if (Stream.concat(newest.addedSince(indexed), newest.removedSince(indexed))
+                .anyMatch(changed -> changed.entry() instanceof Definition one
+                        && one.lookupPiece().isPresent())) {
+            index = new LookupIndex(newest);
         }
+        indexed = newest;
         return index;
     }
 

@@ -7,9 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import skycube.wire.Catalog;
+import java.util.stream.Stream;
+import org.pcollections.TreePMap;
 import skycube.wire.Definition;
 
 /**
@@ -19,26 +18,47 @@ import skycube.wire.Definition;
  * after the holder is deleted: a DELETE that is repeated must not find another query under the name. Immutable.
  */
 final class NameIndex {
-    private final SortedMap<String, Definition> live = new TreeMap<>();
-    /** Every definition that was given a name or deleted under it, oldest first. */
-    private final Map<String, List<Definition>> claims;
+    static final NameIndex EMPTY = new NameIndex(TreePMap.empty(), TreePMap.empty());
 
-    NameIndex(Catalog catalog) {
-        List<Definition> oldestFirst = catalog.all().stream()
-                .filter(definition -> !definition.name().startsWith("~"))
+    private final TreePMap<String, Definition> live;
+
+    /** Every definition that was given a name or deleted under it, oldest first. */
+    private final TreePMap<String, List<Definition>> claims;
+
+    private NameIndex(TreePMap<String, Definition> live, TreePMap<String, List<Definition>> claims) {
+        this.live = live;
+        this.claims = claims;
+    }
+
+    /** The index once the catalog has gained that definition, or has lost it. */
+    NameIndex after(Definition changed, boolean isGained) {
+        String name = changed.name();
+        if (name.startsWith("~")) {
+            return this;
+        }
+        List<Definition> before = claims.getOrDefault(name, List.of());
+        List<Definition> oldestFirst = Stream.concat(
+                        before.stream().filter(claim -> claim.id() != changed.id()),
+                        Stream.of(changed).filter(_ -> isGained))
                 .sorted(Comparator.comparingLong(Definition::createdAt).thenComparingLong(Definition::id))
                 .toList();
-        claims = oldestFirst.stream().collect(Collectors.groupingBy(Definition::name));
-        var heldUntil = new HashMap<String, Long>();
+        return new NameIndex(
+                live.minusAll(holdersAmong(before).keySet()).plusAll(holdersAmong(oldestFirst)),
+                oldestFirst.isEmpty() ? claims.minus(name) : claims.plus(name, oldestFirst));
+    }
+
+    /** The live ones of one name's claims, by the names that they get. */
+    private static Map<String, Definition> holdersAmong(List<Definition> oldestFirst) {
+        var holders = new HashMap<String, Definition>();
+        long heldUntil = Long.MIN_VALUE;
         for (Definition definition : oldestFirst) {
-            boolean isFree = heldUntil.getOrDefault(definition.name(), Long.MIN_VALUE) <= definition.createdAt();
-            if (isFree) {
-                heldUntil.put(definition.name(), definition.deletedAt());
-            }
+            boolean isFree = heldUntil <= definition.createdAt();
+            heldUntil = isFree ? definition.deletedAt() : heldUntil;
             if (!definition.deleted()) {
-                live.put(isFree ? definition.name() : displacedName(definition), definition);
+                holders.put(isFree ? definition.name() : displacedName(definition), definition);
             }
         }
+        return holders;
     }
 
     SortedMap<String, Definition> live() {

@@ -88,8 +88,14 @@ public final class Registrar {
     }
 
     public void learnProved(List<SignedEntry> entries) {
-        if (registry.add(entries)) {
-            answers.onCatalog(registry.catalog().liveParts());
+        Catalog before = registry.catalog();
+        registry.add(entries);
+        Catalog after = registry.catalog();
+        if (after != before) {
+            answers.plans()
+                    .update(
+                            Catalog.livePartsOf(after.removedSince(before)),
+                            Catalog.livePartsOf(after.addedSince(before)));
         }
     }
 
@@ -246,9 +252,9 @@ public final class Registrar {
 
     /** The definition with that id, live or deleted, if it is or was called so. */
     private @Nullable Definition withId(String name, long id) {
-        return registry.catalog().all().stream()
-                .filter(known -> known.id() == id && givenName(known.name()).equals(givenName(name)))
-                .findAny()
+        return registry.catalog()
+                .find(id)
+                .filter(known -> givenName(known.name()).equals(givenName(name)))
                 .orElse(null);
     }
 

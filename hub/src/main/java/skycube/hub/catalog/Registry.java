@@ -32,8 +32,9 @@ public final class Registry {
     private final WorkerPool workerPool;
     private final CatalogQuota quota = new CatalogQuota();
     private Catalog catalog;
+    private Catalog synced = Catalog.EMPTY;
     /** Replaced whole, so that any thread may read it. */
-    private volatile NameIndex names;
+    private volatile NameIndex names = NameIndex.EMPTY;
 
     public Registry(Store store, CatalogKeys keys, WorkerPool workerPool) {
         this.store = store;
@@ -43,18 +44,32 @@ public final class Registry {
         store.scan(DEFINITIONS.prefix(), (_, value) -> stored.add(load(value, Definition::read)));
         store.scan(DELETED_IDS.prefix(), (_, value) -> stored.add(load(value, DeletedIds::read)));
         catalog = Catalog.EMPTY.with(stored);
-        stored.forEach(signed -> quota.add(signed.entry()));
-        replaceBy(catalog);
-        names = new NameIndex(catalog);
+        account(List.of(), catalog.withoutFleet().toList());
+        replaceBy(catalog, Catalog.EMPTY);
+        sync();
     }
 
     CatalogQuota quota() {
         return quota;
     }
 
-    /** All of it is on disk. */
-    public Catalog catalog() {
+    /** Its latest changes may not be on disk yet, so no other node may hear of it. */
+    Catalog catalog() {
         return catalog;
+    }
+
+    /** The catalog as of the last {@link #sync}. */
+    public Catalog synced() {
+        return synced;
+    }
+
+    /** Puts all changes on disk together, however many requests have made them, and returns the catalog. */
+    public Catalog sync() {
+        if (synced != catalog) {
+            store.sync();
+            synced = catalog;
+        }
+        return synced;
     }
 
     public SortedMap<String, Definition> byName() {
@@ -69,43 +84,48 @@ public final class Registry {
         return catalog.live().stream().filter(definition -> definition.isLookBack() && definition.createdAt() < millis);
     }
 
-    /** Takes entries that are known to be genuine, with or without a proof. Returns whether any of them was news. */
-    boolean add(List<SignedEntry> entries) {
+    /** Takes entries that are known to be genuine, with or without a proof.  */
+    void add(List<SignedEntry> entries) {
         Catalog merged = catalog.with(
                 entries.stream().filter(one -> !catalog.has(one.entry())).toList());
         if (merged == catalog) {
-            return false;
+            return;
         }
-        replaceBy(merged);
-        names = new NameIndex(catalog);
-        return true;
+        replaceBy(merged, catalog);
     }
 
-    /** Joins its ranges of deleted ids, signs what needs it, and stores the difference. */
-    private void replaceBy(Catalog merged) {
+    /**
+     * Joins its ranges of deleted ids, signs what needs it, and stores the difference.
+     *
+     * @param signed a catalog whose entries need no new signature
+     */
+    private void replaceBy(Catalog merged, Catalog signed) {
         Catalog joined = merged.with(SignedEntry.unsigned(merged.joinedRanges()));
-        List<SignedEntry> toSign = joined.signedEntries().stream()
+        List<SignedEntry> toSign = Stream.concat(joined.signedFleet().stream(), joined.addedSince(signed))
                 .filter(one -> one.proof().authority() != keys.authority())
                 .toList();
         Catalog before = catalog;
         catalog = joined.with(workerPool.map(toSign, one -> keys.sign(one.entry())));
-        if (catalog != before) {
-            storeChangesSince(before);
-        }
+        List<SignedEntry> removed = catalog.removedSince(before).toList();
+        List<SignedEntry> added = catalog.addedSince(before).toList();
+        store.write(Stream.<Store.Change>concat(
+                        removed.stream().map(old -> new Store.Delete(key(old.entry()))),
+                        added.stream().map(Registry::save))
+                .toList());
+        account(removed, added);
     }
 
-    private void storeChangesSince(Catalog before) {
-        var changes = new ArrayList<Store.Change>();
-        before.withoutFleet().filter(old -> !catalog.lists(old)).forEach(old -> {
-            changes.add(new Store.Delete(key(old.entry())));
+    private void account(List<SignedEntry> removed, List<SignedEntry> added) {
+        NameIndex next = names;
+        for (SignedEntry old : removed) {
             quota.remove(old.entry());
-        });
-        catalog.withoutFleet().filter(added -> !before.lists(added)).forEach(added -> {
-            changes.add(save(added));
-            quota.add(added.entry());
-        });
-        store.write(changes);
-        store.sync();
+            next = old.entry() instanceof Definition one ? next.after(one, false) : next;
+        }
+        for (SignedEntry news : added) {
+            quota.add(news.entry());
+            next = news.entry() instanceof Definition one ? next.after(one, true) : next;
+        }
+        names = next;
     }
 
     private static Store.Put save(SignedEntry signed) {
