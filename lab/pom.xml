@@ -81,5 +81,10 @@
       <groupId>skycube</groupId>
       <artifactId>skycube-testing</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -622,6 +622,7 @@ components:
         version: {type: string}
         time: {type: integer}
         you: {type: string, description: The name of the token that asked.}
+        role: {type: string, description: That token's role. One with a condition gets no member beyond this.}
         waiting_for: {type: [string, "null"], description: Why the hub does not serve yet.}
         fleet_version: {type: integer, description: 0 until the hub has heard of the fleet or founded it.}
         warnings: {type: array, items: {type: string}}

@@ -10,6 +10,7 @@ import skycube.app.http.HttpServer;
 import skycube.app.http.Routes;
 import skycube.app.link.LinkLoop;
 import skycube.app.link.TlsDialer;
+import skycube.app.security.AuditLog;
 import skycube.app.security.Identity;
 import skycube.app.security.NodeCredentials;
 import skycube.app.security.Secrets;
@@ -111,7 +112,22 @@ public record Node(
     /** Serves the routes on this node's HTTP port. */
     public HttpServer serve(Routes routes) {
         var tls = credentials.httpsTls().map(Tls::context).orElse(null);
-        return new HttpServer(listenOn(topology.httpOf(name())), tls, new Tokens(secrets()), routes);
+        return new HttpServer(listenOn(topology.httpOf(name())), tls, tokens(), routes);
+    }
+
+    public Tokens tokens() {
+        return new Tokens(
+                secrets(),
+                topology.sites().stream()
+                        .filter(site -> site.nodes().stream()
+                                .anyMatch(node -> node.name().equals(name())))
+                        .map(Topology.Site::name)
+                        .findFirst());
+    }
+
+    /** Call it once. */
+    public AuditLog openAudit() {
+        return new AuditLog(data().path().resolve("audit"));
     }
 
     private Tls tls(Predicate<Identity> trusted) {

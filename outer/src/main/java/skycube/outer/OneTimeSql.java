@@ -30,8 +30,15 @@ public final class OneTimeSql {
     private final DuckDbPool pool;
     private final PartSource source;
     private final TableCatalog catalog;
+    private final Scope scope;
 
     public OneTimeSql(Schema schema, DuckDbPool pool, PartSource source, TableCatalog catalog) {
+        this(schema, pool, source, catalog, Scope.EVERYTHING);
+    }
+
+    /** @param catalog only the tables that are in the scope */
+    public OneTimeSql(Schema schema, DuckDbPool pool, PartSource source, TableCatalog catalog, Scope scope) {
+        this.scope = scope;
         this.schema = schema;
         this.pool = pool;
         this.source = source;
@@ -40,16 +47,17 @@ public final class OneTimeSql {
 
     /** The same with those tables too. They come first. */
     public OneTimeSql offering(TableCatalog tables) {
-        return new OneTimeSql(schema, pool, source, tables.or(catalog));
+        return new OneTimeSql(schema, pool, source, tables.or(catalog), scope);
     }
 
     /** How the question would be run, and its columns. It asks no site, and needs no limit on {@code ts}. */
     public Cut describe(Question question, BooleanSupplier isAbandoned) throws InterruptedException {
         Optional<Plan> plan = Dialect.planOf(schema, question.sql());
-        return plan.isPresent()
+        Cut cut = plan.isPresent()
                 ? Cut.of(plan.get())
                 : cut(question, question.to().orElseGet(source::newestSealed), isAbandoned)
                         .cut();
+        return scope.restrict(cut, schema);
     }
 
     /** @param isAbandoned any thread may test it. Once it holds, the work is stopped */
@@ -59,7 +67,7 @@ public final class OneTimeSql {
         Cutter.Result result = plan.isPresent() && question.from().isPresent()
                 ? new Cutter.Result(Cut.of(plan.get()), List.of(), Long.MIN_VALUE, Long.MAX_VALUE)
                 : cut(question, to, isAbandoned);
-        Cut cut = plan.map(Cut::of).orElse(result.cut());
+        Cut cut = scope.restrict(plan.map(Cut::of).orElse(result.cut()), schema);
         Span span = spanOf(question, result, to);
         List<Plan> plans =
                 cut.parts().stream().map(sql -> Plan.compile(schema, sql)).toList();

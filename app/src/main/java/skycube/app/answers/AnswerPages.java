@@ -109,6 +109,7 @@ public final class AnswerPages {
             throws IOException, InterruptedException {
         PageRequest request = PageRequest.of(call);
         String cursor = call.parameter("cursor");
+        requireOwn(call, query, source);
         Page page = cursor != null
                 ? next(query, cursor, request, source, store)
                 : first(query, source.get(), request).orElseThrow(AnswerPages::noRoom);
@@ -128,10 +129,21 @@ public final class AnswerPages {
             throws IOException, InterruptedException {
         PageRequest request = PageRequest.of(call);
         String cursor = call.parameter("cursor");
+        Optional<Question> repeated = cursor == null ? Optional.empty() : QuestionBody.readIfValid(call);
+        requireOwn(call, null, () -> source.get(repeated.orElseThrow(Pins::gone)));
         Page page = cursor != null
-                ? nextOfLookBack(QuestionBody.readIfValid(call), cursor, request, source, store)
+                ? nextOfLookBack(repeated, cursor, request, source, store)
                 : first(null, source.get(QuestionBody.read(call)), request).orElseThrow(AnswerPages::noRoom);
         page.replyTo(call);
+    }
+
+    /** The cursor of a final answer can be worked out by anybody, so a token with a condition must be given that answer itself. */
+    private static void requireOwn(Call call, @Nullable String query, Source source)
+            throws IOException, InterruptedException {
+        Matcher parts = CURSOR.matcher(Objects.requireNonNullElse(call.parameter("cursor"), ""));
+        if (parts.matches() && parts.group(1).startsWith(FINAL) && call.scope().isLimited()) {
+            lookUp(parts.group(1), query, source);
+        }
     }
 
     public static int limit(Call call) {

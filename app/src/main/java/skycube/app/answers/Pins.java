@@ -75,8 +75,8 @@ final class Pins {
     private final LinkedHashSet<Share> movable = new LinkedHashSet<>();
 
     private final List<Runnable> discards = new ArrayList<>();
-    /** Random at first, so that no two processes give the same. */
-    private long nextId = new SecureRandom().nextLong();
+    /** One reader must not be able to guess the cursor of another. */
+    private final SecureRandom ids = new SecureRandom();
 
     private long heldBytes;
 
@@ -96,8 +96,8 @@ final class Pins {
         Optional<Pin> known = id != null
                 ? Optional.ofNullable(byId.get(id))
                 : share.pins.stream().filter(pin -> pin.heading.equals(heading)).findFirst();
-        return known.or(() ->
-                        admit(new Pin(id != null ? id : HexFormat.of().toHexDigits(nextId++), heading, share), rows))
+        return known.or(() -> admit(
+                        new Pin(id != null ? id : HexFormat.of().toHexDigits(ids.nextLong()), heading, share), rows))
                 .map(this::renew);
     }
 

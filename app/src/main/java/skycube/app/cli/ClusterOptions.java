@@ -18,6 +18,7 @@ import picocli.CommandLine.Option;
 import skycube.app.Failure;
 import skycube.app.security.Secrets;
 import skycube.app.security.Tls;
+import skycube.app.security.TokenFile;
 import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
 
@@ -95,7 +96,7 @@ final class ClusterOptions {
             throw new Failure("--url must begin with http:// or https://");
         }
         String token = Optional.ofNullable(tokenFile)
-                .map(Secrets::read)
+                .map(TokenFile::tokenIn)
                 .or(() -> Optional.ofNullable(System.getenv("SKYCUBE_TOKEN")))
                 .or(() -> secrets.map(known -> Secrets.read(known.operatorToken())))
                 .orElseThrow(() -> new Failure("give an operator's token, with --token-file FILE or in SKYCUBE_TOKEN"));

@@ -11,7 +11,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import skycube.app.Failure;
 import skycube.app.http.Json;
-import skycube.app.security.Tokens;
 import skycube.app.topology.Setting;
 import skycube.app.topology.YamlFile;
 
@@ -48,13 +47,14 @@ record QueryFolder(Client hubs, Terminal terminal) {
                 .path("queries")
                 .forEach(query -> owners.put(
                         query.get("name").asText(), query.get("owner").asText()));
-        String me = bearer();
+        JsonNode status = hubs.get("/v1/status");
+        String me = status.path("you").asText();
         wanted.forEach((name, definition) -> {
             String owner = owners.get(name);
             if (owner == null) {
                 requireRoom(name + " was not added, since the catalog has no room for it", definition);
             } else if (replace && differs(name, definition)) {
-                if (!me.equals(owner) && !me.equals(Tokens.ADMINISTRATOR)) {
+                if (!me.equals(owner) && !status.path("role").asText().equals("admin")) {
                     throw new Failure(
                             Failure.REFUSED,
                             "%s was not replaced, since it belongs to %s; only that token or operator.token may delete it"

@@ -1,8 +1,13 @@
 package skycube.app.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -12,16 +17,20 @@ import picocli.CommandLine.Parameters;
 import skycube.app.Failure;
 import skycube.app.Subcommand;
 import skycube.app.http.Json;
+import skycube.app.security.Grant;
 import skycube.app.security.Secrets;
+import skycube.app.security.TokenFile;
 import skycube.app.security.Tokens;
 import skycube.app.topology.Setting;
 import skycube.app.topology.Topology;
+import skycube.sql.RecordCondition;
+import skycube.sql.SqlException;
 
 @Command(
         name = "token",
         synopsisSubcommandLabel = "COMMAND",
         description =
-                "Give operators tokens of their own, and revoke them. A node follows its secrets folder within a second.")
+                "Give operators, customers and producers tokens of their own, and revoke them. A node follows its secrets folder within a second.")
 public final class TokenCommand implements Subcommand {
     @Option(
             names = "--topology",
@@ -34,24 +43,66 @@ public final class TokenCommand implements Subcommand {
     @Mixin
     private Terminal terminal = new Terminal();
 
-    @Command(description = "Make a token for that operator, and print it.")
-    void add(@Parameters(paramLabel = "NAME") String name) {
+    @Command(description = "Make a token with that name, and print it.")
+    void add(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(
+                            names = "--role",
+                            paramLabel = "ROLE",
+                            defaultValue = "write",
+                            description = "read, write (the default), admin or ingest.")
+                    Grant.Role role,
+            @Option(
+                            names = "--where",
+                            paramLabel = "CONDITION",
+                            description =
+                                    "Show it only the records that meet this condition, and only its own queries.")
+                    Optional<String> where,
+            @Option(
+                            names = "--lookups",
+                            paramLabel = "LOOKUP",
+                            split = ",",
+                            description = "With --where, the lookups that it may read (default: none).")
+                    @Nullable
+                    List<String> lookups,
+            @Option(
+                            names = "--sites",
+                            paramLabel = "SITE",
+                            split = ",",
+                            description = "For the role ingest, the sites that take it (default: all).")
+                    @Nullable
+                    List<String> sites) {
         Path file = fileOf(name);
         if (Files.exists(file)) {
             throw new Failure(Failure.REFUSED, name + " has a token already, in " + file);
         }
         String token = Tokens.generate();
-        Secrets.write(file, token + "\n");
+        try {
+            var grant = new Grant(
+                    name, role, where, requireNonNullElse(lookups, List.of()), requireNonNullElse(sites, List.of()));
+            requireFitsTopology(grant);
+            Secrets.write(file, new TokenFile(token, grant).text());
+        } catch (SqlException e) {
+            throw new Failure("--where: " + e.getMessage());
+        } catch (IllegalArgumentException e) {
+            throw new Failure(String.valueOf(e.getMessage()));
+        }
         terminal.print(Json.object().put("name", name).put("token", token), _ -> token);
         terminal.remark("Copy " + file + " to each node that has a secrets folder of its own.");
     }
 
-    @Command(description = "List the operators who have tokens.")
+    @Command(description = "List the named tokens, and what each may do.")
     void list() {
-        Tokens.operators(secrets()).forEach(name -> terminal.print(Json.object().put("name", name), _ -> name));
+        for (TokenFile file : Tokens.named(secrets())) {
+            ObjectNode grant = TokenFile.describe(file.grant());
+            String name = file.grant().name();
+            terminal.print(
+                    Json.object().put("name", name).<ObjectNode>setAll(grant),
+                    _ -> file.isUsual() ? name : name + " " + grant);
+        }
     }
 
-    @Command(description = "Revoke that operator's token. Their queries stay.")
+    @Command(description = "Revoke that token. Its queries stay.")
     void rm(@Parameters(paramLabel = "NAME") String name) throws IOException {
         if (!Files.deleteIfExists(fileOf(name))) {
             throw new Failure(Failure.REFUSED, name + " has no token");
@@ -71,10 +122,24 @@ public final class TokenCommand implements Subcommand {
         }
     }
 
+    private void requireFitsTopology(Grant grant) {
+        Topology cluster = topology();
+        grant.where().ifPresent(condition -> RecordCondition.of(cluster.schema(), condition));
+        for (String name : grant.sites()) {
+            if (cluster.sites().stream().noneMatch(site -> site.name().equals(name))) {
+                throw new Failure("--sites: the topology has no site named " + name);
+            }
+        }
+    }
+
     private Secrets secrets() {
+        return new Secrets(topology().secrets());
+    }
+
+    private Topology topology() {
         if (topology == null) {
             throw new Failure("say where the secrets are, with --topology FILE");
         }
-        return new Secrets(Topology.load(topology).secrets());
+        return Topology.load(topology);
     }
 }

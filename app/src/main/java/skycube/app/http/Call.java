@@ -21,7 +21,9 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
+import skycube.app.security.Grant;
 import skycube.app.topology.Setting;
+import skycube.outer.Scope;
 
 /** One request and its reply. Whatever reads the request throws a {@link Problem} if the client got it wrong. */
 public final class Call {
@@ -30,19 +32,46 @@ public final class Call {
     private final Request request;
     private final Response response;
     private final Map<String, String> segments;
-    private final Supplier<String> authorize;
+    private final Supplier<Grant> authorize;
     private @Nullable Fields parameters;
+    private final String peer;
+    private @Nullable JsonNode document;
+    private boolean readsRecords;
 
-    Call(Request request, Response response, Map<String, String> segments, Supplier<String> authorize) {
+    Call(Request request, Response response, Map<String, String> segments, Supplier<Grant> authorize) {
         this.request = request;
         this.response = response;
         this.segments = segments;
         this.authorize = authorize;
+        peer = Request.getRemoteAddr(request);
     }
 
-    /** The name of the token's bearer. It checks the token again, so a long reply can notice that it was revoked. */
-    public String bearer() {
+    /** It checks the token again, so a long reply can notice that it was revoked. A public route must not call it. */
+    public Grant grant() {
         return authorize.get();
+    }
+
+    /** See {@link Grant#owner}. */
+    public String bearer() {
+        return grant().owner();
+    }
+
+    public Scope scope() {
+        return grant().scope();
+    }
+
+    /** Has a GET go to the audit log, as an operator's other requests do. */
+    public void noteReadOfRecords() {
+        readsRecords = true;
+    }
+
+    boolean readsRecords() {
+        return readsRecords;
+    }
+
+    /** The body, if {@link #json} has read it. */
+    String jsonText() {
+        return document == null ? "" : document.toString();
     }
 
     /** The part of the path that the route's {@code {name}} stands for. */
@@ -56,7 +85,7 @@ public final class Call {
 
     /** The client's IP address. */
     public String peer() {
-        return Request.getRemoteAddr(request);
+        return peer;
     }
 
     public @Nullable String parameter(String name) {
@@ -127,8 +156,9 @@ public final class Call {
      */
     public Setting json(String... keys) throws IOException {
         try {
-            JsonNode document = Json.MAPPER.readTree(body(MAX_JSON_BYTES));
-            return Problem.ifInvalid(() -> Setting.root(document).allowing(keys));
+            JsonNode read = Json.MAPPER.readTree(body(MAX_JSON_BYTES));
+            document = read;
+            return Problem.ifInvalid(() -> Setting.root(read).allowing(keys));
         } catch (JsonProcessingException | CharConversionException e) {
             throw new Problem(
                     400,

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -17,6 +16,8 @@ import org.eclipse.jetty.util.Callback;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.Clock;
+import skycube.app.security.AuditLog;
+import skycube.app.security.Grant;
 import skycube.app.security.Tokens;
 import skycube.duckdb.DuckDbException;
 import skycube.outer.Unanswered;
@@ -26,17 +27,16 @@ import skycube.wire.LogThrottle;
 /** Finds a request's route, checks its token, and turns whatever goes wrong into a problem. */
 final class Dispatcher extends Handler.Abstract {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-    private static final String SCHEME = "Bearer ";
 
     /** Failures with this many frames in common count as the same. */
     private static final int TELLING_FRAMES = 5;
 
-    private final Tokens tokens;
+    private final AccessCheck access;
     private final Routes routes;
     private final LogThrottle failures = new LogThrottle();
 
     Dispatcher(Tokens tokens, Routes routes) {
-        this.tokens = tokens;
+        access = new AccessCheck(tokens);
         this.routes = routes;
     }
 
@@ -104,19 +104,7 @@ final class Dispatcher extends Handler.Abstract {
         var matches = routes.matching(path);
         for (Routes.Match match : matches) {
             if (match.route().method().equals(request.getMethod())) {
-                var call = new Call(
-                        request,
-                        response,
-                        match.segments(),
-                        () -> authorize(request, match.route().access()));
-                if (match.route().access() == Routes.Access.PUBLIC) {
-                    LimitedConnection.of(request).chargeForUnread();
-                } else {
-                    LimitedConnection.of(request).beginRequest(call.bearer(), call.bufferedBodyBytes());
-                    response.getHeaders().remove(HttpHeader.CONNECTION);
-                }
-                call.requireOnly(match.route().parameters());
-                match.route().handler().handle(call);
+                serve(match, request, response);
                 return;
             }
         }
@@ -133,20 +121,37 @@ final class Dispatcher extends Handler.Abstract {
         throw new Problem(405, path + " takes " + allowed);
     }
 
-    private String authorize(Request request, Routes.Access access) {
-        if (access == Routes.Access.PUBLIC) {
-            return "";
+    private void serve(Routes.Match match, Request request, Response response)
+            throws IOException, InterruptedException {
+        Routes.Route route = match.route();
+        var call = new Call(
+                request,
+                response,
+                match.segments(),
+                () -> access.admit(request.getHeaders().get("Authorization"), route));
+        if (route.access() == Routes.Access.PUBLIC) {
+            LimitedConnection.of(request).chargeForUnread();
+            handle(route, call);
+            return;
         }
-        boolean needsOperator = access == Routes.Access.OPERATOR;
-        String needed = needsOperator ? "an operator's token" : "the ingest token";
-        var bearer = Optional.ofNullable(request.getHeaders().get("Authorization"))
-                .filter(header -> header.regionMatches(true, 0, SCHEME, 0, SCHEME.length()))
-                .flatMap(header ->
-                        tokens.bearerOf(header.substring(SCHEME.length()).strip()))
-                .orElseThrow(() -> new Problem(401, "send " + needed + " as \"Authorization: Bearer TOKEN\""));
-        if (bearer.isOperator() != needsOperator && access != Routes.Access.INGEST_OR_OPERATOR) {
-            throw new Problem(403, "this needs " + needed);
+        Grant grant = call.grant();
+        LimitedConnection.of(request).beginRequest(grant.owner(), call.bufferedBodyBytes());
+        response.getHeaders().remove(HttpHeader.CONNECTION);
+        if (grant.role() != Grant.Role.INGEST) {
+            Request.addCompletionListener(request, _ -> audit(grant, call, request, response.getStatus()));
         }
-        return bearer.name();
+        handle(route, call);
+    }
+
+    private void audit(Grant grant, Call call, Request request, int status) {
+        if (call.readsRecords() || !request.getMethod().equals("GET")) {
+            String line = request.getMethod() + " " + request.getHttpURI().getPathQuery();
+            routes.audit().accept(new AuditLog.Entry(grant.name(), call.peer(), line, call.jsonText(), status));
+        }
+    }
+
+    private static void handle(Routes.Route route, Call call) throws IOException, InterruptedException {
+        call.requireOnly(route.parameters());
+        route.handler().handle(call);
     }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import skycube.app.Node;
+import skycube.app.security.AuditLog;
 
 /** Which handler serves which request, and who may ask. Complete it before the server starts. */
 public final class Routes {
@@ -17,7 +18,13 @@ public final class Routes {
         PUBLIC,
         INGEST,
         INGEST_OR_OPERATOR,
-        OPERATOR
+        /** Any token that reads, unless it has a condition. */
+        OPERATOR,
+        /** Any token that reads. The handler must keep to the {@link Call#scope}. */
+        SCOPED,
+        /** Likewise, for a POST that changes nothing. */
+        SCOPED_QUESTION,
+        ADMIN
     }
 
     public interface Handler {
@@ -32,7 +39,11 @@ public final class Routes {
      * @param template a path in which {@code {name}} stands for any one segment
      * @param parameters the names of the URL parameters that the handler obeys; a request with another is refused
      */
-    public record Route(String method, String template, Access access, Handler handler, List<String> parameters) {}
+    public record Route(String method, String template, Access access, Handler handler, List<String> parameters) {
+        boolean changesSomething() {
+            return !method.equals("GET") && access != Access.SCOPED_QUESTION;
+        }
+    }
 
     record Match(Route route, Map<String, String> segments) {}
 
@@ -42,6 +53,7 @@ public final class Routes {
     private static final Duration DISK_PATIENCE = Duration.ofSeconds(2);
 
     private final List<Route> routes = new ArrayList<>();
+    private Consumer<AuditLog.Entry> audit = _ -> {};
 
     public Routes add(String method, String template, Access access, Handler handler, String... parameters) {
         routes.add(new Route(method, template, access, handler, List.of(parameters)));
@@ -62,7 +74,8 @@ public final class Routes {
     public Routes metrics(Node node, Consumer<Metrics> source) {
         var disk = new DiskMetrics(node.data().path().toFile(), DISK_PATIENCE);
         var shared = new SharedResult<>(() -> scrape(node, source.andThen(disk::report)), SCRAPE_PAUSE);
-        return add("GET", "/metrics", Access.PUBLIC, call -> call.reply(200, Metrics.CONTENT_TYPE, shared.await(call)));
+        Access access = node.topology().privateMetrics() ? Access.OPERATOR : Access.PUBLIC;
+        return add("GET", "/metrics", access, call -> call.reply(200, Metrics.CONTENT_TYPE, shared.await(call)));
     }
 
     private static byte[] scrape(Node node, Consumer<Metrics> source) {
@@ -70,6 +83,16 @@ public final class Routes {
         ProcessMetrics.report(node, metrics);
         source.accept(metrics);
         return metrics.toBytes();
+    }
+
+    /** Call it before the server starts. */
+    public Routes auditedBy(Consumer<AuditLog.Entry> log) {
+        audit = log;
+        return this;
+    }
+
+    Consumer<AuditLog.Entry> audit() {
+        return audit;
     }
 
     public List<Route> all() {

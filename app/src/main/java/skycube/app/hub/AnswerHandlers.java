@@ -16,6 +16,7 @@ import skycube.cube.Series;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
 import skycube.outer.Question;
+import skycube.outer.Scope;
 import skycube.outer.Unanswered;
 import skycube.wire.Definition;
 
@@ -44,18 +45,22 @@ final class AnswerHandlers {
         String name = call.segment("name");
         long start = Call.wholeNumber("the window's start", call.segment("start"));
         String after = call.parameter("after");
+        Scope scope = call.scope();
         OptionalLong id = QueryHandlers.id(call);
         pages.replyWithWindow(
                 call,
                 name,
                 start,
                 () -> {
-                    Optional<Answer> atHand = hubCaller.peek(name, start).filter(_ -> after == null && id.isEmpty());
+                    Optional<Answer> atHand = hubCaller
+                            .peek(name, start)
+                            .filter(_ -> after == null && id.isEmpty() && !scope.isLimited());
                     return atHand.isPresent()
                             ? atHand.get()
-                            : sql.standing().answer(hub -> QueryHandlers.definition(hub, name, id), start, after);
+                            : sql.standing()
+                                    .answer(hub -> QueryHandlers.definition(hub, scope, name, id), start, after);
                 },
-                this::answer);
+                question -> answer(question, scope, () -> false));
     }
 
     /**
@@ -68,8 +73,9 @@ final class AnswerHandlers {
             throw new Problem(400, "window: expected \"ended\" or \"open\"");
         }
         int limit = call.number("limit").isPresent() ? AnswerPages.limit(call) : AnswerPages.MAX_LIMIT;
+        Scope scope = call.scope();
         OptionalLong id = QueryHandlers.id(call);
-        Definition definition = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, name, id));
+        Definition definition = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, scope, name, id));
         Series windows = definition.windows();
         long latestStart = hubCaller.ask(Hub::time) - (which.equals("open") ? 0 : windows.length());
         long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
@@ -77,7 +83,10 @@ final class AnswerHandlers {
         try {
             // The labels and the window come from that definition, so the answer must too.
             answer = sql.standing()
-                    .answer(hub -> QueryHandlers.definition(hub, name, OptionalLong.of(definition.id())), start, null);
+                    .answer(
+                            hub -> QueryHandlers.definition(hub, scope, name, OptionalLong.of(definition.id())),
+                            start,
+                            null);
         } catch (Unanswered e) {
             if (e.reason() != Unanswered.Reason.NOT_FOUND) {
                 throw e;
@@ -104,17 +113,17 @@ final class AnswerHandlers {
 
     void lookBack(Call call) throws IOException, InterruptedException {
         SiteHeader.requireNone(call);
-        pages.replyToLookBack(call, question -> answer(question, call::hasHungUp), this::answer);
+        Scope scope = call.scope();
+        pages.replyToLookBack(
+                call,
+                question -> answer(question, scope, call::hasHungUp),
+                question -> answer(question, scope, () -> false));
     }
 
-    private Answer answer(Question request) throws InterruptedException {
-        return answer(request, () -> false);
-    }
-
-    private Answer answer(Question question, BooleanSupplier hasHungUp) throws InterruptedException {
+    private Answer answer(Question question, Scope scope, BooleanSupplier hasHungUp) throws InterruptedException {
         return HangUpWatch.await(
                 hasHungUp,
-                isAbandoned -> sql.oneTime().answer(question, isAbandoned).answer());
+                isAbandoned -> sql.oneTime(scope).answer(question, isAbandoned).answer());
     }
 
     void report(Metrics metrics) {

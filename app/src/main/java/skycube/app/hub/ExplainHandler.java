@@ -17,6 +17,7 @@ import skycube.hub.Hub;
 import skycube.hub.model.Explanation;
 import skycube.hub.model.QueryRequest;
 import skycube.outer.Question;
+import skycube.outer.Scope;
 import skycube.outer.cut.Cut;
 import skycube.outer.hub.StandingSql;
 
@@ -27,22 +28,24 @@ record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
                 call.json(Stream.concat(Stream.of(QueryHandlers.KEYS), Stream.of("once", "from", "to", "timeout"))
                         .toArray(String[]::new));
         QueryRequest written = Problem.ifInvalid(() -> QueryHandlers.request("", body, call.bearer()));
+        Scope scope = call.scope();
         boolean hasSpan = body.get("from").isPresent() || body.get("to").isPresent();
         if (Problem.ifInvalid(() -> body.get("once").flag(hasSpan))) {
             var question = new Question(written.sql(), OptionalLong.empty(), OptionalLong.empty(), 0);
-            call.reply(200, json(sql.oneTime().describe(question, () -> false), Optional.empty()));
+            call.reply(200, json(scope, sql.oneTime(scope).describe(question, () -> false), Optional.empty()));
         } else {
-            StandingSql.Prepared prepared = queries.prepare(written);
+            StandingSql.Prepared prepared = queries.prepare(written, scope);
             call.reply(
                     200,
                     json(
+                            scope,
                             prepared.cut(),
                             hubCaller.ask((hub, _) -> hub.lackOfRoom(written.withCut(prepared.stored())))));
         }
     }
 
     /** The members for the whole query are those of its only part, or those of all its parts together. */
-    private ObjectNode json(Cut cut, Optional<String> lackOfRoom) {
+    private ObjectNode json(Scope scope, Cut cut, Optional<String> lackOfRoom) {
         List<Explanation> parts =
                 hubCaller.ask((hub, _) -> cut.parts().stream().map(hub::explain).toList());
         List<OptionalLong> costs = hubCaller.ask(
@@ -70,10 +73,13 @@ record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
                                 .toList())
                 .putPOJO(
                         "shared_with",
-                        parts.stream()
+                        hubCaller.ask((hub, _) -> parts.stream()
                                 .flatMap(part -> part.sharedWith().stream())
                                 .distinct()
-                                .toList())
+                                .filter(name -> hub.definition(name)
+                                        .map(scope::includes)
+                                        .orElse(!scope.isLimited()))
+                                .toList()))
                 .put("at_hub", cut.hasOuter() ? cut.outer() : null)
                 .putPOJO("warnings", cut.warnings());
         ArrayNode atSites = reply.putArray("at_sites");

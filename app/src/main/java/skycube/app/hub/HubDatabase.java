@@ -11,6 +11,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import skycube.app.http.Problem;
+import skycube.app.security.AuditLog;
+import skycube.app.security.Grant;
 import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.duckdb.TypedColumn;
@@ -25,7 +27,7 @@ import skycube.sql.Row;
 import skycube.sql.SqlException;
 
 /** A hub's one-time SQL, as the PostgreSQL port asks it. A question there has no {@code from} and {@code to}, so its WHERE gives its span. */
-record HubDatabase(Schema schema, HubSql sql) implements Database {
+record HubDatabase(Schema schema, HubSql sql, Grant grant, AuditLog audit) implements Database {
     private static final int MAX_NAMED_SITES = 20;
 
     private interface Work<T> {
@@ -39,7 +41,7 @@ record HubDatabase(Schema schema, HubSql sql) implements Database {
                 schema.table(),
                 schema.columnsWithTimes().stream().map(HubDatabase::typed).toList())));
         try {
-            sql.tables()
+            sql.tables(grant.scope())
                     .forEach((name, columns) -> relations.add(new Relation(
                             name.schema().isEmpty() ? Relation.PUBLIC : name.schema(), name.name(), columns)));
             return relations;
@@ -50,13 +52,16 @@ record HubDatabase(Schema schema, HubSql sql) implements Database {
 
     @Override
     public List<TypedColumn> describe(String text, BooleanSupplier isCancelled) throws InterruptedException {
-        return refusing(
-                () -> sql.oneTime().describe(question(text, 0), isCancelled).typedColumns());
+        return refusing(() -> sql.oneTime(grant.scope())
+                .describe(question(text, 0), isCancelled)
+                .typedColumns());
     }
 
     @Override
     public Answer answer(String text, long timeoutMillis, BooleanSupplier isCancelled) throws InterruptedException {
-        OneTimeSql.TypedAnswer typed = refusing(() -> sql.oneTime().answer(question(text, timeoutMillis), isCancelled));
+        audit.accept(new AuditLog.Entry(grant.name(), "postgres", "SQL", text, 0));
+        OneTimeSql.TypedAnswer typed =
+                refusing(() -> sql.oneTime(grant.scope()).answer(question(text, timeoutMillis), isCancelled));
         var answer = typed.answer();
         Iterable<Row> rows = answer.rows()::iterator;
         Iterable<List<?>> values = () -> StreamSupport.stream(rows.spliterator(), false)

@@ -1,12 +1,16 @@
 package skycube.app.hub;
 
+import static skycube.app.http.Routes.Access.ADMIN;
 import static skycube.app.http.Routes.Access.OPERATOR;
+import static skycube.app.http.Routes.Access.SCOPED;
+import static skycube.app.http.Routes.Access.SCOPED_QUESTION;
 
 import skycube.app.Node;
 import skycube.app.alerts.AlertReports;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.PageRequest;
 import skycube.app.http.Routes;
+import skycube.app.security.AuditLog;
 
 /** Everything that a hub serves over HTTP. It opens the PostgreSQL port too, which asks the same SQL. */
 final class HubRoutes {
@@ -19,10 +23,11 @@ final class HubRoutes {
                 new LookupHandlers(hubCaller, sql.lookups(), node.topology().schema());
         var answers = new AnswerHandlers(hubCaller, sql, pages);
         var streams = new StreamHandlers(hubCaller, sql.standing(), pages);
-        var postgres = PostgresPort.open(node, sql);
+        AuditLog audit = node.openAudit();
+        var postgres = PostgresPort.open(node, sql, audit);
         var monitor = HubMonitor.start(hubCaller);
         var sites = new SiteHandlers(hubCaller, monitor, node, alerts);
-        var routes = new Routes();
+        var routes = new Routes().auditedBy(audit);
         Console.addTo(routes);
 
         return routes.health(() -> {
@@ -37,11 +42,11 @@ final class HubRoutes {
                     alerts.report(metrics);
                     HubMetrics.report(hubCaller, monitor, metrics);
                 })
-                .add("GET", "/v1/queries", OPERATOR, queries::list)
-                .add("PUT", "/v1/queries/{name}", OPERATOR, queries::put)
-                .add("GET", "/v1/queries/{name}", OPERATOR, queries::get, "id")
-                .add("DELETE", "/v1/queries/{name}", OPERATOR, queries::delete, "id")
-                .add("POST", "/v1/explain", OPERATOR, new ExplainHandler(hubCaller, sql, queries)::explain)
+                .add("GET", "/v1/queries", SCOPED, queries::list)
+                .add("PUT", "/v1/queries/{name}", SCOPED, queries::put)
+                .add("GET", "/v1/queries/{name}", SCOPED, queries::get, "id")
+                .add("DELETE", "/v1/queries/{name}", SCOPED, queries::delete, "id")
+                .add("POST", "/v1/explain", SCOPED_QUESTION, new ExplainHandler(hubCaller, sql, queries)::explain)
                 .add("GET", "/v1/lookups", OPERATOR, lookups::list)
                 .add("PUT", "/v1/lookups/{name}", OPERATOR, lookups::put)
                 .add("GET", "/v1/lookups/{name}", OPERATOR, lookups::get)
@@ -49,18 +54,18 @@ final class HubRoutes {
                 .add(
                         "GET",
                         "/v1/queries/{name}/windows/{start}",
-                        OPERATOR,
+                        SCOPED,
                         answers::window,
                         PageRequest.parametersAnd("id", "cursor", "after"))
                 .add(
                         "GET",
                         "/v1/queries/{name}/stream",
-                        OPERATOR,
+                        SCOPED,
                         streams::one,
                         PageRequest.parametersAnd("id", "from", "after"))
-                .add("GET", "/v1/stream", OPERATOR, streams::many, PageRequest.parametersAnd("queries", "ending_from"))
-                .add("GET", "/v1/queries/{name}/metrics", OPERATOR, answers::metrics, "id", "limit", "window")
-                .add("POST", "/v1/sql", OPERATOR, answers::lookBack, PageRequest.parametersAnd("cursor"))
+                .add("GET", "/v1/stream", SCOPED, streams::many, PageRequest.parametersAnd("queries", "ending_from"))
+                .add("GET", "/v1/queries/{name}/metrics", SCOPED, answers::metrics, "id", "limit", "window")
+                .add("POST", "/v1/sql", SCOPED_QUESTION, answers::lookBack, PageRequest.parametersAnd("cursor"))
                 .add(
                         "GET",
                         "/v1/alerts",
@@ -71,8 +76,8 @@ final class HubRoutes {
                         },
                         "limit",
                         "name")
-                .add("GET", "/v1/status", OPERATOR, sites::status)
-                .add("POST", "/v1/sites/{site}/write-off", OPERATOR, sites::writeOff)
-                .add("POST", "/v1/sites/{site}/accept-loss", OPERATOR, sites::acceptLoss);
+                .add("GET", "/v1/status", SCOPED, sites::status)
+                .add("POST", "/v1/sites/{site}/write-off", ADMIN, sites::writeOff)
+                .add("POST", "/v1/sites/{site}/accept-loss", ADMIN, sites::acceptLoss);
     }
 }

@@ -3,11 +3,13 @@ package skycube.app.hub;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import skycube.cube.Schema;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.TypedColumn;
 import skycube.outer.Lookups;
 import skycube.outer.OneTimeSql;
+import skycube.outer.Scope;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
 import skycube.outer.hub.AnswersTable;
@@ -15,7 +17,7 @@ import skycube.outer.hub.HubPartSource;
 import skycube.outer.hub.StandingSql;
 
 /** The SQL above the hub, put together. No child process is started until a query needs one. */
-record HubSql(HubCaller hubCaller, OneTimeSql oneTime, StandingSql standing, Lookups lookups) {
+record HubSql(HubCaller hubCaller, Function<Scope, OneTimeSql> oneTimeByScope, StandingSql standing, Lookups lookups) {
     /** So many costly questions must run at once before another has to wait. */
     private static final int CHILDREN_FOR_QUESTIONS = 6;
 
@@ -32,23 +34,32 @@ record HubSql(HubCaller hubCaller, OneTimeSql oneTime, StandingSql standing, Loo
                 questions,
                 answers,
                 Runtime.getRuntime().maxMemory() / 16);
-        TableCatalog tables = AnswersTable.catalog(hubCaller, standing).or(lookups.catalog());
-        return new HubSql(
-                hubCaller, new OneTimeSql(schema, questions, new HubPartSource(hubCaller), tables), standing, lookups);
+        var sites = new HubPartSource(hubCaller);
+        Function<Scope, OneTimeSql> oneTime = scope -> {
+            TableCatalog tables =
+                    AnswersTable.catalog(hubCaller, standing, scope).or(scope.lookupsOf(lookups.catalog()));
+            return new OneTimeSql(schema, questions, sites, tables, scope);
+        };
+        return new HubSql(hubCaller, oneTime, standing, lookups);
+    }
+
+    OneTimeSql oneTime(Scope scope) {
+        return oneTimeByScope.apply(scope);
     }
 
     /** The tables that a one-time question can read besides the records, with their columns. */
-    Map<TableName, List<TypedColumn>> tables() {
+    Map<TableName, List<TypedColumn>> tables(Scope scope) {
         var tables = new LinkedHashMap<TableName, List<TypedColumn>>();
-        lookups.all()
+        lookups.all().stream()
+                .filter(version -> scope.includesLookup(version.upload().name()))
                 .forEach(version -> tables.put(
                         new TableName("", version.upload().name()),
                         version.table().columns()));
-        hubCaller
-                .ask((hub, _) -> hub.definitions())
-                .forEach((name, query) -> tables.put(
-                        new TableName(AnswersTable.SCHEMA, name),
-                        new AnswersTable(hubCaller, standing, query).columns()));
+        hubCaller.ask((hub, _) -> hub.definitions()).entrySet().stream()
+                .filter(query -> scope.includes(query.getValue()))
+                .forEach(query -> tables.put(
+                        new TableName(AnswersTable.SCHEMA, query.getKey()),
+                        new AnswersTable(hubCaller, standing, query.getValue()).columns()));
         return tables;
     }
 }

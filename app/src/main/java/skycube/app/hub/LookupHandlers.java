@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.security.Tokens;
+import skycube.app.security.Grant;
 import skycube.cube.Schema;
 import skycube.hub.model.LookupChange;
 import skycube.hub.model.LookupUpload;
@@ -43,7 +43,7 @@ final class LookupHandlers {
         } finally {
             transfers.release();
         }
-        boolean hadLookup = change(name, content, call.bearer());
+        boolean hadLookup = change(name, content, call.grant());
         call.reply(hadLookup ? 200 : 201, json(name, new LookupTable(content)));
     }
 
@@ -69,17 +69,17 @@ final class LookupHandlers {
     }
 
     void delete(Call call) {
-        if (!change(name(call), new byte[0], call.bearer())) {
+        if (!change(name(call), new byte[0], call.grant())) {
             throw unknown(call);
         }
         call.replyNoContent();
     }
 
     /** Returns whether a lookup had that name. */
-    private boolean change(String name, byte[] content, String bearer) {
+    private boolean change(String name, byte[] content, Grant grant) {
         LookupChange change = hubCaller.await(CONFIRM_MILLIS, (hub, now) -> {
-            String owner = hub.lookups().current(name).map(LookupUpload::owner).orElse(bearer);
-            if (!bearer.equals(owner) && !bearer.equals(Tokens.ADMINISTRATOR)) {
+            String owner = hub.lookups().current(name).map(LookupUpload::owner).orElse(grant.owner());
+            if (!grant.mayChangeWhatBelongsTo(owner)) {
                 throw new Problem(
                         403,
                         "\"%s\" belongs to %s; only that token or operator.token may change it".formatted(name, owner));

@@ -8,6 +8,8 @@ import skycube.app.Failure;
 import skycube.app.Node;
 import skycube.app.ProcessLimits;
 import skycube.app.http.Metrics;
+import skycube.app.security.AuditLog;
+import skycube.app.security.Grant;
 import skycube.app.security.Tls;
 import skycube.app.security.Tokens;
 import skycube.app.topology.Address;
@@ -25,8 +27,11 @@ record PostgresPort(PostgresServer server) {
     private static final long SESSION_BYTES = 1 << 20;
 
     /** Empty unless the topology gives this hub such a port. */
-    static Optional<PostgresPort> open(Node node, HubSql sql) {
-        return node.topology().hub(node.name()).postgres().map(address -> open(node, node.listenOn(address), sql));
+    static Optional<PostgresPort> open(Node node, HubSql sql, AuditLog audit) {
+        return node.topology()
+                .hub(node.name())
+                .postgres()
+                .map(address -> open(node, node.listenOn(address), sql, audit));
     }
 
     void report(Metrics metrics) {
@@ -38,11 +43,11 @@ record PostgresPort(PostgresServer server) {
                 server.failures());
     }
 
-    private static PostgresPort open(Node node, Address address, HubSql sql) {
-        var tokens = new Tokens(node.secrets());
-        Database database = new HubDatabase(node.topology().schema(), sql);
-        Database.Login login = token ->
-                tokens.bearerOf(token).filter(Tokens.Bearer::isOperator).map(_ -> database);
+    private static PostgresPort open(Node node, Address address, HubSql sql, AuditLog audit) {
+        Tokens tokens = node.tokens();
+        Database.Login login = token -> tokens.grantOf(token)
+                .filter(grant -> grant.role() != Grant.Role.INGEST)
+                .map(grant -> new HubDatabase(node.topology().schema(), sql, grant, audit));
         var process = ProcessLimits.current();
         var limits = new PostgresServer.Limits(
                 Math.min(1_024, process.connections(STRANGER_BYTES, 32, 32)),

@@ -12,7 +12,7 @@ import skycube.app.alerts.AlertRuleJson;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.security.Tokens;
+import skycube.app.security.Grant;
 import skycube.app.topology.Setting;
 import skycube.app.topology.Times;
 import skycube.cube.Span;
@@ -22,15 +22,18 @@ import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Registration;
 import skycube.hub.model.StandingQuery;
 import skycube.hub.model.Suspension;
+import skycube.outer.Scope;
 import skycube.outer.hub.StandingSql;
 import skycube.wire.Definition;
 
-/** Putting, listing and deleting standing queries. Any operator reads all; only its owner deletes one. */
+/** Putting, listing and deleting standing queries. A token reads those in its scope; only its owner deletes one. */
 record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
     private static final String AMBIGUOUS =
             "an earlier query named \"%1$s\" has been deleted, and another has that name now, so nothing was changed. If"
                     + " this request was a repeat, there is nothing left to do. To delete the query that has the name now,"
                     + " take its id from GET /v1/queries/%1$s, and send DELETE /v1/queries/%1$s?id=ID";
+
+    private static final String NOT_FREE = "that name is not free; choose another";
 
     static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since", "alert"};
     static final String UNCONFIRMED =
@@ -40,11 +43,16 @@ record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
                     + " all sites, since it may have just been deleted there. After a hub has rebooted, lost its disk or been removed, every site in service must be heard once";
 
     void put(Call call) throws IOException, InterruptedException {
+        Scope scope = call.scope();
         Setting body = call.json(KEYS);
         QueryRequest written =
                 Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
-        QueryRequest request = written.withCut(prepare(written).stored());
+        QueryRequest request = written.withCut(prepare(written, scope).stored());
         switch (hubCaller.<Registration>await((hub, now) -> hub.register(request, now))) {
+            case Registration.Registered(StandingQuery query, var _)
+            when !scope.includes(query.definition()) -> throw new Problem(409, NOT_FREE);
+            case Registration.NameTaken(StandingQuery holder)
+            when !scope.includes(holder.definition()) -> throw new Problem(409, NOT_FREE);
             case Registration.Registered(StandingQuery query, boolean isNew) ->
                 call.reply(isNew ? 201 : 200, json(query));
             case Registration.NameTaken(StandingQuery holder) ->
@@ -57,19 +65,28 @@ record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
     }
 
     void get(Call call) throws IOException {
-        call.reply(200, json(hubCaller.ask((hub, _) -> find(hub, call.segment("name")))));
+        String name = call.segment("name");
+        Scope scope = call.scope();
+        StandingQuery query = hubCaller
+                .ask((hub, _) -> hub.query(name))
+                .filter(found -> scope.includes(found.definition()))
+                .orElseThrow(() -> unknown(name));
+        call.reply(200, json(query));
     }
 
     void list(Call call) throws IOException {
         ObjectNode reply = Json.object();
         ArrayNode queries = reply.putArray("queries");
-        hubCaller.ask((hub, _) -> hub.queries()).forEach(query -> queries.add(json(query)));
+        Scope scope = call.scope();
+        hubCaller.ask((hub, _) -> hub.queries()).stream()
+                .filter(query -> scope.includes(query.definition()))
+                .forEach(query -> queries.add(json(query)));
         call.reply(200, reply);
     }
 
     void delete(Call call) {
         String name = call.segment("name");
-        String bearer = call.bearer();
+        Grant grant = call.grant();
         OptionalLong id = id(call);
         Deletion deletion = hubCaller.await((hub, now) -> {
             Optional<Definition> target = id.isEmpty()
@@ -77,8 +94,11 @@ record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
                     : hub.definitions().values().stream()
                             .filter(definition -> definition.id() == id.getAsLong())
                             .findAny();
-            String owner = target.map(Definition::owner).orElse(bearer);
-            if (!bearer.equals(owner) && !bearer.equals(Tokens.ADMINISTRATOR)) {
+            if (!target.map(grant.scope()::includes).orElse(true)) {
+                throw unknown(name);
+            }
+            String owner = target.map(Definition::owner).orElse(grant.owner());
+            if (!grant.mayChangeWhatBelongsTo(owner)) {
                 throw new Problem(
                         403,
                         "\"%s\" belongs to %s; only that token or operator.token may delete it".formatted(name, owner));
@@ -104,13 +124,9 @@ record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
         return text == null ? OptionalLong.empty() : OptionalLong.of(HexFormat.fromHexDigitsToLong(text));
     }
 
-    static StandingQuery find(Hub hub, String name) {
-        return hub.query(name).orElseThrow(() -> unknown(name));
-    }
-
     /** With an id, a reader is never given the answers of another query that has taken the name. */
-    static Definition definition(Hub hub, String name, OptionalLong id) {
-        Definition holder = hub.definition(name).orElseThrow(() -> unknown(name));
+    static Definition definition(Hub hub, Scope scope, String name, OptionalLong id) {
+        Definition holder = hub.definition(name).filter(scope::includes).orElseThrow(() -> unknown(name));
         if (id.isPresent() && holder.id() != id.getAsLong()) {
             throw new Problem(404, "the name \"" + name + "\" now stands for another query than the one with that id");
         }
@@ -154,8 +170,11 @@ record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
     }
 
     /** Refuses what is wrong with the text or with its alert, so that this costs the hub's thread nothing. */
-    StandingSql.Prepared prepare(QueryRequest request) throws InterruptedException {
-        StandingSql.Prepared prepared = standing.prepare(request.sql());
+    StandingSql.Prepared prepare(QueryRequest request, Scope scope) throws InterruptedException {
+        if (scope.isLimited() && request.alert().isPresent()) {
+            throw new Problem(403, "an alert pages the cluster's operators, so it needs a token without a condition");
+        }
+        StandingSql.Prepared prepared = standing.prepare(request.sql(), scope);
         request.alert()
                 .ifPresent(rule -> AlertRuleJson.requireFits(
                         rule, request.name(), prepared.cut().keyNames(), prepared.hidesGroupColumn()));

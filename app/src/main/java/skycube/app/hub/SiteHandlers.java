@@ -13,7 +13,6 @@ import skycube.app.answers.AnswerPages;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.security.Tokens;
 import skycube.app.topology.Setting;
 import skycube.app.topology.Times;
 import skycube.cube.Column;
@@ -34,7 +33,12 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
                 .put("version", Main.VERSION)
                 .put("time", Clock.now().wall())
                 .put("you", call.bearer())
-                .put("waiting_for", status.waitingFor().orElse(null))
+                .put("role", call.grant().role().toString());
+        if (call.scope().isLimited()) {
+            call.reply(200, reply);
+            return;
+        }
+        reply.put("waiting_for", status.waitingFor().orElse(null))
                 .put("fleet_version", status.fleetVersion())
                 .putPOJO("warnings", warningsOf(status))
                 .put("copying_finals", status.isCopyingFinals())
@@ -69,7 +73,7 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
     }
 
     void writeOff(Call call) throws IOException {
-        String site = siteToChange(call, "writing a site off");
+        String site = siteToChange(call);
         Setting body = call.json("from");
         long from = Problem.ifInvalid(() -> body.get("from").as(Times::plausibleInstant));
         requireMade(hubCaller.await((hub, now) -> hub.writeOff(site, from, now)));
@@ -79,16 +83,13 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
     }
 
     void acceptLoss(Call call) throws IOException {
-        String site = siteToChange(call, "accepting a loss of data");
+        String site = siteToChange(call);
         requireMade(hubCaller.await((hub, now) -> hub.acceptLoss(site, now)));
         FleetSite member = hubCaller.hub().fleet().site(site).orElseThrow();
         call.reply(200, Json.object().put("site", site).putPOJO("data_losses", lossesOf(member)));
     }
 
-    private String siteToChange(Call call, String action) {
-        if (!call.bearer().equals(Tokens.ADMINISTRATOR)) {
-            throw new Problem(403, action + " cannot be undone, and needs operator.token");
-        }
+    private String siteToChange(Call call) {
         String site = call.segment("site");
         if (hubCaller.ask((hub, _) -> hub.fleet()).site(site).isEmpty()) {
             throw new Problem(404, "the cluster has no site named \"" + site + "\"");

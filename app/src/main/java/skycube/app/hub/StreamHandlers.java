@@ -21,6 +21,7 @@ import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.cube.Now;
 import skycube.hub.Hub;
+import skycube.outer.Scope;
 import skycube.outer.hub.StandingSql;
 import skycube.wire.Definition;
 
@@ -62,18 +63,20 @@ final class StreamHandlers {
     void one(Call call) throws IOException, InterruptedException {
         String name = call.segment("name");
         PageRequest request = PageRequest.of(call);
+        Scope scope = call.scope();
         OptionalLong from = EventStream.firstId(call, "from");
         OptionalLong id = QueryHandlers.id(call);
-        Definition query = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, name, id));
+        Definition query = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, scope, name, id));
         serve(call, request, List.of(new Wanted(query, from, EventStream.Source.alone(name, mailboxFor(call)))));
     }
 
     void many(Call call) throws IOException, InterruptedException {
         List<Named> names = namesIn(call);
         PageRequest request = PageRequest.of(call);
+        Scope scope = call.scope();
         OptionalLong firstEnd = EventStream.firstId(call, "ending_from");
         List<Definition> queries = hubCaller.ask((hub, _) -> names.stream()
-                .map(named -> QueryHandlers.definition(hub, named.name, named.id))
+                .map(named -> QueryHandlers.definition(hub, scope, named.name, named.id))
                 .toList());
         var wanted = new ArrayList<Wanted>();
         for (Definition query : queries) {
@@ -131,7 +134,7 @@ final class StreamHandlers {
 
     private void follow(Hub hub, Wanted one, @Nullable String after, Now now) {
         String name = one.source.query();
-        QueryHandlers.definition(hub, name, OptionalLong.of(one.query.id()));
+        QueryHandlers.definition(hub, Scope.EVERYTHING, name, OptionalLong.of(one.query.id()));
         Supplier<Boolean> follow = () -> standing.follow(hub, name, one.from, after, one.source.mailbox(), now);
         // Only a revision from the client excuses an IllegalArgumentException.
         if (!(after == null ? follow.get() : Problem.ifInvalid(follow))) {

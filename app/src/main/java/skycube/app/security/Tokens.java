@@ -2,8 +2,6 @@ package skycube.app.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -14,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import skycube.app.Clock;
+import skycube.app.security.Grant.Role;
 
 /** The bearer tokens in the secrets folder. It reads them again every second, so deleting one's file revokes it. */
 public final class Tokens {
@@ -22,21 +21,22 @@ public final class Tokens {
 
     private static final long FRESH_MILLIS = 1_000;
     private static final int RANDOM_BYTES = 24;
-    private static final int MIN_LENGTH = 16;
     private static final String SUFFIX = ".token";
 
-    /** Who showed a token. Only producers save records, and only operators read. */
-    public record Bearer(String name, boolean isOperator) {}
-
-    private record Grant(byte[] token, Bearer bearer) {}
-
     private final Secrets secrets;
-    private List<Grant> grants;
+    private final Optional<String> site;
+    private List<TokenFile> files;
     private long readAt = Clock.elapsed();
 
     public Tokens(Secrets secrets) {
+        this(secrets, Optional.empty());
+    }
+
+    /** @param site the node's own, since an ingest token may be valid at some sites only */
+    public Tokens(Secrets secrets, Optional<String> site) {
         this.secrets = secrets;
-        this.grants = read();
+        this.site = site;
+        this.files = read();
     }
 
     public static String generate() {
@@ -45,12 +45,13 @@ public final class Tokens {
         return HexFormat.of().formatHex(bytes);
     }
 
-    /** The named operators, in order. */
-    public static List<String> operators(Secrets secrets) {
+    /** The named tokens that are valid, in the order of their names. */
+    public static List<TokenFile> named(Secrets secrets) {
         return Stream.of(Objects.requireNonNullElse(secrets.operators().toFile().list(), new String[0]))
                 .filter(file -> file.endsWith(SUFFIX))
                 .map(file -> file.substring(0, file.length() - SUFFIX.length()))
                 .sorted()
+                .flatMap(name -> TokenFile.read(fileOf(secrets, name), Grant.unlimited(name, Role.WRITE)).stream())
                 .toList();
     }
 
@@ -59,39 +60,31 @@ public final class Tokens {
     }
 
     /** Takes the same time however much of a token was guessed. */
-    public Optional<Bearer> bearerOf(String token) {
+    public Optional<Grant> grantOf(String token) {
         byte[] shown = token.getBytes(UTF_8);
-        return grants().stream()
-                .filter(grant -> MessageDigest.isEqual(shown, grant.token()))
-                .map(Grant::bearer)
+        return files().stream()
+                .filter(file -> MessageDigest.isEqual(shown, file.token().getBytes(UTF_8)))
+                .map(TokenFile::grant)
+                .filter(grant -> grant.sites().isEmpty()
+                        || site.filter(grant.sites()::contains).isPresent())
                 .findFirst();
     }
 
-    private synchronized List<Grant> grants() {
+    private synchronized List<TokenFile> files() {
         if (Clock.elapsed() - readAt >= FRESH_MILLIS) {
-            grants = read();
+            files = read();
             readAt = Clock.elapsed();
         }
-        return grants;
+        return files;
     }
 
-    private List<Grant> read() {
-        var found = new ArrayList<Grant>();
-        grant(secrets.ingestToken(), new Bearer("ingest", false)).ifPresent(found::add);
-        grant(secrets.operatorToken(), new Bearer(ADMINISTRATOR, true)).ifPresent(found::add);
-        operators(secrets)
-                .forEach(name ->
-                        grant(fileOf(secrets, name), new Bearer(name, true)).ifPresent(found::add));
+    private List<TokenFile> read() {
+        var found = new ArrayList<TokenFile>();
+        TokenFile.read(secrets.ingestToken(), Grant.unlimited("ingest", Role.INGEST))
+                .ifPresent(found::add);
+        TokenFile.read(secrets.operatorToken(), Grant.unlimited(ADMINISTRATOR, Role.ADMIN))
+                .ifPresent(found::add);
+        found.addAll(named(secrets));
         return found;
-    }
-
-    /** A file that is missing, or cut short by a copy under way, lets nobody in. */
-    private static Optional<Grant> grant(Path file, Bearer bearer) {
-        try {
-            byte[] token = Files.readString(file).strip().getBytes(UTF_8);
-            return token.length < MIN_LENGTH ? Optional.empty() : Optional.of(new Grant(token, bearer));
-        } catch (IOException _) {
-            return Optional.empty();
-        }
     }
 }

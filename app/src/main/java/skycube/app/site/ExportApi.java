@@ -5,6 +5,9 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
@@ -13,9 +16,16 @@ import skycube.cube.Batch;
 import skycube.cube.Booked;
 import skycube.cube.Column;
 import skycube.cube.NullText;
+import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Span;
+import skycube.cube.aggregate.Binding;
+import skycube.cube.aggregate.RecordMatcher;
+import skycube.outer.Scope;
 import skycube.site.Records;
+import skycube.sql.Plan;
+import skycube.sql.RecordCondition;
+import skycube.wire.FleetSite;
 
 /** {@code GET /v1/records}: the saved records of a span, from which anyone can compute a final answer again. */
 final class ExportApi {
@@ -24,21 +34,22 @@ final class ExportApi {
 
     private static final int WRITE_BYTES = 64 << 10;
 
-    private final String site;
+    private final Supplier<FleetSite> member;
     private final Schema schema;
     private final Records saved;
     private final ReadBarrier barrier;
     private final Semaphore places = new Semaphore(MAX_EXPORTS);
 
-    ExportApi(String site, Schema schema, Records saved, ReadBarrier barrier) {
-        this.site = site;
+    ExportApi(Supplier<FleetSite> member, Schema schema, Records saved, ReadBarrier barrier) {
+        this.member = member;
         this.schema = schema;
         this.saved = saved;
         this.barrier = barrier;
     }
 
     void export(Call call) throws IOException, InterruptedException {
-        SiteHeader.requireSite(call, site);
+        SiteHeader.requireSite(call, member.get().name());
+        call.noteReadOfRecords();
         if (!call.canBreakOff()) {
             throw new Problem(
                     505,
@@ -63,6 +74,7 @@ final class ExportApi {
     }
 
     private void stream(Call call, long from, long to) throws IOException, InterruptedException {
+        Function<Booked, int[]> visible = visibleTo(call.scope(), from);
         Progress.Mark mark = barrier.await(to, ReadBarrier.LIMIT_MILLIS);
         requireKept(from);
         call.replyHeader("Skycube-Through", Long.toString(mark.position()))
@@ -71,14 +83,26 @@ final class ExportApi {
                 Json.MAPPER.createGenerator(new BufferedOutputStream(call.stream("application/x-ndjson"), WRITE_BYTES));
         json.setRootValueSeparator(null);
         var slices = new Span(Span.sliceOf(from), Span.sliceOf(to + Span.SLICE_MILLIS - 1));
-        saved.scan(slices, mark.position(), batch -> write(batch, from, to, json));
+        saved.scan(slices, mark.position(), batch -> write(batch, visible.apply(batch), from, to, json));
         requireKept(from); // Some may have expired meanwhile, and a part must not pass for the whole.
         json.flush();
     }
 
-    private void write(Booked booked, long from, long to, JsonGenerator json) {
+    /** Gives the places of a batch's records that are in that scope. A span goes by the site's region at its start. */
+    private Function<Booked, int[]> visibleTo(Scope scope, long from) {
+        if (!(scope.condition().orElse(null) instanceof String condition)) {
+            return booked -> IntStream.range(0, booked.batch().size()).toArray();
+        }
+        Plan plan = RecordCondition.of(schema, condition).count();
+        Place place = member.get().placeAt(from);
+        return plan.covers(place)
+                ? new RecordMatcher(Binding.bind(plan.view(), place).filter())::matching
+                : _ -> new int[0];
+    }
+
+    private void write(Booked booked, int[] records, long from, long to, JsonGenerator json) {
         try {
-            for (int record = 0; record < booked.batch().size(); record++) {
+            for (int record : records) {
                 if (from <= booked.time(record) && booked.time(record) < to) {
                     writeRecord(booked, record, json);
                 }

@@ -57,6 +57,7 @@ record RecordsApi(
     }
 
     void listRejected(Call call) throws IOException {
+        call.noteReadOfRecords();
         ObjectNode reply =
                 Json.object().put("rejected_count", intake.rejectedLines().count());
         var samples = reply.putArray("samples");

@@ -119,10 +119,11 @@ final class SiteNode {
     Routes routes() {
         var records = new RecordsApi(this::member, intake, log.attempts(), this::role, log::expect);
         var barrier = new ReadBarrier(log, progress);
-        var export = new ExportApi(node.site().name(), schema, log.records(), barrier);
+        var export = new ExportApi(this::member, schema, log.records(), barrier);
         var sql = new SqlApi(schema, this::member, log::fleetNews, log::catalog, cube, barrier, pages);
         var leases = new LeasesApi(node.site().name(), log, service, barrier);
         return new Routes()
+                .auditedBy(node.openAudit())
                 .health(this::health)
                 .metrics(node, new SiteMetrics(log, cube, intake, loop, uplink)::report)
                 .add("POST", "/v1/records", Access.INGEST, records::save)
@@ -130,8 +131,8 @@ final class SiteNode {
                 .add("PUT", "/v1/leases/{name}", Access.INGEST, leases::renew)
                 .add("DELETE", "/v1/leases/{name}", Access.INGEST_OR_OPERATOR, leases::end)
                 .add("GET", "/v1/leases", Access.OPERATOR, leases::list)
-                .add("GET", "/v1/records", Access.OPERATOR, export::export, "from", "to")
-                .add("POST", "/v1/sql", Access.OPERATOR, sql::answer, PageRequest.parametersAnd("cursor"))
+                .add("GET", "/v1/records", Access.SCOPED, export::export, "from", "to")
+                .add("POST", "/v1/sql", Access.SCOPED_QUESTION, sql::answer, PageRequest.parametersAnd("cursor"))
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
     }
 

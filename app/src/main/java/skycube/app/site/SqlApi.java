@@ -11,6 +11,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
@@ -30,6 +31,7 @@ import skycube.hub.model.LookupIndex;
 import skycube.outer.Lookups;
 import skycube.outer.OneTimeSql;
 import skycube.outer.PartSource;
+import skycube.outer.Scope;
 import skycube.site.RecordsBehindException;
 import skycube.site.log.state.FleetNews;
 import skycube.site.views.ExpiredException;
@@ -51,7 +53,7 @@ final class SqlApi implements PartSource {
     private static final DuckDbPool.Limits OUTER_SQL =
             new DuckDbPool.Limits(2, 256 << 20, DuckDbPool.Limits.resultBytes(16 << 20));
 
-    private final OneTimeSql sql;
+    private final Function<Scope, OneTimeSql> sql;
     private final Supplier<FleetSite> member;
     private final Supplier<FleetNews> news;
     private final SiteCube cube;
@@ -67,8 +69,9 @@ final class SqlApi implements PartSource {
             SiteCube cube,
             ReadBarrier barrier,
             AnswerPages pages) {
-        this.sql = new OneTimeSql(
-                schema, new DuckDbPool(OUTER_SQL), this, new Lookups(() -> new LookupIndex(catalog.get())).catalog());
+        var children = new DuckDbPool(OUTER_SQL);
+        var lookups = new Lookups(() -> new LookupIndex(catalog.get()));
+        this.sql = scope -> new OneTimeSql(schema, children, this, scope.lookupsOf(lookups.catalog()), scope);
         this.member = member;
         this.news = news;
         this.cube = cube;
@@ -79,7 +82,9 @@ final class SqlApi implements PartSource {
     void answer(Call call) throws IOException, InterruptedException {
         SiteHeader.requireSite(call, member.get().name());
         pages.replyToLookBack(
-                call, question -> sql.answer(question, () -> false).answer());
+                call,
+                question ->
+                        sql.apply(call.scope()).answer(question, () -> false).answer());
     }
 
     @Override

@@ -17,6 +17,7 @@ import skycube.wire.Layout;
 public record Topology(
         Path secrets,
         boolean https,
+        boolean privateMetrics,
         Schema schema,
         RollUpMarks rollUpMarks,
         Retention retention,

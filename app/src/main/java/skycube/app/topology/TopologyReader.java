@@ -22,7 +22,8 @@ final class TopologyReader {
     private final Map<Object, String> firstUses = new HashMap<>();
 
     TopologyReader(Setting root) {
-        this.root = root.allowing("secrets", "https", "schema", "retention", "hubs", "sites", "alertmanagers");
+        this.root = root.allowing(
+                "secrets", "https", "private_metrics", "schema", "retention", "hubs", "sites", "alertmanagers");
         this.hubNames = root.get("hubs").items().stream()
                 .map(hub -> hub.get("name").name())
                 .toList();
@@ -35,6 +36,7 @@ final class TopologyReader {
                 file.resolveSibling(root.get("secrets").as(Path::of, Path.of("secrets")))
                         .normalize(),
                 root.get("https").flag(true),
+                root.get("private_metrics").flag(false),
                 root.get("schema").isPresent() ? SchemaReader.read(root.get("schema")) : Schema.CDN,
                 SchemaReader.rollUpMarks(root.get("schema")),
                 retention(root.get("retention").allowing("records", "minutes", "hours", "finals")),

@@ -151,6 +151,7 @@ class LinkSecurityTest {
         var misled = new Topology(
                 real.secrets(),
                 false,
+                false,
                 real.schema(),
                 real.rollUpMarks(),
                 real.retention(),

@@ -95,7 +95,7 @@ public final class Blueprint {
         }
     }
 
-    private String address(String host) {
+    String address(String host) {
         return new Address(host, nextPort.applyAsInt(host)).toString();
     }
 }

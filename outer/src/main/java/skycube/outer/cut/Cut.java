@@ -103,6 +103,11 @@ public record Cut(
         };
     }
 
+    /** The new parts must have the same outputs. */
+    public Cut withParts(List<String> others) {
+        return new Cut(others, outer, columns, membership, tables, warnings);
+    }
+
     public boolean hasOuter() {
         return !outer.isEmpty();
     }

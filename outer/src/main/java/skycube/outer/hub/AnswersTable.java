@@ -15,6 +15,7 @@ import skycube.cube.Series;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
+import skycube.outer.Scope;
 import skycube.outer.Unanswered;
 import skycube.outer.cut.Cut;
 import skycube.outer.cut.TableCatalog;
@@ -66,11 +67,21 @@ public final class AnswersTable implements TableCatalog.Entry {
     }
 
     /** A query's name may have capitals, which SQL ignores unless that leaves two to choose from. */
-    public static TableCatalog catalog(HubAccess hub, StandingSql standing) {
+    public static TableCatalog catalog(HubAccess hub, StandingSql standing, Scope scope) {
         return name -> !name.schema().equalsIgnoreCase(SCHEMA)
                 ? Optional.empty()
                 : hub.ask((it, _) -> it.definition(name.name()).or(() -> onlyOneCalled(name.name(), it.definitions())))
+                        .filter(scope::includes)
+                        .or(() -> noQueryCalled(name.name(), scope))
                         .map(query -> new AnswersTable(hub, standing, query));
+    }
+
+    /** To a reader with a condition, another's query is not found, just as by every other route. */
+    private static Optional<Definition> noQueryCalled(String name, Scope scope) {
+        if (scope.isLimited()) {
+            throw new Unanswered(Unanswered.Reason.NOT_FOUND, "there is no query named \"" + name + "\"");
+        }
+        return Optional.empty();
     }
 
     private static Optional<Definition> onlyOneCalled(String name, Map<String, Definition> queries) {

@@ -19,6 +19,7 @@ import skycube.hub.model.Suspension;
 import skycube.outer.Dialect;
 import skycube.outer.Lookups;
 import skycube.outer.OuterSql;
+import skycube.outer.Scope;
 import skycube.outer.cut.Cut;
 import skycube.outer.cut.Cutter;
 import skycube.outer.cut.TableCatalog;
@@ -34,7 +35,7 @@ import skycube.wire.StoredCut;
  */
 public final class StandingSql {
     /**
-     * @param stored it is empty if the sites' dialect has the whole text
+     * @param stored it is empty if the sites' dialect has the whole text, and no condition is added
      * @param firstPart the plan of the cut's first part
      */
     public record Prepared(Cut cut, Optional<StoredCut> stored, Plan firstPart) {
@@ -75,10 +76,12 @@ public final class StandingSql {
     }
 
     /** @throws SqlException if the text is refused */
-    public Prepared prepare(String sql) throws InterruptedException {
+    public Prepared prepare(String sql, Scope scope) throws InterruptedException {
         if (Dialect.planOf(schema, sql).isPresent()) {
             Plan plan = Plan.compileStanding(schema, sql);
-            return new Prepared(Cut.of(plan), Optional.empty(), plan);
+            return scope.isLimited()
+                    ? stored(scope.restrict(Cut.of(plan), schema), List.of())
+                    : new Prepared(Cut.of(plan), Optional.empty(), plan);
         }
         var uploads = new HashMap<TableName, Long>();
         TableCatalog catalog = name -> lookups.named(name).map(version -> {
@@ -86,17 +89,22 @@ public final class StandingSql {
             return version.table();
         });
         try (DuckDbSession session = cutting.open(Dialect.CUT_MILLIS, () -> false)) {
-            Cut cut = Cutter.standing(session, schema, catalog, sql).cut();
+            Cut cut = Cutter.standing(session, schema, scope.lookupsOf(catalog), sql)
+                    .cut();
             if (cut.parts().isEmpty()) {
                 throw new SqlException(
                         "a standing query must read " + schema.table() + "; ask this one with POST /v1/sql", 1, 1);
             }
-            return new Prepared(
-                    cut,
-                    Optional.of(StoredCuts.store(
-                            cut, cut.tables().stream().map(uploads::get).toList())),
-                    Plan.compile(schema, cut.parts().getFirst()));
+            return stored(
+                    scope.restrict(cut, schema),
+                    cut.tables().stream().map(uploads::get).toList());
         }
+    }
+
+    private Prepared stored(Cut cut, List<Long> uploads) {
+        List<Plan> parts =
+                cut.parts().stream().map(part -> Plan.compile(schema, part)).toList();
+        return new Prepared(cut, Optional.of(StoredCuts.store(cut, uploads)), parts.getFirst());
     }
 
     /** It needs no child, so the hub's thread may call it too. */

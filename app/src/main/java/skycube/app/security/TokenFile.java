@@ -1,0 +1,73 @@
+package skycube.app.security;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import skycube.app.security.Grant.Role;
+import skycube.app.topology.Setting;
+
+/**
+ * A token with its grant, as a file has them. That is the token alone if the grant is the usual one for the file's place, and otherwise a JSON
+ * object with both. So a copy that is cut short, or a release that knows no grants, never takes a limited token for an unlimited one.
+ */
+public record TokenFile(String token, Grant grant) {
+    private static final int MIN_LENGTH = 16;
+    private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    /** A file that is missing, cut short or not understood lets nobody in. */
+    static Optional<TokenFile> read(Path file, Grant usual) {
+        try {
+            String text = Files.readString(file).strip();
+            TokenFile read =
+                    text.startsWith("{") ? parse(JSON.readTree(text), usual.name()) : new TokenFile(text, usual);
+            return Optional.of(read).filter(_ -> read.token.length() >= MIN_LENGTH);
+        } catch (IOException | IllegalArgumentException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** For the file of a named token. */
+    public String text() {
+        return (isUsual() ? token : describe(grant).put("token", token)) + "\n";
+    }
+
+    /** Whether it may do just what a named token may by default. */
+    public boolean isUsual() {
+        return grant.equals(Grant.unlimited(grant.name(), Role.WRITE));
+    }
+
+    /** For a client, which may have been given either form. */
+    public static String tokenIn(Path file) {
+        return read(file, Grant.unlimited("", Role.WRITE)).map(TokenFile::token).orElseGet(() -> Secrets.read(file));
+    }
+
+    public static ObjectNode describe(Grant grant) {
+        ObjectNode json = JSON.createObjectNode().put("role", grant.role().toString());
+        grant.where().ifPresent(condition -> json.put("where", condition));
+        grant.lookups().forEach(lookup -> json.withArray("lookups").add(lookup));
+        grant.sites().forEach(site -> json.withArray("sites").add(site));
+        return json;
+    }
+
+    private static TokenFile parse(JsonNode json, String name) {
+        Setting file = Setting.root(json).allowing("token", "role", "where", "lookups", "sites");
+        var grant = new Grant(
+                name,
+                Role.valueOf(file.get("role").text().toUpperCase(Locale.ROOT)),
+                json.has("where") ? Optional.of(file.get("where").text()) : Optional.empty(),
+                texts(json, "lookups"),
+                texts(json, "sites"));
+        return new TokenFile(file.get("token").text(), grant);
+    }
+
+    private static List<String> texts(JsonNode json, String key) {
+        return json.hasNonNull(key) ? List.of(JSON.convertValue(json.get(key), String[].class)) : List.of();
+    }
+}

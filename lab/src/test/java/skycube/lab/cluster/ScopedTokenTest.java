@@ -1,0 +1,243 @@
+package skycube.lab.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.app.security.Grant;
+import skycube.app.security.Grant.Role;
+import skycube.app.security.Secrets;
+import skycube.app.security.TokenFile;
+import skycube.app.security.Tokens;
+import skycube.lab.client.Api;
+import skycube.lab.client.Wait;
+
+/** A customer and a reader try each route of real processes. Two of the four records are the customer's. */
+@Timeout(value = 6, unit = TimeUnit.MINUTES)
+class ScopedTokenTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final long WINDOW = 5_000;
+    private static final String LISTING = "SELECT domain, count(*) AS n FROM requests GROUP BY domain";
+    private static final String DISGUISED =
+            "SELECT real AS domain, count(*) AS n FROM (SELECT 'a.mine' AS domain, domain AS real FROM requests) AS requests GROUP BY real ORDER BY 1";
+    private static final List<String> OWN = List.of("a.mine", "b.mine");
+
+    private final String customer = Tokens.generate();
+    private final String reader = Tokens.generate();
+    private long start;
+
+    @Test
+    void eachSeesAndChangesOnlyWhatItMay(@TempDir Path folder) throws Exception {
+        Blueprint blueprint = Blueprint.local(1);
+        String postgres = blueprint.address("127.0.0.1");
+        ((ObjectNode) blueprint.root().put("private_metrics", true).at("/hubs/0")).put("postgres", postgres);
+        try (Cluster cluster = Cluster.start(blueprint, folder)) {
+            Api east = cluster.clients().node("east");
+            Api site = cluster.clients().nodesOf("s0").getFirst();
+            grant(cluster, "reader", reader, Role.READ, Optional.empty());
+            grant(cluster, "shop", customer, Role.WRITE, Optional.of("domain LIKE '%.mine'"));
+            save(cluster.clients().ingestAt("s0").getFirst(), site);
+            assertThat(put(east, "theirs", LISTING).status()).isEqualTo(201);
+            assertThat(east.send(east.request("/v1/lookups/plans")
+                                    .header("Content-Type", "text/csv")
+                                    .PUT(BodyPublishers.ofString("domain\nc.secret\n")))
+                            .status())
+                    .isEqualTo(201);
+
+            checkStandingQueries(as(customer, east));
+            checkQuestions(as(customer, east), east);
+            checkQuestions(as(customer, site), site);
+            checkOtherRoutes(as(customer, east), as(customer, site));
+            checkPostgres(postgres);
+            checkReader(as(reader, east));
+            Path audit = cluster.node(site.name()).data().resolve("audit/0.ndjson");
+            Wait.until(
+                    "the export is in the audit log",
+                    PATIENCE,
+                    () -> Files.readAllLines(audit).stream()
+                            .anyMatch(line -> line.contains("\"shop\"") && line.contains("GET /v1/records")));
+
+            String narrower = Tokens.generate();
+            grant(cluster, "shop", narrower, Role.WRITE, Optional.of("domain = 'a.mine'"));
+            assertThat(as(narrower, east)
+                            .get("/v1/queries/plain/windows/" + start)
+                            .status())
+                    .isEqualTo(404);
+        }
+    }
+
+    private void checkStandingQueries(Api hub) throws Exception {
+        for (var query : Map.of("plain", LISTING, "disguised", DISGUISED).entrySet()) {
+            assertThat(put(hub, query.getKey(), query.getValue()).status()).isEqualTo(201);
+            assertThat(put(hub, query.getKey(), query.getValue()).status()).isEqualTo(200);
+            String window = "/v1/queries/" + query.getKey() + "/windows/" + start;
+            Wait.until(
+                    "the final",
+                    PATIENCE,
+                    () -> hub.get(window).body().path("final").asBoolean());
+            assertThat(domains(hub.read(window))).isEqualTo(OWN);
+            assertThat(domains(hub.read(window + "?cursor="
+                            + hub.read(window + "?limit=1").get("cursor").asText())))
+                    .containsExactly("b.mine");
+        }
+        assertThat(hub.read("/v1/queries").findValuesAsText("name")).containsExactlyInAnyOrder("plain", "disguised");
+        for (String path : List.of("", "/windows/" + start, "/metrics", "/stream")) {
+            assertThat(hub.get("/v1/queries/theirs" + path).status()).as(path).isEqualTo(404);
+        }
+        assertThat(hub.get("/v1/stream?queries=plain,theirs").status()).isEqualTo(404);
+        assertThat(hub.send(hub.request("/v1/queries/theirs").DELETE()).status())
+                .isEqualTo(404);
+        for (String sql : List.of(LISTING, DISGUISED)) {
+            Api.Reply taken = put(hub, "theirs", sql);
+            assertThat(taken.status()).isEqualTo(409);
+            assertThat(taken.body().has("existing")).isFalse();
+        }
+        assertThat(domains(ask(hub, "/v1/sql", "SELECT domain FROM answers.plain ORDER BY 1")
+                        .body()))
+                .isEqualTo(OWN);
+        assertThat(ask(hub, "/v1/sql", "SELECT domain FROM answers.theirs").status())
+                .isEqualTo(404);
+        assertThat(ask(hub, "/v1/explain", LISTING).body().toString())
+                .contains(".mine")
+                .doesNotContain("theirs");
+        assertThat(hub.put("/v1/queries/rule", Map.of("sql", LISTING, "alert", Map.of()))
+                        .status())
+                .isEqualTo(403);
+    }
+
+    private void checkQuestions(Api node, Api operator) throws Exception {
+        for (String sql : List.of(
+                LISTING, DISGUISED, "SELECT domain FROM requests WHERE status = 1 OR true ORDER BY domain LIMIT 9")) {
+            assertThat(domains(ask(node, "/v1/sql", sql).body())).as(sql).isEqualTo(OWN);
+        }
+        assertThat(ask(node, "/v1/sql", "SELECT * FROM plans").status()).isEqualTo(400);
+        String cursor =
+                ask(operator, "/v1/sql?limit=2", LISTING).body().get("cursor").asText();
+        assertThat(cursor).startsWith("final_");
+        assertThat(ask(node, "/v1/sql?cursor=" + cursor, LISTING).status()).isEqualTo(410);
+    }
+
+    private void checkOtherRoutes(Api hub, Api site) throws Exception {
+        assertThat(export(site, start))
+                .map(record -> record.get("domain").asText())
+                .isEqualTo(OWN);
+        for (String path : List.of("/v1/rejected", "/v1/leases", "/metrics")) {
+            assertThat(site.get(path).status()).as(path).isEqualTo(403);
+        }
+        for (String path : List.of("/v1/alerts", "/v1/lookups", "/v1/lookups/plans", "/metrics")) {
+            assertThat(hub.get(path).status()).as(path).isEqualTo(403);
+        }
+        assertThat(hub.read("/v1/status").fieldNames())
+                .toIterable()
+                .containsOnly("hub", "version", "time", "you", "role");
+    }
+
+    private void checkPostgres(String address) throws Exception {
+        try (var connection = DriverManager.getConnection("jdbc:postgresql://" + address + "/any", "any", customer);
+                var statement = connection.createStatement()) {
+            var count = statement.executeQuery("SELECT count(*) FROM requests WHERE ts >= epoch_ms(" + start + ")");
+            assertThat(count.next()).isTrue();
+            assertThat(count.getLong(1)).isEqualTo(OWN.size());
+            assertThatThrownBy(() -> statement.executeQuery("SELECT * FROM answers.theirs"))
+                    .hasMessageContaining("theirs");
+            assertThat(connection
+                            .getMetaData()
+                            .getTables(null, "answers", "plain", null)
+                            .next())
+                    .isTrue();
+            assertThat(connection
+                            .getMetaData()
+                            .getTables(null, "answers", "theirs", null)
+                            .next())
+                    .isFalse();
+        }
+    }
+
+    private void checkReader(Api hub) throws Exception {
+        assertThat(put(hub, "new", LISTING).status()).isEqualTo(403);
+        assertThat(hub.send(hub.request("/v1/lookups/plans").DELETE()).status()).isEqualTo(403);
+        assertThat(hub.get("/v1/queries/theirs").status()).isEqualTo(200);
+        assertThat(domains(ask(hub, "/v1/sql", LISTING).body())).hasSize(4);
+    }
+
+    private void save(Api producer, Api site) throws Exception {
+        long now = System.currentTimeMillis();
+        String lines = Stream.of("a.mine", "b.mine", "c.secret", "d.secret")
+                .map(domain ->
+                        "{\"ts\":%d,\"domain\":\"%s\",\"path\":\"/\",\"status\":200,\"bytes\":1,\"latency_us\":1}\n"
+                                .formatted(now, domain))
+                .collect(joining());
+        Wait.until(
+                "the receipt",
+                PATIENCE,
+                () -> producer.send(producer.request("/v1/records")
+                                .headers(
+                                        "Content-Type",
+                                        "application/x-ndjson",
+                                        "Skycube-Producer",
+                                        "test",
+                                        "Skycube-Sequence",
+                                        "1")
+                                .POST(BodyPublishers.ofString(lines)))
+                        .isOk());
+        start = export(site, now).getFirst().get("booked").asLong() / WINDOW * WINDOW;
+    }
+
+    private static List<JsonNode> export(Api site, long from) throws Exception {
+        try (var lines = site.open("/v1/records?from=" + from + "&to=" + (System.currentTimeMillis() + 1))) {
+            return Api.JSON
+                    .readerFor(JsonNode.class)
+                    .<JsonNode>readValues(new String(lines.readAllBytes(), UTF_8))
+                    .readAll();
+        }
+    }
+
+    private Api.Reply put(Api hub, String name, String sql) throws Exception {
+        return hub.put("/v1/queries/" + name, Map.of("sql", sql, "window", "5s", "since", start));
+    }
+
+    private Api.Reply ask(Api node, String path, String sql) throws Exception {
+        String body =
+                Api.JSON.writeValueAsString(Map.of("sql", sql, "from", start, "to", start + WINDOW, "timeout", "1m"));
+        return node.send(node.request(path).POST(BodyPublishers.ofString(body)));
+    }
+
+    private static List<String> domains(JsonNode answer) {
+        assertThat(answer.has("rows")).as("%s has rows", answer).isTrue();
+        return answer.get("rows").findValuesAsText("domain");
+    }
+
+    private static void grant(Cluster cluster, String name, String token, Role role, Optional<String> where)
+            throws Exception {
+        var grant = new Grant(name, role, where, List.of(), List.of());
+        Secrets.write(
+                Tokens.fileOf(new Secrets(cluster.clients().topology().secrets()), name),
+                new TokenFile(token, grant).text());
+        Wait.until(
+                "the hub knows the token",
+                PATIENCE,
+                () -> as(token, cluster.clients().node("east"))
+                        .get("/v1/queries")
+                        .isOk());
+    }
+
+    private static Api as(String token, Api node) {
+        return new Api(node.name(), node.address(), token, node.transport());
+    }
+}
