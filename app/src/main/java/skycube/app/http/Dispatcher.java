@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -47,7 +48,7 @@ final class Dispatcher extends Handler.Abstract {
             dispatchWithinLimits(request, response);
             done.succeeded();
         } catch (Problem problem) {
-            refuse(problem, response, done);
+            refuse(problem, response, problem.status() == 413 ? afterRestOfBody(request, done) : done);
         } catch (SqlException e) {
             refuse(Problem.of(e), response, done);
         } catch (Unanswered e) {
@@ -76,6 +77,11 @@ final class Dispatcher extends Handler.Abstract {
             response.getHeaders().put("WWW-Authenticate", "Bearer");
         }
         response.write(true, ByteBuffer.wrap(problem.body().toString().getBytes(UTF_8)), done);
+    }
+
+    /** Closing on a client that is still sending would reset the connection, and lose the reply. The limit on idle connections ends the wait. */
+    private static Callback afterRestOfBody(Request request, Callback done) {
+        return Callback.from(() -> Content.Source.consumeAll(request, Callback.from(done::succeeded)), done::failed);
     }
 
     /** Whoever has found a request that fails must not be able to fill the disk by repeating it. */
