@@ -92,15 +92,32 @@ final class Excuses {
                                 !fault.kind().part().isOfSite() && fault.weight(site, hub) != Fault.Weight.NONE);
     }
 
-    /** Whether that hub has started on a disk that may be old, while the hubs were apart, and they were until lately. */
+    /** Whether that hub has started on a disk that may be old, and the hubs were apart from then until lately. */
     boolean mayLackRegions(int hub, long now) {
-        List<Fault> apart = during(now - GRACE_MILLIS, now)
-                .filter(fault -> fault.kind() == Fault.Kind.CUT_HUB_LINK
-                        || (fault.kind().part() == Fault.Part.HUB && fault.target() != hub))
-                .toList();
         return faults.stream()
-                .filter(fault -> fault.target() == hub && DOUBTFUL_STARTS.contains(fault.kind()))
-                .anyMatch(start -> apart.stream().anyMatch(fault -> fault.overlaps(start.to(), start.to())));
+                .filter(fault -> fault.target() == hub && DOUBTFUL_STARTS.contains(fault.kind()) && fault.to() <= now)
+                .anyMatch(start -> isApartThroughout(hub, start.to(), now - 2 * GRACE_MILLIS));
+    }
+
+    private boolean isApartThroughout(int hub, long from, long to) {
+        return faults.stream()
+                .filter(fault -> fault.kind() == Fault.Kind.CUT_HUB_LINK
+                        || fault.kind() == Fault.Kind.CUT_HUB_LINK_ONE_WAY
+                        || (fault.kind().part() == Fault.Part.HUB && fault.target() != hub))
+                .filter(fault -> fault.from() <= from && from < fault.to())
+                .anyMatch(fault -> to <= fault.to() || isApartThroughout(hub, fault.to(), to));
+    }
+
+    /** Whether each hub starts on an empty or old disk after that time. */
+    boolean haveBothHubsLostDisks(long since) {
+        return faults.stream()
+                        .filter(fault ->
+                                fault.kind() == Fault.Kind.WIPE_HUB || fault.kind() == Fault.Kind.ROLL_BACK_HUB)
+                        .filter(fault -> fault.to() >= since)
+                        .map(Fault::target)
+                        .distinct()
+                        .count()
+                == 2;
     }
 
     /** Whether that hub runs from then on, with its link to the other hub sound. */

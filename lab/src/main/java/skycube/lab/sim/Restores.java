@@ -96,12 +96,16 @@ final class Restores {
     private void acceptLossIfRefused(Producer site, int lossesBefore, Runnable then) {
         long patientUntil = Math.max(tools.now(), tools.simulation.excuses().healedAt()) + REASON_MILLIS;
         BooleanSupplier isRefused = () -> tools.world.hubs().stream().anyMatch(hub -> isRefusedAt(hub, site));
+        long since = tools.now();
+        BooleanSupplier isForgotten = () -> tools.now() > patientUntil
+                && !isRefused.getAsBoolean()
+                && tools.simulation.excuses().haveBothHubsLostDisks(since);
         tools.steps.when(
                 site.history().name() + " to be refused",
                 () -> isRefused.getAsBoolean() || tools.now() > patientUntil,
                 () -> {
                     if (isRefused.getAsBoolean()) {
-                        acceptLoss(site, lossesBefore, then);
+                        acceptLoss(site, lossesBefore, isForgotten, then);
                     } else {
                         then.run();
                     }
@@ -210,7 +214,11 @@ final class Restores {
     }
 
     private void acceptLoss(Producer site, int lossesBefore, Runnable then) {
-        if (lossesOf(site) > lossesBefore) {
+        acceptLoss(site, lossesBefore, () -> false, then);
+    }
+
+    private void acceptLoss(Producer site, int lossesBefore, BooleanSupplier isForgotten, Runnable then) {
+        if (lossesOf(site) > lossesBefore || isForgotten.getAsBoolean()) {
             then.run();
             return;
         }
@@ -222,7 +230,7 @@ final class Restores {
                     hub.serving().orElseThrow().acceptLoss(name, hub.machine().now()),
                     outcome -> tools.steps.note("accept-loss %s at %s: %s", name, hub.name(), outcome));
         }
-        tools.steps.after(tools.random.nextInt(1_000, 10_000), () -> acceptLoss(site, lossesBefore, then));
+        tools.steps.after(tools.random.nextInt(1_000, 10_000), () -> acceptLoss(site, lossesBefore, isForgotten, then));
     }
 
     private boolean isRefusedAt(SimulatedHub hub, Producer site) {

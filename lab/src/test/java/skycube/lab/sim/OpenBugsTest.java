@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
+import skycube.hub.model.Answer;
 import skycube.hub.model.Deletion;
 import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Seams;
@@ -53,15 +54,21 @@ class OpenBugsTest {
     }
 
     @Test
-    @KnownBug(value = "the cause is not known", failsWith = "AFTER_IS_ANSWERED")
-    void afterIsAnsweredAtAHubOnAnOldDiskWhileMostSitesAreLost() {
-        assertThat(Simulation.run(Scenario.operated(200_066)).report()).isEmpty();
-    }
+    @KnownBug(value = "only a final follows a final, and that takes a quorum", failsWith = "the reply to after")
+    void afterAFinalIsAnsweredAtAHubThatHearsItsSiteButNoQuorum() {
+        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        hubs.put(EAST, "q", COUNT + " WHERE site = 's0'");
+        hubs.cutOff(TwoHubs.WEST);
+        hubs.runUntil(50);
+        Answer shown = hubs.answer(EAST, "q", 25);
+        assertThat(shown.isFinal()).isTrue();
+        hubs.join("west", "s0");
+        hubs.run(30);
+        assertThat(hubs.answer(TwoHubs.WEST, "q", 25).sites()).isEqualTo(shown.sites());
 
-    @Test
-    @KnownBug(value = "the cause is not known", failsWith = "ANSWERS_ARE_FRESH")
-    void answersByRegionStayFreshAfterTheHubsHaveRebootedAndLostADisk() {
-        assertThat(Simulation.run(Scenario.operated(201_257)).report()).isEmpty();
+        Lookup next = hubs.call(TwoHubs.WEST, (hub, now) -> hub.answer("q", TwoHubs.at(25), shown.revision(), now));
+
+        assertThat(next).as("the reply to after").isInstanceOf(Lookup.Found.class);
     }
 
     private static Deletion deleteByName(TwoHubs hubs, int at) {
