@@ -124,6 +124,24 @@ public sealed interface Column {
         }
     }
 
+    /** An expression's value, as text that is never null. Sites work it out for groups, and not for each record. */
+    record Computed(Scalar scalar) implements Column {
+        @Override
+        public String name() {
+            return scalar.sql();
+        }
+
+        @Override
+        public String canonical() {
+            return scalar.canonical();
+        }
+
+        @Override
+        public Type type() {
+            return Type.TEXT;
+        }
+    }
+
     /** Where a record stands among those of all sites. These are keys of log lines, and order the lines that tie. */
     enum Arrival implements Column {
         /**

@@ -37,16 +37,21 @@ public sealed interface Filter {
         return column.type() == Column.Type.TEXT ? new Like(column, "%") : new Between(column, 0, column.greatest());
     }
 
-    default boolean tests(Column wanted) {
+    /** The column of each of its tests. */
+    default Stream<Column> columns() {
         return switch (this) {
-            case And(var terms) -> terms.stream().anyMatch(term -> term.tests(wanted));
-            case Or(var terms) -> terms.stream().anyMatch(term -> term.tests(wanted));
-            case Not(var term) -> term.tests(wanted);
-            case Between between -> between.column.equals(wanted);
-            case In in -> in.column.equals(wanted);
-            case Before before -> before.column.equals(wanted);
-            case Like like -> like.column.equals(wanted);
+            case And(var terms) -> terms.stream().flatMap(Filter::columns);
+            case Or(var terms) -> terms.stream().flatMap(Filter::columns);
+            case Not(var term) -> term.columns();
+            case Between between -> Stream.of(between.column);
+            case In in -> Stream.of(in.column);
+            case Before before -> Stream.of(before.column);
+            case Like like -> Stream.of(like.column);
         };
+    }
+
+    default boolean tests(Column wanted) {
+        return columns().anyMatch(wanted::equals);
     }
 
     /** Text that is equal for equal filters only, in every version. */

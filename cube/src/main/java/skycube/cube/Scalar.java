@@ -1,5 +1,6 @@
 package skycube.cube;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,7 +35,9 @@ public record Scalar(String sql, List<Column> columns, Map<String, String> const
         CONDITION,
         /** Up to {@link #MAX_SORT_KEY_BYTES} that sort as the values do, with null last. */
         ASCENDING,
-        DESCENDING
+        DESCENDING,
+        /** Its UTF-8. It must be text, and never null. */
+        TEXT
     }
 
     public Scalar(String sql, List<Column> columns) {
@@ -55,6 +58,17 @@ public record Scalar(String sql, List<Column> columns, Map<String, String> const
                         .filter(column -> !bound.containsKey(column.name()))
                         .toList(),
                 bound);
+    }
+
+    /** A row for an {@link Evaluator}, from a {@link Key} of the expression's columns. */
+    public List<Object> argumentsIn(byte[] key) {
+        var values = new ArrayList<>(columns.size());
+        int at = 0;
+        for (Column column : columns) {
+            values.add(column.type() == Column.Type.TEXT ? Key.textAt(key, at) : Long.valueOf(Key.integerAt(key, at)));
+            at = Key.skip(column.type(), key, at);
+        }
+        return values;
     }
 
     String canonical() {

@@ -83,11 +83,32 @@ public record View(
 
     /** Whether any of its filters or expressions tests that column. */
     public boolean tests(Column column) {
-        return filter.tests(column)
-                || (first != null
-                        && first.scalars().anyMatch(scalar -> scalar.columns().contains(column)))
-                || measures.stream().anyMatch(measure -> measure.filter.tests(column))
-                || distributions.stream().anyMatch(values -> values.filter.tests(column));
+        return filters().anyMatch(one -> one.tests(column))
+                || scalars().anyMatch(scalar -> scalar.columns().contains(column));
+    }
+
+    /** Its own filter, then that of each measure, and then that of each distribution. */
+    public Stream<Filter> filters() {
+        return Stream.of(
+                        Stream.of(filter),
+                        measures.stream().map(Measure::filter),
+                        distributions.stream().map(Distribution::filter))
+                .flatMap(some -> some);
+    }
+
+    /** The different expressions that it groups by or tests. */
+    public Stream<Column.Computed> computedColumns() {
+        return Stream.concat(keys.stream(), filters().flatMap(Filter::columns))
+                .filter(Column.Computed.class::isInstance)
+                .map(Column.Computed.class::cast)
+                .distinct();
+    }
+
+    /** All that a site needs DuckDB for. */
+    public Stream<Scalar> scalars() {
+        return Stream.concat(
+                computedColumns().map(Column.Computed::scalar),
+                Stream.ofNullable(first).flatMap(FirstRecords::scalars));
     }
 
     public Shape shape() {

@@ -1,8 +1,6 @@
 package skycube.outer;
 
 import java.util.Optional;
-import java.util.stream.Stream;
-import skycube.cube.FirstRecords;
 import skycube.cube.Schema;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
@@ -25,10 +23,7 @@ public final class Dialect {
         try {
             // Only the cutter may write expressions for the sites' own DuckDB, since it has checked them.
             return Optional.of(Plan.compile(schema, sql))
-                    .filter(plan -> Stream.ofNullable(plan.view().first())
-                            .flatMap(FirstRecords::scalars)
-                            .findAny()
-                            .isEmpty());
+                    .filter(plan -> plan.view().scalars().findAny().isEmpty());
         } catch (SqlException e) {
             if (e.isOverLimit()) {
                 throw e;

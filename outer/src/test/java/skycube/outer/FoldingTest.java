@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +79,9 @@ class FoldingTest {
                 "SELECT 'top' AS list, domain, count(*) AS n" + TOP + " OFFSET 5",
                 "SELECT upper(domain), n FROM (SELECT domain, count(*) AS n" + TOP + ") ORDER BY 1",
                 "SELECT sum(n) FROM (SELECT domain, count(*) AS n" + TOP + ")",
+                "SELECT regexp_replace(path, '[0-9]+$', 'x') AS page, count(*) AS n, median(latency_us) FROM requests GROUP BY page HAVING n > 10 ORDER BY n DESC, page LIMIT 20",
+                "SELECT domain, countif(path ILIKE '%.TS') AS n FROM requests WHERE length(domain) > 9 GROUP BY 1 ORDER BY n DESC LIMIT 3",
+                "SELECT floor(latency_us / 100) AS band, count(*) AS n FROM requests GROUP BY 1 ORDER BY n DESC LIMIT 3",
                 "SELECT status, meaning, count(*) AS n FROM requests LEFT JOIN meanings USING (status) GROUP BY ALL ORDER BY n DESC LIMIT 10"
             })
     void aTopListIsPrunedAtTheSitesWhateverLiesAboveIt(String sql) throws Exception {
@@ -90,7 +95,7 @@ class FoldingTest {
     void havingPrunesEvenIfTheHubMustTestTheKeys() throws Exception {
         Plan part = onlyPart(
                 Oracle.cut(
-                        "SELECT domain, count(*) AS n FROM requests WHERE length(domain) > 9 GROUP BY 1 HAVING n > 99 ORDER BY n DESC LIMIT 3"));
+                        "SELECT domain, count(*) AS n FROM requests WHERE domain IN (SELECT domain FROM owners) GROUP BY 1 HAVING n > 99 ORDER BY n DESC LIMIT 3"));
 
         assertThat(part.hasHaving()).isTrue();
         assertThat(part.limit()).isEmpty();
@@ -143,6 +148,17 @@ class FoldingTest {
     }
 
     @Test
+    void theHubWorksOutExpressionsThatAreTooManyForTheSites() throws Exception {
+        String sql = IntStream.range(0, 9)
+                .mapToObj("countif(length(path) = %d)"::formatted)
+                .collect(Collectors.joining(", ", "SELECT ", " FROM requests"));
+
+        assertThat(onlyPart(Oracle.cut(sql)).view().computedColumns()).isEmpty();
+        assertThat(Oracle.cut(sql).warnings()).anyMatch(warning -> warning.contains("no room"));
+        new Oracle(300, 1).check(sql, sql);
+    }
+
+    @Test
     void aQueryThatShipsEveryKeyIsWarnedOf() throws Exception {
         assertThat(Oracle.cut("SELECT count(DISTINCT path) FROM requests").warnings())
                 .anyMatch(warning -> warning.contains("every key") && warning.contains("path"))
@@ -156,8 +172,7 @@ class FoldingTest {
 
         List<Row> aligned = Oracle.rowsOf(oracle.answer(
                 "SELECT upper(path), round(count(*) / 3, 1), format_bytes(count(*)) FROM requests GROUP BY path"));
-        List<Row> regrouped =
-                Oracle.rowsOf(oracle.answer("SELECT length(path) > 3, count(*) FROM requests GROUP BY 1"));
+        List<Row> regrouped = Oracle.rowsOf(oracle.answer("SELECT status % 2, count(*) FROM requests GROUP BY 1"));
 
         assertThat(aligned)
                 .allMatch(Row::maybe)

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,8 @@ import skycube.cube.Keys;
 import skycube.cube.Place;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.duckdb.Table;
+import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
 import skycube.sql.Groups;
 import skycube.sql.Plan;
@@ -103,7 +106,7 @@ final class PlainSites implements PartSource {
     private Groups totals(Plan plan, Span span) {
         var keys = new Keys();
         var members = new ArrayList<List<Map<String, Object>>>();
-        for (Map<String, Object> record : records) {
+        for (Map<String, Object> record : withComputedColumns(plan.view())) {
             long booked = (Long) record.get("ts");
             var place = new Place((String) record.get("site"), (String) record.get("region"));
             if (span.start() <= booked
@@ -131,6 +134,34 @@ final class PlainSites implements PartSource {
                 .map(LongStream::toArray)
                 .toArray(long[][]::new);
         return new Groups(keys, totals, totals, null);
+    }
+
+    private List<Map<String, Object>> withComputedColumns(View view) {
+        List<Map<String, Object>> wider =
+                records.stream().<Map<String, Object>>map(HashMap::new).toList();
+        for (Column.Computed computed : view.computedColumns().toList()) {
+            List<Column> read = computed.scalar().columns();
+            try (var session = Oracle.POOL.open(60_000, () -> false)) {
+                session.load(new Table(
+                        "",
+                        "arguments",
+                        read.stream()
+                                .map(column -> new TypedColumn(column.name(), column.sqlType()))
+                                .toList(),
+                        records.stream()
+                                .map(record -> read.stream()
+                                        .map(column -> record.get(column.name()))
+                                        .toList())
+                                .toList()));
+                var values = session.query("SELECT " + computed.scalar().sql() + " FROM arguments")
+                        .iterator();
+                wider.forEach(
+                        record -> record.put(computed.name(), values.next().getFirst()));
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+        return wider;
     }
 
     /** Some groups have withheld a part of their counts and sums, or all. */

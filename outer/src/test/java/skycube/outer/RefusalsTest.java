@@ -71,7 +71,7 @@ class RefusalsTest {
             """)
     void aStandingQueryMayDoLess(String sql, String problem) throws Exception {
         try (var session = Oracle.POOL.open(60_000, () -> false)) {
-            assertThatThrownBy(() -> Cutter.standing(session, Schema.CDN, Oracle.CATALOG, sql))
+            assertThatThrownBy(() -> Cutter.standing(session, Schema.CDN, Oracle.CATALOG, sql, _ -> true))
                     .hasMessageContaining(problem);
         }
     }

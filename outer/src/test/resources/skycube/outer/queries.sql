@@ -150,3 +150,16 @@ SELECT sum(CASE status WHEN 200 THEN 1 WHEN 404 THEN bytes END), min(if(status =
 SELECT count(*) FROM requests WHERE status::VARCHAR > '3' AND status::VARCHAR <> '0404' AND status NOT BETWEEN 500.5 AND 1e3 AND status
 SELECT count(*) FROM requests WHERE regexp_matches(path, 'VIDEO', 'i') OR regexp_matches(path, '^/$|^$') OR regexp_matches(path, '\?x') OR contains(path, '%')
 SELECT count(*) FILTER (status IN ('200', '404')), count(*) FILTER (domain IN (NULL) IS NULL), count(*) FILTER ((status > 300) IS NOT TRUE) FROM requests
+
+-- Values that the sites work out keep their type, their order and their nulls.
+SELECT nullif(lower(domain), 'a.com') AS d, count(*) > 0 AS n FROM requests GROUP BY d ORDER BY d LIMIT 7
+SELECT nullif(lower(domain), 'a.com') AS d, count(*) AS n FROM requests GROUP BY d ORDER BY d DESC LIMIT 3
+SELECT nullif(lower(domain), 'a.com') AS d, count(*) AS n FROM requests GROUP BY d ORDER BY d NULLS FIRST LIMIT 3
+SELECT if(length(path) > 3, '~', ':' || path) AS mark, max(status) AS worst FROM requests GROUP BY mark ORDER BY worst, mark LIMIT 2
+SELECT 3 * (5 - length(path)) AS n, max(status) AS worst, median(bytes) FROM requests GROUP BY n ORDER BY worst DESC, n LIMIT 4
+SELECT round((latency_us - 1500) / 1000) AS band, count(*) AS n FROM requests GROUP BY band ORDER BY n DESC, band LIMIT 2
+SELECT (length(path) / 7)::FLOAT AS f, length(domain) * 0.25 AS d, hash(path) AS h, count(*) FROM requests GROUP BY ALL ORDER BY f, d, h LIMIT 9
+SELECT DATE '2027-01-01' + length(path)::INTEGER AS day, make_timestamp(length(domain)) AS t, count(*) FROM requests GROUP BY ALL ORDER BY day, t LIMIT 9
+SELECT site || left(path, 2) AS place, regexp_matches(domain, '(?i)^b') AS is_b, count(*) AS n FROM requests GROUP BY ALL ORDER BY n DESC, place, is_b LIMIT 5
+SELECT upper(domain) || owner AS label, sum(length(path) * price), count(DISTINCT lower(path)), countif(path ILIKE '/A%' OR price > 1) FROM requests JOIN owners USING (domain) GROUP BY label
+SELECT len(list_filter(string_split(path, '/'), domain -> length(domain) > 1)) AS n, count(*) FROM requests GROUP BY ROLLUP (n)

@@ -23,8 +23,14 @@ public interface Cube {
      * @param increments for each view that is ready, by {@link View#id}: by the start of their slice, the totals of the
      *     records since the cut before. For a view that was not in that cut they mean nothing. Nobody may write to
      *     them. A view that drops out of a cut has lost its continuity.
+     * @param behind the views that must not be reported at this position, since their expressions are still being worked out.
+     *     A later cut brings the increments that they lack
      */
-    record Cut(long position, long sealedBefore, Map<Long, SortedMap<Long, Partial>> increments) {}
+    record Cut(long position, long sealedBefore, Map<Long, SortedMap<Long, Partial>> increments, Set<Long> behind) {
+        public Cut(long position, long sealedBefore, Map<Long, SortedMap<Long, Partial>> increments) {
+            this(position, sealedBefore, increments, Set.of());
+        }
+    }
 
     /** Takes the totals of a load each time that they outgrow its limit. One thread at a time calls it, but any. */
     interface Overflow {

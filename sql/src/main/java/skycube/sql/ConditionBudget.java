@@ -24,6 +24,9 @@ public final class ConditionBudget {
 
     static final int MAX_PASSES = 4 * ConditionLimits.MAX_PASSES;
 
+    /** Each different one takes a turn of a site's DuckDB at every cut, whatever its filter. */
+    private static final int MAX_EXPRESSIONS = 4 * ConditionLimits.MAX_EXPRESSIONS;
+
     /** So few tests cost less than totalling the view does, which only the number of queries bounds. */
     static final int FREE_TESTS = 16;
 
@@ -77,6 +80,13 @@ public final class ConditionBudget {
                 ? Optional.of("the queries with over %d tests would together make %d for a record, and may make %d"
                         .formatted(FREE_TESTS, tests, MAX_TESTS))
                 : Optional.empty();
+    }
+
+    /** Whether the sites can work out the expressions of those views too. If not, a hub must do it. */
+    public static boolean hasRoomForExpressions(Stream<View> present, List<View> wanted) {
+        Set<Column.Computed> all =
+                present.flatMap(View::computedColumns).collect(Collectors.toCollection(HashSet::new));
+        return !all.addAll(wanted.stream().flatMap(View::computedColumns).toList()) || all.size() <= MAX_EXPRESSIONS;
     }
 
     private static boolean isCostly(ConditionLimits view) {

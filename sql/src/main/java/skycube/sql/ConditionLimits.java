@@ -1,6 +1,5 @@
 package skycube.sql;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +14,8 @@ final class ConditionLimits {
     /** See {@link LikeMatcher#passesOf}. */
     static final int MAX_PASSES = 128;
 
+    static final int MAX_EXPRESSIONS = 8;
+
     private int tests;
     private int passes;
     private final Set<Filter.Like> searches = new HashSet<>();
@@ -23,6 +24,9 @@ final class ConditionLimits {
 
     /** @throws SqlException if the query is over a limit */
     static void check(View view, Condition having) {
+        if (view.computedColumns().count() > MAX_EXPRESSIONS) {
+            throw SqlException.overLimit("the sites work out " + MAX_EXPRESSIONS + " expressions for a query at most");
+        }
         ConditionLimits cost = of(view);
         cost.add(having);
         if (cost.tests > MAX_TESTS) {
@@ -40,10 +44,7 @@ final class ConditionLimits {
     /** Counts what a site does for that view. */
     static ConditionLimits of(View view) {
         var cost = new ConditionLimits();
-        var filters = new ArrayList<>(List.of(view.filter()));
-        view.measures().forEach(measure -> filters.add(measure.filter()));
-        view.distributions().forEach(distribution -> filters.add(distribution.filter()));
-        filters.stream().distinct().forEach(cost::add);
+        view.filters().distinct().forEach(cost::add);
         return cost;
     }
 

@@ -26,6 +26,8 @@ record FilterBinder(Function<Syntax.Word, Column> columns) {
             case Syntax.Compare(var _, var comparison, Syntax.Word left, var right) -> compare(left, comparison, right);
             case Syntax.Compare(var _, var comparison, var left, Syntax.Word right) ->
                 compare(right, comparison.mirrored(), left);
+            case Syntax.Compare(var _, var comparison, Syntax.AtSite left, Syntax.Text right) ->
+                compare(left.bind(columns), comparison, right.value());
             default ->
                 throw syntax.at()
                         .refuse(

@@ -50,6 +50,8 @@ final class GroupBinder {
         Expression value = switch (syntax) {
             case Syntax.Word word -> named(word);
             case Syntax.TimeBucket bucket -> inSteps(bucket);
+            case Syntax.AtSite atSite
+            when groupBy.contains(names.computed(atSite)) -> new Expression.KeyColumn(names.computed(atSite));
             case Syntax.Numeral(var _, var number, boolean floating) -> Quantity.constant(number, floating);
             case Syntax.Arithmetic(var _, var operator, var left, var right) ->
                 number(left).apply(operator, number(right));
@@ -79,6 +81,8 @@ final class GroupBinder {
             case Syntax.Compare(var _, var comparison, var left, var right)
             when !(left instanceof Syntax.Text || right instanceof Syntax.Text) ->
                 number(left).compare(negated ? comparison.negated() : comparison, number(right));
+            case Syntax.Compare(var at, var _, Syntax.AtSite _, var _) ->
+                throw at.refuse("only records can be tested by an expression of the sites");
             case Syntax.Compare _, Syntax.Like _ -> {
                 Filter filter = new FilterBinder(this::keyColumn).bind(syntax);
                 yield Condition.OnKey.of(negated ? new Filter.Not(filter) : filter);

@@ -16,7 +16,6 @@ import skycube.cube.Scalar;
  * terms of the form {@code duckdb('expression', column, ...)}, which the sites have DuckDB work out.
  */
 record LineBinder(QueryNames names, Syntax.Select select) {
-    private static final String SCALAR = "duckdb";
 
     /** Each takes a turn of a site's DuckDB for every few thousand records. */
     private static final int MAX_SCALARS = 16;
@@ -98,20 +97,11 @@ record LineBinder(QueryNames names, Syntax.Select select) {
     }
 
     private static boolean isScalar(Syntax term) {
-        return term instanceof Syntax.Call call
-                && call.function().equals(SCALAR)
-                && call.within() == null
-                && call.filter() == null;
+        return term instanceof Syntax.AtSite;
     }
 
     private Scalar scalar(Syntax term) {
-        List<Syntax> arguments = ((Syntax.Call) term).arguments();
-        if (arguments.isEmpty() || !(arguments.getFirst() instanceof Syntax.Text text)) {
-            throw term.at().refuse("write " + SCALAR + "('expression', column, ...)");
-        }
-        return new Scalar(
-                text.value(),
-                arguments.stream().skip(1).map(this::column).distinct().toList());
+        return names.computed((Syntax.AtSite) term).scalar();
     }
 
     /** The key that has the value of a plain column. */

@@ -172,12 +172,27 @@ final class Parser {
     }
 
     private static Syntax call(Syntax.Word function, DialectParser.CallContext call) {
-        return TimeSyntax.resolve(new Syntax.Call(
+        var written = new Syntax.Call(
                 function.at(),
                 function.text().toLowerCase(Locale.ROOT),
                 call.arguments.stream().map(Parser::expression).toList(),
                 call.sort() == null ? null : sort(call.sort()),
-                call.filter == null ? null : expression(call.filter)));
+                call.filter == null ? null : expression(call.filter));
+        return function.is("duckdb") ? atSite(written) : TimeSyntax.resolve(written);
+    }
+
+    private static Syntax atSite(Syntax.Call call) {
+        List<Syntax.Word> columns = call.arguments().stream()
+                .filter(Syntax.Word.class::isInstance)
+                .map(Syntax.Word.class::cast)
+                .toList();
+        if (call.arguments().size() == 1 + columns.size()
+                && call.arguments().getFirst() instanceof Syntax.Text sql
+                && call.within() == null
+                && call.filter() == null) {
+            return new Syntax.AtSite(call.at(), sql.value(), columns);
+        }
+        throw call.at().refuse("write duckdb('expression', column, ...)");
     }
 
     private static Syntax constant(Syntax.Word type, DialectParser.ConstantContext constant) {

@@ -32,6 +32,10 @@ record QueryNames(Schema schema, List<Syntax.Item> items) {
         throw bucket.time().at().refuse(bucket.time().text() + " is no time; use ts or event_ts");
     }
 
+    Column.Computed computed(Syntax.AtSite value) {
+        return value.bind(this::requireColumn);
+    }
+
     /**
      * The column that a term of GROUP BY stands for. A column comes before an alias of its name. But a declared column
      * that has the alias {@code ts} or {@code event_ts} keeps it, since stored queries may be older than those two.
@@ -49,6 +53,7 @@ record QueryNames(Schema schema, List<Syntax.Item> items) {
         return switch (named != null ? term : value) {
             case Syntax.Word word -> requireColumn(word);
             case Syntax.TimeBucket bucket -> inSteps(bucket);
+            case Syntax.AtSite atSite -> computed(atSite);
             default -> throw term.at().refuse("GROUP BY takes plain columns, and times in steps");
         };
     }

@@ -2,8 +2,11 @@ package skycube.sql;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
+import skycube.cube.Scalar;
 
 /** An expression as it was written, before its names mean anything. IN and BETWEEN are spelled out as comparisons. */
 sealed interface Syntax {
@@ -51,6 +54,14 @@ sealed interface Syntax {
             List<Syntax> arguments,
             @Nullable Sort within,
             @Nullable Syntax filter) implements Syntax {}
+
+    /** {@code duckdb('expression', column, ...)}: a value that the sites have their DuckDB work out. */
+    record AtSite(Position at, String sql, List<Word> columns) implements Syntax {
+        Column.Computed bind(Function<Word, Column> meaning) {
+            return new Column.Computed(
+                    new Scalar(sql, columns.stream().map(meaning).distinct().toList()));
+        }
+    }
 
     record Compare(Position at, Comparison comparison, Syntax left, Syntax right) implements Syntax {}
 

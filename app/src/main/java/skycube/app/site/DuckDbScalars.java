@@ -1,25 +1,33 @@
 package skycube.app.site;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.app.http.Problem;
 import skycube.cube.Scalar;
+import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
+import skycube.site.views.TooCostlyException;
 
-/** Works out the conditions and orders of log lines in a child process, where a slow or greedy one costs only its own question. */
+/**
+ * Works out expressions over records in a child process, where a slow or greedy one costs only its own query. They have no
+ * subqueries, so DuckDB gives the rows in the order in which they were loaded.
+ */
 final class DuckDbScalars implements Scalar.Evaluator {
+    /** A child is started only while all others are busy, so an endless expression does not keep the rest waiting. */
+    static final DuckDbPool.Limits LIMITS =
+            new DuckDbPool.Limits(4, 256 << 20, DuckDbPool.Limits.resultBytes(64 << 20));
+
     /** For one expression over some 35,000 records. */
     private static final long TIMEOUT_MILLIS = 10_000;
-
-    /** No column of a schema has a space in its name. */
-    private static final String ROW = "row number";
 
     private final DuckDbPool pool;
 
@@ -31,13 +39,18 @@ final class DuckDbScalars implements Scalar.Evaluator {
     public List<byte[]> evaluate(Scalar scalar, Scalar.Use use, List<List<Object>> rows, BooleanSupplier isAbandoned) {
         try (var session = pool.open(TIMEOUT_MILLIS, isAbandoned)) {
             session.load(arguments(scalar, rows));
-            var results = session.query("SELECT %s FROM arguments ORDER BY \"%s\"".formatted(inHex(scalar, use), ROW));
+            var results = session.query("SELECT " + asText(scalar, use) + " FROM arguments");
             if (results.size() != rows.size()) {
                 throw new Problem(400, scalar.sql() + " has no single value for each record");
             }
             return results.stream()
-                    .map(row -> bytesOf(String.valueOf(row.getFirst())))
+                    .map(row -> String.valueOf(row.getFirst()))
+                    .map(text -> use == Scalar.Use.TEXT ? text.getBytes(UTF_8) : bytesOf(text))
                     .toList();
+        } catch (DuckDbException e) {
+            throw e.kind() == DuckDbException.Kind.TOO_LARGE || e.kind() == DuckDbException.Kind.TOO_SLOW
+                    ? TooCostlyException.ofExpression(String.valueOf(e.getMessage()))
+                    : e;
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new CancellationException();
@@ -55,8 +68,9 @@ final class DuckDbScalars implements Scalar.Evaluator {
     }
 
     /** A sort key ends with an empty text, since DuckDB would make a number of a key that is always short. */
-    private static String inHex(Scalar scalar, Scalar.Use use) {
+    private static String asText(Scalar scalar, Scalar.Use use) {
         String form = switch (use) {
+            case TEXT -> "%s";
             case CONDITION -> "CASE WHEN (%s) THEN '01' ELSE '' END";
             case ASCENDING -> "hex(create_sort_key((%s), 'ASC NULLS LAST', '', 'ASC NULLS LAST'))";
             case DESCENDING -> "hex(create_sort_key((%s), 'DESC NULLS LAST', '', 'ASC NULLS LAST'))";
@@ -64,16 +78,24 @@ final class DuckDbScalars implements Scalar.Evaluator {
         return form.formatted(scalar.sql());
     }
 
+    /** A table needs a column, even for an expression that reads none. */
     private static Table arguments(Scalar scalar, List<List<Object>> rows) {
-        var columns = new ArrayList<>(List.of(new TypedColumn(ROW, "BIGINT")));
-        scalar.constants().keySet().forEach(name -> columns.add(new TypedColumn(name, "VARCHAR")));
+        Map<String, String> constants =
+                scalar.columns().isEmpty() && scalar.constants().isEmpty()
+                        ? Map.of("no column", "")
+                        : scalar.constants();
+        var columns = new ArrayList<TypedColumn>();
         scalar.columns().forEach(column -> columns.add(new TypedColumn(column.name(), column.sqlType())));
-        List<List<Object>> numbered = IntStream.range(0, rows.size())
-                .mapToObj(
-                        row -> Stream.of(List.of((long) row), scalar.constants().values(), rows.get(row))
-                                .<Object>flatMap(values -> values.stream())
-                                .toList())
-                .toList();
-        return new Table("", "arguments", columns, numbered);
+        constants.keySet().forEach(name -> columns.add(new TypedColumn(name, "VARCHAR")));
+        return new Table(
+                "",
+                "arguments",
+                columns,
+                constants.isEmpty()
+                        ? rows
+                        : rows.stream()
+                                .map(row -> Stream.concat(row.stream(), constants.values().stream())
+                                        .toList())
+                                .toList());
     }
 }

@@ -84,7 +84,7 @@ final class SiteNode {
         var disk = new NodeDisk(node.data().path());
         Spill spill = SpillCollector.start(node.data().path(), disk::bytesForSpill);
         cube = new SiteCube(cubeParts(spill));
-        cube.evaluateWith(new DuckDbScalars(new DuckDbPool(DuckDbPool.Limits.of(1))));
+        cube.evaluateWith(new DuckDbScalars(new DuckDbPool(DuckDbScalars.LIMITS)));
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());
         cube.rollUpBy(() -> log.settings().rollUp());

@@ -1,8 +1,10 @@
 package skycube.cube.aggregate;
 
 import com.github.luben.zstd.Zstd;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Cells;
@@ -33,6 +35,11 @@ public record Chunk(byte[] totals, byte[] values) {
         void accept(int distribution, byte[] key, byte[] runs);
     }
 
+    /** Gives a cell of a distribution its new key, or null to leave it out. */
+    interface Rekeying {
+        byte @Nullable [] keyOf(int distribution, byte[] key);
+    }
+
     /** @param runs by distribution, then by the row of its histogram */
     static Chunk of(Partial partial, List<List<byte[]>> runs) {
         var values = new ByteWriter();
@@ -56,16 +63,20 @@ public record Chunk(byte[] totals, byte[] values) {
         return pack(totals.toArray());
     }
 
-    /** A chunk's second part, with each cell's key replaced. */
-    static byte[] withOtherKeys(byte[] values, UnaryOperator<byte[]> replacement) {
+    /** A chunk's second part, with each cell's key replaced. Several cells may then have one key. */
+    static byte[] withOtherKeys(byte[] values, Rekeying rekeying) {
         var in = new ByteReader(values);
         var out = new ByteWriter();
-        while (in.remaining() > 0) {
-            int cells = in.count();
-            out.varint(cells);
-            for (int cell = 0; cell < cells; cell++) {
-                out.bytes(replacement.apply(in.bytes())).bytes(in.bytes());
+        for (int distribution = 0; in.remaining() > 0; distribution++) {
+            var kept = new ArrayList<Map.Entry<byte[], byte[]>>();
+            for (int left = in.count(); left > 0; left--) {
+                byte[] key = rekeying.keyOf(distribution, in.bytes());
+                byte[] runs = in.bytes();
+                if (key != null) {
+                    kept.add(Map.entry(key, runs));
+                }
             }
+            out.list(kept, cell -> out.bytes(cell.getKey()).bytes(cell.getValue()));
         }
         return out.toArray();
     }

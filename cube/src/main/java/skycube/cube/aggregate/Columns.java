@@ -52,7 +52,7 @@ final class Columns {
         return switch (column) {
             case Column.Field field -> field;
             case Column.Level level -> level.source();
-            case Column.Time _, Column.Arrival _, Column.SortKey _ ->
+            case Column.Time _, Column.Arrival _, Column.SortKey _, Column.Computed _ ->
                 throw new IllegalArgumentException(column.name() + " comes from no field");
             case Column.Location _ -> throw new IllegalArgumentException(column.name() + " must be bound first");
         };

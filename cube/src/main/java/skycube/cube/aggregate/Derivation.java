@@ -44,8 +44,9 @@ public final class Derivation {
                         .allMatch(measure -> source.measures().contains(unfiltered(measure)))
                 && Stream.of(
                                 wanted.keys().stream(),
-                                columnsOf(wanted.filter()),
-                                wanted.measures().stream().flatMap(measure -> columnsOf(measure.filter())))
+                                wanted.filter().columns(),
+                                wanted.measures().stream()
+                                        .flatMap(measure -> measure.filter().columns()))
                         .flatMap(columns -> columns)
                         .allMatch(column -> source.keys().contains(column)
                                 || (column instanceof Column.Level level
@@ -171,18 +172,6 @@ public final class Derivation {
             case Filter.Before(var column, var limit, boolean orEqual) ->
                 new Filter.Before(translate(column), limit, orEqual);
             case Filter.Like(var column, var pattern) -> new Filter.Like(translate(column), pattern);
-        };
-    }
-
-    private static Stream<Column> columnsOf(Filter filter) {
-        return switch (filter) {
-            case Filter.And(var terms) -> terms.stream().flatMap(Derivation::columnsOf);
-            case Filter.Or(var terms) -> terms.stream().flatMap(Derivation::columnsOf);
-            case Filter.Not(var term) -> columnsOf(term);
-            case Filter.Between between -> Stream.of(between.column());
-            case Filter.In in -> Stream.of(in.column());
-            case Filter.Before before -> Stream.of(before.column());
-            case Filter.Like like -> Stream.of(like.column());
         };
     }
 

@@ -68,7 +68,7 @@ final class IntegerColumn extends CodedColumn {
                 }
             }
             case Column.Arrival arrival -> number(arrival);
-            case Column.Field _, Column.Location _, Column.SortKey _ ->
+            case Column.Field _, Column.Location _, Column.SortKey _, Column.Computed _ ->
                 throw new IllegalStateException(column + " is not computed");
         }
     }

@@ -2,7 +2,6 @@ package skycube.cube.aggregate;
 
 import java.util.ArrayList;
 import java.util.List;
-import skycube.cube.Column;
 import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Scalar;
@@ -25,19 +24,9 @@ record ScalarArguments(List<List<Object>> rows, int[] rowOfPlace) {
             }
             arguments.rowOfPlace[place] = distinct.add(key.bytes(), 0, key.length());
             if (distinct.size() > arguments.rows.size()) {
-                arguments.rows.add(values(scalar.columns(), key.bytes()));
+                arguments.rows.add(scalar.argumentsIn(key.bytes()));
             }
         }
         return arguments;
-    }
-
-    private static List<Object> values(List<Column> columns, byte[] key) {
-        var values = new ArrayList<>();
-        int at = 0;
-        for (Column column : columns) {
-            values.add(column.type() == Column.Type.TEXT ? Key.textAt(key, at) : Long.valueOf(Key.integerAt(key, at)));
-            at = Key.skip(column.type(), key, at);
-        }
-        return values;
     }
 }

@@ -57,7 +57,7 @@ public final class TimeBinding {
             return chunk;
         }
         byte[] totals = chunk.totals().length == 0 ? chunk.totals() : totalsWithTimeKeys(chunk.totals());
-        return new Chunk(totals, Chunk.withOtherKeys(chunk.values(), this::withTimeKeys));
+        return new Chunk(totals, Chunk.withOtherKeys(chunk.values(), (_, key) -> withTimeKeys(key)));
     }
 
     private byte[] totalsWithTimeKeys(byte[] totals) {

@@ -103,7 +103,7 @@ final class AggregationCut {
 
     private PartKeys keysOf(Selection candidate) {
         var needed = new PartKeys(read);
-        candidate.groups().forEach(needed::require);
+        candidate.groups().forEach(needed::requireGroup);
         filters.forEach(needed::require);
         if (read.records().areOptional()) {
             needed.require(

@@ -18,9 +18,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 import skycube.cube.Schema;
+import skycube.cube.View;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbSession;
 import skycube.duckdb.TypedColumn;
@@ -30,6 +32,7 @@ import skycube.outer.cut.Replacement.ColumnBounds;
 import skycube.outer.tree.Refusal;
 import skycube.outer.tree.SqlEngine;
 import skycube.sql.Plan;
+import skycube.sql.SqlException;
 
 /** Cuts one query. An instance is used once. */
 public final class Cutter {
@@ -55,7 +58,8 @@ public final class Cutter {
     private final boolean isStanding;
     private final Normalizer normalizer;
     private final Analyzer analyzer;
-    private final Parts parts;
+    private Parts parts;
+    private boolean sitesCompute;
     private int reads;
 
     private Cutter(DuckDbSession session, Schema schema, TableCatalog catalog, OptionalLong from, OptionalLong to) {
@@ -72,25 +76,30 @@ public final class Cutter {
         parts = new Parts(schema);
     }
 
-    /** @throws SqlException if it is refused */
-    public static Result standing(DuckDbSession session, Schema schema, TableCatalog catalog, String sql) {
-        return new Cutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty()).cut(sql);
+    /**
+     * @param hasRoom whether the sites can work out the expressions of those views. If not, the hub does
+     * @throws SqlException if it is refused
+     */
+    public static Result standing(
+            DuckDbSession session, Schema schema, TableCatalog catalog, String sql, Predicate<List<View>> hasRoom) {
+        return new Cutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty()).cut(sql, hasRoom);
     }
 
     /** @throws SqlException if it is refused */
     public static Result oneTime(
             DuckDbSession session, Schema schema, TableCatalog catalog, String sql, OptionalLong from, long to) {
-        return new Cutter(session, schema, catalog, from, OptionalLong.of(to)).cut(sql);
+        return new Cutter(session, schema, catalog, from, OptionalLong.of(to)).cut(sql, _ -> true);
     }
 
-    private Result cut(String sql) {
+    private Result cut(String sql, Predicate<List<View>> hasRoom) {
         try {
             if (sql.length() > MAX_CHARACTERS || sql.indexOf('\0') >= 0) {
                 throw new Refusal(0, "a query may have " + MAX_CHARACTERS + " characters at most, and no NUL");
             }
             JsonNode query = normalizer.normalize(engine.parse(sql));
             createEmptyTables();
-            Cut cut = cutWhole(query, describe(sql));
+            List<String> names = describe(sql);
+            Cut cut = cutForSitesToCompute(query, names, hasRoom).orElseGet(() -> cutWhole(query, names, false));
             return new Result(
                     cut,
                     normalizer.tables().entrySet().stream()
@@ -147,7 +156,30 @@ public final class Cutter {
         }
     }
 
-    private Cut cutWhole(JsonNode query, List<String> names) {
+    /** It is empty if that gives the sites more expressions than they take. */
+    private Optional<Cut> cutForSitesToCompute(JsonNode query, List<String> names, Predicate<List<View>> hasRoom) {
+        try {
+            Cut cut = cutWhole(query, names, true);
+            List<View> views = cut.parts().stream()
+                    .map(part -> Plan.compile(columns.schema(), part).view())
+                    .filter(view -> view.computedColumns().findAny().isPresent())
+                    .toList();
+            return Optional.of(cut).filter(_ -> views.isEmpty() || hasRoom.test(views));
+        } catch (SqlException e) {
+            if (!e.isOverLimit()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private Cut cutWhole(JsonNode query, List<String> names, boolean withSiteExpressions) {
+        sitesCompute = withSiteExpressions;
+        parts = new Parts(columns.schema());
+        reads = 0;
+        if (!sitesCompute) {
+            parts.warn("the sites have no room for this query's expressions, so their arguments cross as further keys");
+        }
         Replacement whole = analyzer.query(query)
                 .map(relation -> replace(relation, Optional.of(names)))
                 .orElse(null);
@@ -261,7 +293,8 @@ public final class Cutter {
                 engine,
                 columns,
                 new LookupFilters(engine, columns, this::loadLookups).applyTo(selection.records()),
-                span);
+                span,
+                sitesCompute && selection.aggregates());
         if (isStanding) {
             StandingRules.check(selection);
         }

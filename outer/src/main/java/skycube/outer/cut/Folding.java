@@ -77,11 +77,16 @@ record Folding(Part part, List<JsonNode> having, boolean isOrdered) {
             if (terms.keySet().containsAll(keys) || Constant.isConstant(value)) {
                 continue;
             }
-            Optional<String> term =
-                    printer.keys().inOrderOf(value).map(PartKeys.Key::sql).or(() -> printer.value(value));
+            boolean areNullsFirst = sort.get("null_order").asText().equals("NULLS FIRST");
+            Optional<String> term = printer.keys()
+                    .computedKey(value)
+                    .filter(_ -> !is(sort, "DESCENDING") && !areNullsFirst)
+                    .or(() -> printer.keys().inOrderOf(value))
+                    .map(PartKeys.Key::sql)
+                    .or(() -> printer.value(value));
             boolean isNeverNull = term.filter(keys::contains).isPresent()
                     || Total.of(value).filter(Total::isCount).isPresent();
-            if (term.isEmpty() || (sort.get("null_order").asText().equals("NULLS FIRST") && !isNeverNull)) {
+            if (term.isEmpty() || (areNullsFirst && !isNeverNull)) {
                 // A sort that only breaks ties may give way to the keys, which break them too.
                 return sort.has(Analyzer.BREAKS_TIES) ? Optional.of(List.copyOf(terms.values())) : Optional.empty();
             }

@@ -123,7 +123,12 @@ final class GroupTable {
 
     /** The expression over the part's keys. Each largest piece that is computed from the record alone is null if it fails. */
     private JsonNode overKeys(JsonNode expression) {
-        return withKeys(cutSubqueries.apply(guarded(expression, read)));
+        JsonNode decoded = rewrite(
+                expression,
+                node -> keys.computed(node)
+                        .map(value -> value.decoded(key(value.column()), engine))
+                        .orElse(null));
+        return withKeys(cutSubqueries.apply(guarded(decoded, read)));
     }
 
     /** The expression with {@code try} around all that can fail on a record. DuckDB allows no subquery within it. */
@@ -163,7 +168,7 @@ final class GroupTable {
     /** DuckDB cannot plan a {@code try} around a column of an outer query. A name within a lambda is taken for its parameter. */
     private static boolean isCorrelated(JsonNode node, Read read) {
         if (is(node, "COLUMN_REF")) {
-            return read.columnOf(node).isEmpty() && !namesOf(node).getFirst().startsWith("_j");
+            return !read.owns(node) && !namesOf(node).getFirst().startsWith("_j");
         }
         return !is(node, "LAMBDA") && node.valueStream().anyMatch(child -> isCorrelated(child, read));
     }

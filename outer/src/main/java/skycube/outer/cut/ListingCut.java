@@ -11,13 +11,11 @@ import static skycube.outer.tree.Trees.is;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import skycube.cube.Column;
-import skycube.duckdb.Quoting;
 import skycube.outer.cut.Relation.Join;
 import skycube.outer.cut.Relation.Selection;
 import skycube.outer.tree.Constant;
@@ -118,12 +116,7 @@ final class ListingCut {
                     expression,
                     "sites must pick the records themselves, and can test only a column against 1,000 values of a lookup at most. Write the values out, as in domain IN ('a', 'b')");
         }
-        var used = new LinkedHashSet<String>();
-        JsonNode plain = read.replacing(GroupTable.guarded(expression, read), column -> {
-            used.add(RecordColumns.spelled(column));
-            return columnRef(column.name());
-        });
-        return "duckdb(" + Quoting.literal(engine.printExpression(plain)) + ", " + String.join(", ", used) + ")";
+        return SiteExpression.spelled(SiteExpression.scalarOf(GroupTable.guarded(expression, read), read));
     }
 
     private JsonNode overPart(JsonNode expression) {

@@ -5,13 +5,17 @@ import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isExpression;
+import static skycube.outer.tree.Trees.isQuery;
+import static skycube.outer.tree.Trees.same;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import skycube.cube.Column;
 import skycube.outer.tree.Constant;
@@ -32,33 +36,73 @@ final class PartKeys {
     private final Read read;
     private final TimeSteps timeSteps;
     private final SequencedMap<Column, Long> steps = new LinkedHashMap<>();
+    private final List<SiteExpression> computed = new ArrayList<>();
 
     PartKeys(Read read) {
         this.read = read;
         timeSteps = new TimeSteps(read);
     }
 
+    /** An expression is left to the hub if all that it reads crosses anyway. */
     List<Key> all() {
         return steps.entrySet().stream()
+                .filter(key -> !(key.getKey() instanceof Column.Computed(var scalar)
+                        && steps.keySet().containsAll(scalar.columns())))
                 .map(key -> new Key(key.getKey(), key.getValue()))
                 .toList();
     }
 
     int placeOf(Column column) {
-        return List.copyOf(steps.keySet()).indexOf(column);
+        return all().stream().map(Key::column).toList().indexOf(column);
     }
 
-    /** Adds what it takes to compute that expression over a record. */
+    /** Adds what it takes to compute that expression over a record. Arithmetic on a measure has as many values as the measure. */
     void require(JsonNode tree) {
-        Optional<Key> key = isExpression(tree) ? keyOf(tree, false) : Optional.empty();
+        require(tree, RecordColumns::isText);
+    }
+
+    /** The same for a term of GROUP BY, which is likely to have few values whatever it reads. */
+    void requireGroup(JsonNode group) {
+        require(group, RecordColumns::canHaveManyValues);
+    }
+
+    /** It is present if that expression's value is a key. */
+    Optional<SiteExpression> computed(JsonNode expression) {
+        return computed.stream()
+                .filter(known -> isExpression(expression)
+                        && same(known.expression(), expression)
+                        && placeOf(known.column()) >= 0)
+                .findFirst();
+    }
+
+    /** The key that codes the expression's values. It has their ascending order, with null last. */
+    Optional<Key> computedKey(JsonNode expression) {
+        return computed(expression).map(value -> new Key(value.column(), 1));
+    }
+
+    /** @param isWorthComputing sites work out the largest expressions that read such a column */
+    private void require(JsonNode tree, Predicate<Column> isWorthComputing) {
+        Optional<Key> key = isExpression(tree)
+                ? keyOf(tree, false).or(() -> computeAtSites(tree, isWorthComputing))
+                : Optional.empty();
+        boolean bindsNames = is(tree, "LAMBDA") || isQuery(tree);
         key.ifPresentOrElse(
-                found -> steps.merge(found.column(), found.step(), TimeSteps::gcd), () -> tree.forEach(this::require));
+                found -> steps.merge(found.column(), found.step(), TimeSteps::gcd),
+                () -> tree.forEach(child -> require(child, bindsNames ? _ -> false : isWorthComputing)));
+    }
+
+    private Optional<Key> computeAtSites(JsonNode expression, Predicate<Column> isWorthIt) {
+        Optional<SiteExpression> atSites = oneToOneKeyOf(expression).isPresent()
+                ? Optional.empty()
+                : SiteExpression.of(expression, read, isWorthIt);
+        atSites.ifPresent(computed::add);
+        return atSites.map(value -> new Key(value.column(), 1));
     }
 
     /** Whether no two of the part's groups have the same values of all those expressions. */
     boolean areToldApartBy(List<JsonNode> groups) {
         return groups.stream()
-                .flatMap(group -> oneToOneKeyOf(group).stream())
+                .flatMap(group -> computedKey(group).or(() -> oneToOneKeyOf(group)).stream())
                 .collect(Collectors.toSet())
                 .containsAll(all());
     }

@@ -119,7 +119,10 @@ final class Pieces {
         if (ARITHMETIC.contains(functionOf(node))) {
             return ofArithmetic(node, childrenOf(node), List.of());
         }
-        return tests.ofOperator(node).map(this::ofCondition).or(() -> simple(node));
+        return tests.ofOperator(node)
+                .map(this::ofCondition)
+                .or(() -> simple(node))
+                .or(() -> tests.byDuckDb(node).map(this::ofCondition));
     }
 
     private Optional<Split> simple(JsonNode value) {

@@ -33,7 +33,7 @@ record Pushdown(RecordTest where, Read read) {
                 .map(join -> join.isRightJoin() ? withoutTestsOfSites(join, tests, where, read) : join)
                 .toList();
         var left = new Records(records.alias(), records.fields(), filters, joins, records.order(), records.place());
-        return new Pushdown(RecordTest.allOf(where), new Read(read.engine(), read.columns(), left, read.span()));
+        return new Pushdown(RecordTest.allOf(where), read.of(left));
     }
 
     /** @param where it gains the terms of the join's condition that sites can test */

@@ -5,8 +5,10 @@ import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.isSubquery;
 import static skycube.outer.tree.Trees.namesOf;
 import static skycube.outer.tree.Trees.rewrite;
+import static skycube.outer.tree.Trees.visit;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -20,14 +22,31 @@ import skycube.outer.tree.SqlEngine;
  * One read of the records, and what DuckDB can tell of the expressions over it.
  *
  * @param span the booked times that are asked about, as far as they are known
+ * @param sitesCompute whether an aggregation may have {@link SiteExpression}s
  */
-record Read(SqlEngine engine, RecordColumns columns, Records records, RecordTest.Times span) {
+record Read(SqlEngine engine, RecordColumns columns, Records records, RecordTest.Times span, boolean sitesCompute) {
+    Read of(Records other) {
+        return new Read(engine, columns, other, span, sitesCompute);
+    }
+
     Optional<Column> columnOf(JsonNode node) {
         return columns.of(node, records.alias());
     }
 
+    /** Each of the records' columns that it reads, once. */
+    List<Column> columnsIn(JsonNode tree) {
+        var used = new LinkedHashSet<Column>();
+        visit(tree, node -> columnOf(node).ifPresent(used::add));
+        return List.copyOf(used);
+    }
+
     boolean usesRecords(JsonNode tree) {
-        return contains(tree, node -> columnOf(node).isPresent());
+        return contains(tree, this::owns);
+    }
+
+    /** Whether the node is a column of the records, or of the part that takes their place. */
+    boolean owns(JsonNode node) {
+        return namesOf(node).size() == 2 && namesOf(node).getFirst().equals(records.alias());
     }
 
     /** Whether a site has all that it takes to compute the expression. */

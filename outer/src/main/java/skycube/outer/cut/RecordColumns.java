@@ -34,7 +34,20 @@ record RecordColumns(Schema schema) {
 
     /** Its name in a part. */
     static String spelled(Column column) {
-        return Quoting.identifier(column.name());
+        return column instanceof Column.Computed(var scalar)
+                ? SiteExpression.spelled(scalar)
+                : Quoting.identifier(column.name());
+    }
+
+    /** Whether it is a text that differs among the records of one site. */
+    static boolean isText(Column column) {
+        return column.type() == Column.Type.TEXT && !(column instanceof Column.Location);
+    }
+
+    static boolean canHaveManyValues(Column column) {
+        return isText(column)
+                || (column instanceof Column.Time time && time.step() < 1_000)
+                || (column instanceof Column.Field field && field.isMeasure());
     }
 
     List<TypedColumn> typed() {

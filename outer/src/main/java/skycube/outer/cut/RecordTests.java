@@ -4,6 +4,7 @@ import static skycube.outer.tree.Nodes.comparison;
 import static skycube.outer.tree.Nodes.with;
 import static skycube.outer.tree.Trees.castTypeOf;
 import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.conjuncts;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
@@ -68,9 +69,19 @@ final class RecordTests {
         return pieces;
     }
 
-    /** The records that a WHERE or FILTER lets pass. It is empty if the dialect cannot say. */
+    /** The records that a WHERE or FILTER lets pass. It is empty if the sites cannot tell. */
     Optional<RecordTest> passing(JsonNode condition) {
-        return outcome(condition).map(Outcome::whenTrue);
+        return Lists.eachOrNone(
+                        conjuncts(condition),
+                        term -> outcome(term).or(() -> byDuckDb(term)).map(Outcome::whenTrue))
+                .map(RecordTest::allOf);
+    }
+
+    /** Has the sites' DuckDB test what the dialect cannot. It is empty for what is no test at all, too. */
+    Optional<Outcome> byDuckDb(JsonNode node) {
+        return SiteExpression.of(node, read, RecordColumns::canHaveManyValues)
+                .filter(value -> value.type().equals("BOOLEAN"))
+                .map(value -> new Outcome(value.isTrue(), value.isNull()));
     }
 
     /** As {@link #passing}, for a condition after the joins. It is empty also if a row without a record can pass. */

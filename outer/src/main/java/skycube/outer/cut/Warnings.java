@@ -12,20 +12,17 @@ final class Warnings {
 
     static List<String> of(Plan plan) {
         List<Column> keys = plan.view().keys();
-        if (!plan.listsAll() || keys.stream().noneMatch(Warnings::canHaveManyValues)) {
+        if (!plan.listsAll() || keys.stream().noneMatch(RecordColumns::canHaveManyValues)) {
             return List.of();
         }
-        return List.of(
-                "every key crosses the links: each site sends all its values of ("
-                        + keys.stream().map(Column::name).collect(joining(", "))
-                        + "). If there are many, add a HAVING on a count, or ORDER BY a count or sum with a LIMIT, and group by plain columns only");
+        return List.of("every key crosses the links: each site sends all its values of ("
+                + keys.stream().map(Warnings::nameOf).collect(joining(", "))
+                + "). If there are many, add a HAVING on a count, or ORDER BY a count or sum with a LIMIT");
     }
 
-    private static boolean canHaveManyValues(Column key) {
-        return switch (key) {
-            case Column.Time time -> time.step() < 1_000;
-            case Column.Field field -> field.isMeasure() || field.type() == Column.Type.TEXT;
-            default -> key.type() == Column.Type.TEXT;
-        };
+    private static String nameOf(Column key) {
+        return key instanceof Column.Computed(var scalar)
+                ? scalar.columns().stream().map(Column::name).collect(joining(" and ", "an expression over ", ""))
+                : key.name();
     }
 }

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Schema;
+import skycube.cube.View;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
 import skycube.hub.Hub;
@@ -24,6 +25,7 @@ import skycube.outer.cut.Cut;
 import skycube.outer.cut.Cutter;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
+import skycube.sql.ConditionBudget;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
 import skycube.wire.Definition;
@@ -89,7 +91,7 @@ public final class StandingSql {
             return version.table();
         });
         try (DuckDbSession session = cutting.open(Dialect.CUT_MILLIS, () -> false)) {
-            Cut cut = Cutter.standing(session, schema, scope.lookupsOf(catalog), sql)
+            Cut cut = Cutter.standing(session, schema, scope.lookupsOf(catalog), sql, this::haveSitesRoom)
                     .cut();
             if (cut.parts().isEmpty()) {
                 throw new SqlException(
@@ -151,5 +153,9 @@ public final class StandingSql {
 
     private CompiledQuery compile(Definition query) {
         return compiled.get(query.id(), _ -> CompiledQuery.of(schema, query));
+    }
+
+    private boolean haveSitesRoom(List<View> wanted) {
+        return ConditionBudget.hasRoomForExpressions(hub.ask((it, _) -> it.standingViews()).stream(), wanted);
     }
 }

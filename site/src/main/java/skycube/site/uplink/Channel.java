@@ -144,10 +144,11 @@ final class Channel {
     }
 
     boolean isInCut() {
-        return continuous || view.listsRecords();
+        return (continuous && !cadence.isBehind()) || view.listsRecords();
     }
 
-    void onCut(Cube.Cut cut) {
+    void onCut(Cube.Cut cut, Now now) {
+        cadence.onCut(cut.behind().contains(idInCube), now);
         SortedMap<Long, Partial> increments = cut.increments().get(idInCube);
         if (increments != null && continuous) {
             increments.forEach((slice, increment) ->

@@ -75,4 +75,9 @@ public record CubeSettings(
     long directoryBytes() {
         return memoryBytes / 32;
     }
+
+    /** For the values of expressions that have been worked out. */
+    long scalarBytes() {
+        return memoryBytes / 16;
+    }
 }

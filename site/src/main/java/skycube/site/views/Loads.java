@@ -31,6 +31,8 @@ final class Loads {
 
     private final Lanes sealed;
     private final Lanes splits;
+    /** For all the work on views with expressions, which can take any time. */
+    private final Lanes projected;
     /** A search for log lines may read hours of records, so searches get one thread in all, and leave no panes. */
     private final TaskLane listings;
 
@@ -42,6 +44,7 @@ final class Loads {
         givenUp = new Lanes(new TaskLane(executor, 1), open.repairs);
         sealed = new Lanes(new TaskLane(executor, threads), new TaskLane(executor, threads));
         splits = new Lanes(new TaskLane(executor, threads), sealed.repairs);
+        projected = new Lanes(new TaskLane(executor, threads + 1), sealed.repairs);
         listings = new TaskLane(executor, 1);
     }
 
@@ -49,7 +52,7 @@ final class Loads {
         var result = new CompletableFuture<Partial>();
         var ask = new Reader.Ask(view, span, snapshot, result::isDone);
         if (reader.isEmpty(ask)) {
-            result.complete(Partial.empty(view.view().shape()));
+            result.complete(Partial.empty(view.result().shape()));
         } else if (view.view().listsRecords()) {
             step(listings, result, () -> result.complete(reader.totals(ask, overflow)));
         } else {
@@ -92,7 +95,8 @@ final class Loads {
         return snapshot.hasGivenUpOldSlice(span) ? givenUp : open;
     }
 
-    private <T> void start(Reader.Ask ask, Lanes lanes, CompletableFuture<T> result, Supplier<T> read) {
+    private <T> void start(Reader.Ask ask, Lanes usual, CompletableFuture<T> result, Supplier<T> read) {
+        Lanes lanes = ask.view().projection().isPresent() ? projected : usual;
         // One scan for all views is under way. Another for each view that asks would take hundreds of times as long.
         var _ = ask.snapshot().caughtUp(ask.view(), ask.span()).thenRun(() -> repairAndRead(ask, lanes, result, read));
     }

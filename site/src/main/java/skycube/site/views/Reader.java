@@ -18,6 +18,7 @@ import skycube.cube.Split;
 import skycube.cube.View;
 import skycube.cube.aggregate.Chunk;
 import skycube.cube.aggregate.ExactValues;
+import skycube.cube.aggregate.Projection;
 import skycube.cube.aggregate.Splitter;
 import skycube.site.Cube;
 import skycube.site.Horizon;
@@ -42,6 +43,7 @@ final class Reader {
     private final RetainedTotals retained;
     private final Scanner scanner;
     private final RecordLister lister;
+    private final Projection.Values scalars;
     private final ToLongFunction<Snapshot> usableFrom;
 
     /** @param usableFrom records before this time count as expired */
@@ -52,6 +54,7 @@ final class Reader {
             RetainedTotals retained,
             Scanner scanner,
             RecordLister lister,
+            Projection.Values scalars,
             ToLongFunction<Snapshot> usableFrom) {
         this.usableFrom = usableFrom;
         this.records = records;
@@ -60,6 +63,7 @@ final class Reader {
         this.retained = retained;
         this.scanner = scanner;
         this.lister = lister;
+        this.scalars = scalars;
     }
 
     /** Whether the answer is known to be empty without reading anything. */
@@ -79,12 +83,16 @@ final class Reader {
         if (ask.view.view().listsRecords()) {
             return withCover(ask, cover -> lister.list(ask, cover));
         }
-        return gather(ask, Part.TOTALS, () -> new BoundedTotals(ask.view.view().shape(), overflow), BoundedTotals::add)
+        return gather(
+                        ask,
+                        Part.TOTALS,
+                        () -> new BoundedTotals(ask.view.result().shape(), overflow),
+                        BoundedTotals::add)
                 .rest();
     }
 
     Partial exactValues(Ask ask) {
-        View view = ask.view.view();
+        View view = ask.view.result();
         Partial totals = isEmpty(ask) ? Partial.empty(view.shape()) : totals(ask, BoundedTotals.Refusal.NEVER);
         return totals.size() == 0
                 ? new ExactValues(view, totals).cells()
@@ -104,7 +112,16 @@ final class Reader {
     private <T> T gather(Ask ask, Part part, Supplier<T> empty, BiConsumer<T, Chunk> add) {
         return withCover(ask, cover -> {
             T gathered = empty.get();
-            read(ask, cover, part, chunk -> add.accept(gathered, chunk));
+            read(
+                    ask,
+                    cover,
+                    part,
+                    chunk -> add.accept(
+                            gathered,
+                            ask.view
+                                    .projection()
+                                    .map(it -> it.apply(chunk, scalars))
+                                    .orElse(chunk)));
             return gathered;
         });
     }

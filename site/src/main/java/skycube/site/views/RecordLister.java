@@ -12,15 +12,12 @@ import skycube.cube.aggregate.RecordPicker;
 final class RecordLister {
     private final Scanner scanner;
     private final long maxBytes;
-    private volatile Scalar.Evaluator evaluator = Scalar.Evaluator.NONE;
+    private final Scalar.Evaluator evaluator;
 
-    RecordLister(Scanner scanner, long maxBytes) {
+    RecordLister(Scanner scanner, Scalar.Evaluator evaluator, long maxBytes) {
+        this.evaluator = evaluator;
         this.scanner = scanner;
         this.maxBytes = maxBytes;
-    }
-
-    void evaluateWith(Scalar.Evaluator next) {
-        evaluator = next;
     }
 
     /** In an order by time, it begins at the end that comes first, and reads no slice beyond the one that fills the list. */

@@ -94,7 +94,6 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
 
     private final Parts parts;
     private final Scanner scanner;
-    private final RecordLister lister;
     private final ViewPanes panes;
     private final DurablePanes rollUp;
     private final RetainedTotals retained;
@@ -107,6 +106,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private final AtomicLong feedSerials = new AtomicLong();
     private volatile BooleanSupplier knowsAllQueries = () -> false;
     private volatile Supplier<RollUpDimensions> rollUpDimensions = () -> RollUpDimensions.ALL;
+    private volatile Scalar.Evaluator evaluator = Scalar.Evaluator.NONE;
     private volatile long logPosition;
     private volatile long memoryBytes;
     private volatile Silence silence = Silence.NONE;
@@ -117,14 +117,19 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private final Increments increments;
     private LiveTotals live;
 
-    // Only the uplink's thread changes these two.
+    // Only the uplink's thread changes these three.
+    private final ProjectedCuts projectedCuts;
     private volatile Snapshot latestCut = Snapshot.NOTHING;
     private boolean isCutting;
 
     public SiteCube(Parts parts) {
         this.parts = parts;
         scanner = new Scanner(parts.records, parts.settings);
-        lister = new RecordLister(scanner, parts.settings.lookBytes());
+        Scalar.Evaluator present =
+                (scalar, use, rows, isAbandoned) -> evaluator.evaluate(scalar, use, rows, isAbandoned);
+        var scalars = new ScalarCache(present, parts.settings.scalarBytes(), parts.elapsedMillis);
+        projectedCuts = new ProjectedCuts(scalars, parts.executor, parts.settings.tallyBytes());
+        var lister = new RecordLister(scanner, present, parts.settings.lookBytes());
         panes = new ViewPanes(parts, scanner, () -> kept, () -> leader);
         var standing = new StandingRollUp(parts, () -> rollUpDimensions.get(), scanner);
         rollUp = standing.files().durable();
@@ -133,10 +138,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         retainer = new RetainedTotalsKeeper(retained, parts.records, () -> knowsAllQueries.getAsBoolean());
         backgroundTasks = new CubeBackgroundTasks(parts, scanner, panes, keeper, retainer);
         inbox = backgroundTasks.inbox();
-        var reader = new Reader(parts.records, panes, standing, retained, scanner, lister, _ -> 0);
+        var reader = new Reader(parts.records, panes, standing, retained, scanner, lister, scalars, _ -> 0);
         // A hub's window must not rest on records that are about to go, or the next leader could not load it again.
-        var lastingReader =
-                new Reader(parts.records, panes, standing, retained, scanner, lister, retained::replacedBefore);
+        var lastingReader = new Reader(
+                parts.records, panes, standing, retained, scanner, lister, scalars, retained::replacedBefore);
         loads = new Loads(lastingReader, panes, parts.executor, parts.settings.threads());
         desk = new SpanReader.Desk(reader, parts.records, new TaskLane(parts.executor, 1), parts.settings.lookBytes());
         increments = new Increments(parts.settings.incrementBytes());
@@ -220,9 +225,9 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         retained.demand(demands, this::bind);
     }
 
-    /** Lets this node list records by conditions and orders that are written in DuckDB's SQL. */
+    /** Lets this node serve views with expressions that are written in DuckDB's SQL. */
     public void evaluateWith(Scalar.Evaluator evaluator) {
-        lister.evaluateWith(evaluator);
+        this.evaluator = evaluator;
     }
 
     /**
@@ -269,12 +274,14 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
             inbox.catchUp();
             isCutting = true;
         }
+        KeptViews views = kept;
         var cut = inbox.inTurn(() -> {
             latestCut = live.drain();
-            return increments.cut(kept.readyIn(latestCut));
+            return increments.cut(views.readyIn(latestCut));
         });
         inbox.wake();
-        return new Cut(latestCut.position(), latestCut.sealedBefore(), cut.get());
+        return projectedCuts.project(
+                new Cut(latestCut.position(), latestCut.sealedBefore(), cut.get()), views.projections());
     }
 
     @Override
@@ -283,6 +290,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
             isCutting = false;
             latestCut = latestCut.withoutTotals();
             inbox.post(increments::stop);
+            projectedCuts.stop();
         }
     }
 

@@ -32,6 +32,11 @@ final class TaskLane implements Executor {
         return waiting.size();
     }
 
+    /** Forgets the tasks that have not begun. */
+    synchronized void dropWaiting() {
+        waiting.clear();
+    }
+
     private synchronized boolean enqueue(Runnable task) {
         waiting.add(task);
         boolean hasRoom = running < width;

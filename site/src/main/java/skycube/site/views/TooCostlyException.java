@@ -1,6 +1,6 @@
 package skycube.site.views;
 
-/** A look at the past would hold more groups or lines than one query may. */
+/** A query would hold more groups or lines than it may, or one of its expressions needs too much time or memory. */
 public final class TooCostlyException extends RuntimeException {
     TooCostlyException(long cells) {
         this("the query has more than " + cells + " groups and histogram buckets at this site: "
@@ -9,6 +9,10 @@ public final class TooCostlyException extends RuntimeException {
 
     private TooCostlyException(String message) {
         super(message);
+    }
+
+    public static TooCostlyException ofExpression(String reason) {
+        return new TooCostlyException("an expression over the records is too costly: " + reason);
     }
 
     static TooCostlyException ofLines(long maxBytes) {

@@ -36,6 +36,10 @@ final class Oracle {
             if (column instanceof Column.Time(boolean isBooked, long step, long offset)) {
                 return ((isBooked ? time : ownTime) - offset) / step * step + offset;
             }
+            if (column instanceof Column.Computed(var scalar)) {
+                return evaluate(
+                        scalar.sql(), scalar.columns().stream().map(this::get).toList());
+            }
             int secondSlash = path.indexOf('/', path.indexOf('/') + 1);
             return switch (column.name()) {
                 case "domain" -> domain;
@@ -55,6 +59,15 @@ final class Oracle {
     }
 
     private final List<Saved> saved = new ArrayList<>();
+
+    /** Here an expression is a number. It stands for so many code points of its arguments, one after another. */
+    static String evaluate(String expression, List<?> arguments) {
+        return arguments.stream()
+                .flatMapToInt(argument -> argument.toString().codePoints())
+                .limit(Long.parseLong(expression))
+                .mapToObj(Character::toString)
+                .collect(Collectors.joining());
+    }
 
     void add(Booked booked) {
         Batch batch = booked.batch();

@@ -1,0 +1,93 @@
+package skycube.site.views;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import skycube.cube.Partial;
+import skycube.cube.aggregate.Projection;
+import skycube.site.Cube.Cut;
+
+/**
+ * Gives the views that have expressions their part of each cut. A cut waits only a moment for them. One that needs longer is
+ * {@linkplain Cut#behind behind}, and is reported with a later cut, for which it has far less to work out. Only the uplink's thread
+ * calls it.
+ */
+final class ProjectedCuts {
+    /** This is all that expressions can add to the delay of other views. */
+    private static final long WAIT_MILLIS = 100;
+
+    private final SortedMap<Long, ProjectedFeed> feeds = new TreeMap<>();
+    private final Projection.Values values;
+    private final Executor executor;
+    private final long maxWaitingBytes;
+
+    ProjectedCuts(Projection.Values values, Executor executor, long maxWaitingBytes) {
+        this.values = values;
+        this.executor = executor;
+        this.maxWaitingBytes = maxWaitingBytes;
+    }
+
+    /**
+     * @param cut for each view with expressions, it has the increments of that view's source
+     * @param projections those of all such views, by their ids
+     */
+    Cut project(Cut cut, Map<Long, Projection> projections) {
+        for (long view : new ArrayList<>(feeds.keySet())) {
+            if (!cut.increments().containsKey(view) && feeds.remove(view) instanceof ProjectedFeed broken) {
+                broken.giveUp();
+            }
+        }
+        if (projections.isEmpty()) {
+            return cut;
+        }
+        startAndWait(cut, projections);
+        var increments = new TreeMap<>(cut.increments());
+        feeds.forEach(
+                (view, feed) -> increments.compute(view, (_, _) -> feed.take().orElse(null)));
+        giveUpExcess(increments);
+        var behind = new TreeSet<>(feeds.keySet());
+        behind.removeIf(view -> feeds.get(view) instanceof ProjectedFeed feed && !feed.isBehind());
+        return new Cut(cut.position(), cut.sealedBefore(), increments, behind);
+    }
+
+    void stop() {
+        feeds.values().forEach(ProjectedFeed::giveUp);
+        feeds.clear();
+    }
+
+    private void startAndWait(Cut cut, Map<Long, Projection> projections) {
+        var awaited = new ArrayList<CompletableFuture<?>>();
+        projections.forEach((view, projection) -> {
+            if (cut.increments().get(view) instanceof SortedMap<Long, Partial> ofSource) {
+                feeds.computeIfAbsent(view, _ -> feedOf(projection))
+                        .start(ofSource)
+                        .ifPresent(awaited::add);
+            }
+        });
+        CompletableFuture.allOf(awaited.toArray(CompletableFuture[]::new))
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private ProjectedFeed feedOf(Projection projection) {
+        return new ProjectedFeed(partial -> projection.apply(partial, values), new TaskLane(executor, 1));
+    }
+
+    private void giveUpExcess(Map<Long, ?> increments) {
+        while (feeds.values().stream().mapToLong(ProjectedFeed::waitingBytes).sum() > maxWaitingBytes) {
+            Map.Entry<Long, ProjectedFeed> largest = Collections.max(
+                    feeds.entrySet(),
+                    Map.Entry.comparingByValue(Comparator.comparingLong(ProjectedFeed::waitingBytes)));
+            largest.getValue().giveUp();
+            increments.remove(largest.getKey());
+        }
+    }
+}
