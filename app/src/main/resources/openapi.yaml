@@ -607,7 +607,7 @@ components:
             data_loss: {$ref: "#/components/schemas/Names"}
             silent_producers: {$ref: "#/components/schemas/Names"}
         missing: {$ref: "#/components/schemas/Names"}
-        missing_because: {type: object, description: "By site, in a hub's answer to a one-time question.", additionalProperties: {enum: [unreachable, timeout, expired]}}
+        missing_because: {type: object, description: "By site, in a hub's answer to a one-time question.", additionalProperties: {enum: [unreachable, timeout, expired, too_costly]}}
         written_off: {$ref: "#/components/schemas/Names"}
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         row_count: {type: integer}

@@ -61,4 +61,7 @@ public sealed interface OrderMessage extends Message {
 
     /** The site no longer has the records of a window that was asked for. */
     record Gone(long view, Span window) implements OrderMessage, FromSite {}
+
+    /** The site cannot give a window at present, because an expression of its view needs too much time or memory. */
+    record TooCostly(long view, Span window) implements OrderMessage, FromSite {}
 }

@@ -9,6 +9,7 @@ import static skycube.wire.MessageFormat.writeWindow;
 import java.util.List;
 import skycube.wire.OrderMessage.Gone;
 import skycube.wire.OrderMessage.Orders;
+import skycube.wire.OrderMessage.TooCostly;
 
 /** The bytes of each {@link OrderMessage}. */
 final class OrderMessageFormats {
@@ -18,6 +19,11 @@ final class OrderMessageFormats {
                     Gone.class,
                     (m, out) -> writeWindow(m.view(), m.window(), out),
                     in -> new Gone(in.fixed(), Plain.readSpan(in))),
+            format(
+                    170,
+                    TooCostly.class,
+                    (m, out) -> writeWindow(m.view(), m.window(), out),
+                    in -> new TooCostly(in.fixed(), Plain.readSpan(in))),
             packed(
                     8,
                     Orders.class,

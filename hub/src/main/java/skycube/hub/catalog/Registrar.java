@@ -1,6 +1,7 @@
 package skycube.hub.catalog;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -294,6 +295,7 @@ public final class Registrar {
         return waits.await(
                         () -> answers.reader().isOver(once)
                                 || (listsRecords && hasOpenLines(once))
+                                || lacksOnlyRefusingSites(once)
                                 || isAbandoned.getAsBoolean(),
                         timeoutMillis,
                         now)
@@ -309,12 +311,32 @@ public final class Registrar {
     private Answer explainMissing(Definition once, Answer answer) {
         Set<String> inReach = links.connections().sitesInReach(polledAt.get()).collect(Collectors.toSet());
         Set<String> expired = answers.reader().sitesThatLack(once);
-        return answer.withMissingBecause(answer.missing().stream()
-                .collect(Collectors.toMap(
-                        site -> site,
-                        site -> expired.contains(site)
-                                ? MissingReason.EXPIRED
-                                : inReach.contains(site) ? MissingReason.TIMEOUT : MissingReason.UNREACHABLE)));
+        var reasons = new HashMap<String, MissingReason>();
+        answer.missing()
+                .forEach(site ->
+                        reasons.put(site, inReach.contains(site) ? MissingReason.TIMEOUT : MissingReason.UNREACHABLE));
+        sitesThatRefuse(once).forEach(site -> reasons.replace(site, MissingReason.TOO_COSTLY));
+        expired.forEach(site -> reasons.replace(site, MissingReason.EXPIRED));
+        return answer.withMissingBecause(reasons);
+    }
+
+    private Set<String> sitesThatRefuse(Definition once) {
+        return answers.costlyViews()
+                .sitesThatRefuse(
+                        answers.plans().viewsOf(once),
+                        once.windows().window(once.windows().first()));
+    }
+
+    /** Whether all the sites have answered that do not find the question too costly. */
+    private boolean lacksOnlyRefusingSites(Definition once) {
+        Set<String> refusing = sitesThatRefuse(once);
+        return !refusing.isEmpty()
+                && answers.reader()
+                        .openAnswer(once)
+                        .filter(answer -> !answer.missing().isEmpty() && refusing.containsAll(answer.missing()))
+                        .filter(answer ->
+                                answer.exact() && answer.sites().stream().allMatch(Answer.Coverage::complete))
+                        .isPresent();
     }
 
     /** Whether every site has sent its log lines, and one has done so without waiting for its seal. To wait on would have them sent again. */
@@ -357,7 +379,8 @@ public final class Registrar {
                 bytes,
                 ownParts.stream()
                         .flatMap(part -> answers.plans().suspensionOf(part).stream())
-                        .findFirst());
+                        .findFirst()
+                        .or(() -> answers.costlyViews().suspensionOf(reportedAs)));
     }
 
     /** Says why the request would be refused if its name were free, if it would be. */

@@ -9,6 +9,9 @@ public interface AnswerListener {
     /** The site has let the records of that window go. */
     void onGone(String site, WindowId id);
 
+    /** The site has given up, for the present, on an expression that the window needs. */
+    void onTooCostly(String site, WindowId id, Now now);
+
     /** The other hub has sent a message about final answers, or about a site's totals. */
     void onPeerMessage(Message message, Now now);
 }

@@ -135,6 +135,8 @@ final class MessageRouter {
             case EncodedFrame frame -> onFrame(from, frame, now);
             case FleetMessage.FromVoter(var reply) -> voters.onReply(from.site(), reply);
             case Relayed(var _, FleetMessage.FromVoter vote) -> peer.send(new Relayed(from.site(), vote), now);
+            case OrderMessage.TooCostly(long view, Span window) ->
+                listener.onTooCostly(from.site(), new WindowId(view, window), now);
             case OrderMessage.Gone(long view, Span window) -> {
                 // A refused log cannot speak for the records of the one that counts.
                 if (sites.find(from.site())

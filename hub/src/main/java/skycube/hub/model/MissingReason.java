@@ -7,5 +7,7 @@ public enum MissingReason {
     /** It is in reach, but has not answered in time. */
     TIMEOUT,
     /** It no longer has those records. */
-    EXPIRED
+    EXPIRED,
+    /** The question needs more time or memory there than one may have. */
+    TOO_COSTLY
 }

@@ -47,6 +47,10 @@ class OuterSqlTest {
     private static final String BROKEN = "SELECT CAST(max(domain) AS INTEGER) AS n FROM requests";
 
     private static final String GREEDY = "SELECT length(repeat('x', 2000000000 + count(*))) AS n FROM requests";
+    private static final String GREEDY_AT_SITES =
+            "SELECT length(repeat(path, 1000000000)) AS n, count(*) FROM requests WHERE path = '/7' GROUP BY n";
+    private static final String PAGES =
+            "SELECT regexp_replace(path, '.$', 'x') AS page, count(*) AS n, median(bytes) AS usual FROM requests WHERE domain ILIKE 'W%' GROUP BY page ORDER BY n DESC, page LIMIT 5";
     private static final String RULE =
             "SELECT upper(site) AS place, count(*) AS n FROM requests GROUP BY place HAVING n > 10";
 
@@ -63,12 +67,14 @@ class OuterSqlTest {
             long start = Wait.next(WINDOW) + WINDOW;
             Map<String, String> standing = cookbook("standing: (\\w+)");
             standing.put("shares", SHARES);
+            standing.put("pages", PAGES);
             assertThat(upload(east, OWNERS)).isEqualTo(201);
             for (var query : standing.entrySet()) {
                 put(east, query.getKey(), query.getValue(), start);
             }
             put(west, "broken", BROKEN, start);
             put(west, "greedy", GREEDY, start);
+            put(west, "greedy-at-sites", GREEDY_AT_SITES, start);
             assertThat(east.put(
                                     "/v1/queries/rule",
                                     Map.of("sql", RULE, "alert", Map.of(), "window", "24h", "since", start))
@@ -155,6 +161,15 @@ class OuterSqlTest {
         assertThat(east.read("/v1/queries/greedy").get("state").asText())
                 .startsWith("suspended: ")
                 .contains("memory");
+        Wait.until(
+                "the sites to give up",
+                PATIENCE,
+                () -> east.read("/v1/queries/greedy-at-sites")
+                        .get("state")
+                        .asText()
+                        .startsWith("suspended: an expression"));
+        assertThat(ask(east, GREEDY_AT_SITES, start).at("/missing_because/s0").asText())
+                .isEqualTo("too_costly");
         assertThat(east.read("/v1/queries/shares").get("state").asText()).isEqualTo("running");
 
         String lines =

@@ -20,10 +20,12 @@ import skycube.site.Cube;
 import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage.Progress;
+import skycube.wire.Message;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Gone;
 import skycube.wire.OrderMessage.Orders;
 import skycube.wire.OrderMessage.Steer;
+import skycube.wire.OrderMessage.TooCostly;
 import skycube.wire.PositionTimes;
 
 /**
@@ -143,11 +145,13 @@ final class FrameScheduler {
     }
 
     /** Keeps loads going, and memory within its budget. */
-    void poll(Consumer<Gone> onGone, Now now) {
+    void poll(Consumer<Message.FromSite> send, Now now) {
         noteLogPosition(parts.cube().logPosition(), now);
         admission.tidy(channels.values(), now);
-        channels.forEach((view, channel) -> channel.poll(
-                admission.roomOf(channel.windows()), window -> onGone.accept(new Gone(view, window)), now));
+        channels.forEach((view, channel) ->
+                channel.poll(admission.roomOf(channel.windows()), window -> send.accept(new Gone(view, window)), now));
+        channels.forEach(
+                (view, channel) -> channel.windows().takeTooCostly(window -> send.accept(new TooCostly(view, window))));
         if (due.isEmpty() && (ranOutOfTime || !isCutWanted(now))) {
             mergeDeferred(now);
         }

@@ -18,6 +18,7 @@ import skycube.cube.View;
 import skycube.site.Cube;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.RollUpPendingException;
+import skycube.site.views.TooCostlyException;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Steer;
 
@@ -51,6 +52,7 @@ final class Windows {
     private final SeriesFollower follower;
     private final WaitingAsks waiting = new WaitingAsks();
     private final List<Splitting> splittings = new ArrayList<>();
+    private final List<Span> tooCostly = new ArrayList<>();
     private long retryPendingAt = Long.MAX_VALUE;
 
     Windows(Cube cube, View view, Schema schema) {
@@ -133,6 +135,12 @@ final class Windows {
         return follower.markReady();
     }
 
+    /** Tells of the windows that have proved too costly to load since the last call. */
+    void takeTooCostly(Consumer<Span> listener) {
+        tooCostly.forEach(listener);
+        tooCostly.clear();
+    }
+
     /** Forgets the sealed windows that nobody has wanted anything of since then. */
     void forgetIdle(long since, long leastBytes) {
         outboxes.all()
@@ -172,6 +180,8 @@ final class Windows {
         outboxes.forget(outbox);
         if (failure instanceof ExpiredException) {
             onGone.accept(outbox.window());
+        } else if (failure instanceof TooCostlyException) {
+            tooCostly.add(outbox.window());
         } else if (failure instanceof RollUpPendingException && isAwaited) {
             retryPendingAt = now.elapsed() + PENDING_RETRY_MILLIS;
         }
@@ -191,7 +201,9 @@ final class Windows {
         if (done && work.isCompletedExceptionally()) {
             Throwable failure = work.isCancelled() ? new IllegalStateException("cancelled") : work.exceptionNow();
             // The hubs keep asking for such windows, and the node's health reports a roll-up that is pending.
-            boolean isRoutine = failure instanceof ExpiredException || failure instanceof RollUpPendingException;
+            boolean isRoutine = failure instanceof ExpiredException
+                    || failure instanceof TooCostlyException
+                    || failure instanceof RollUpPendingException;
             LOG.atLevel(isRoutine ? Level.DEBUG : Level.WARN)
                     .log("The cube could not give a window of {}: {}", view.canonical(), failure.toString());
             onFailure.accept(failure);
