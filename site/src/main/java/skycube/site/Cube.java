@@ -47,6 +47,11 @@ public interface Cube {
 
     Cut cut();
 
+    /** Whether that view would still be {@linkplain Cut#behind behind} in a cut that is taken now. */
+    default boolean isCatchingUp(long view) {
+        return false;
+    }
+
     /** The newest position that the log has told. On a busy node a cut is behind it. */
     long logPosition();
 

@@ -2,11 +2,13 @@ package skycube.hub.answers;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
@@ -17,38 +19,39 @@ public final class CostlyViews {
     /** A site tries again after a minute, and may take some seconds to fail. */
     private static final long REMEMBERED_MILLIS = 90_000;
 
-    private record Refusal(Span window, long at) {}
+    private static final int MOST_FOR_A_VIEW = 10_000;
 
-    private final Map<Long, SortedMap<String, Refusal>> byViewAndSite = new HashMap<>();
+    private record Refusal(String site, Span window) {}
+
+    /** When each refusal was last heard, the oldest first. */
+    private final Map<Long, SequencedMap<Refusal, Long>> byView = new HashMap<>();
 
     void note(String site, WindowId id, Now now) {
-        byViewAndSite
-                .computeIfAbsent(id.view(), _ -> new TreeMap<>())
-                .put(site, new Refusal(id.window(), now.elapsed()));
+        SequencedMap<Refusal, Long> heardAt = byView.computeIfAbsent(id.view(), _ -> new LinkedHashMap<>());
+        heardAt.putLast(new Refusal(site, id.window()), now.elapsed());
+        if (heardAt.size() > MOST_FOR_A_VIEW) {
+            heardAt.pollFirstEntry();
+        }
     }
 
     void forgetOld(Now now) {
-        byViewAndSite
-                .values()
-                .forEach(bySite -> bySite.values().removeIf(refusal -> now.since(refusal.at) > REMEMBERED_MILLIS));
-        byViewAndSite.values().removeIf(Map::isEmpty);
+        byView.values().forEach(heardAt -> heardAt.values().removeIf(at -> now.since(at) > REMEMBERED_MILLIS));
+        byView.values().removeIf(Map::isEmpty);
     }
 
-    /** Those whose latest refusal is of that window. */
     public Set<String> sitesThatRefuse(Collection<Long> views, Span window) {
-        SortedMap<String, Refusal> refusals = refusalsOf(views);
-        refusals.values().removeIf(refusal -> !refusal.window.equals(window));
-        return refusals.keySet();
+        return refusalsOf(views)
+                .filter(refusal -> refusal.window.equals(window))
+                .map(Refusal::site)
+                .collect(Collectors.toSet());
     }
 
     public Optional<Suspension> suspensionOf(Collection<Long> views) {
-        SortedMap<String, Refusal> refusals = refusalsOf(views);
-        return refusals.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new Suspension(
-                        "an expression over the records needs too much time or memory at %d of the sites, such as %s"
-                                .formatted(refusals.size(), refusals.firstKey()),
-                        refusals.values().stream()
+        return refusalsOf(views)
+                .findFirst()
+                .map(first -> new Suspension(
+                        "an expression over the records needs too much time or memory at the site " + first.site,
+                        refusalsOf(views)
                                 .map(refusal -> refusal.window.start())
                                 .distinct()
                                 .sorted()
@@ -56,9 +59,9 @@ public final class CostlyViews {
                                 .toList()));
     }
 
-    private SortedMap<String, Refusal> refusalsOf(Collection<Long> views) {
-        var all = new TreeMap<String, Refusal>();
-        views.forEach(view -> all.putAll(byViewAndSite.getOrDefault(view, new TreeMap<>())));
-        return all;
+    private Stream<Refusal> refusalsOf(Collection<Long> views) {
+        return views.stream()
+                .flatMap(view -> Stream.ofNullable(byView.get(view)))
+                .flatMap(heardAt -> heardAt.keySet().stream());
     }
 }

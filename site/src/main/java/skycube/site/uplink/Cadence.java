@@ -28,8 +28,6 @@ final class Cadence {
     /** A report that had to wait this long for room on the link is as sure a sign as a leftover, and an earlier one. */
     private static final long HELD_UP_MILLIS = 3_000;
 
-    private static final long FIRST_RETRY_MILLIS = 25;
-
     private static final long JITTER_MILLIS = 100;
 
     /** By the length of the windows, when a hub last said that it awaits replies. */
@@ -44,23 +42,6 @@ final class Cadence {
     private long dueAt = Now.LONG_AGO;
     /** When the cut was taken that it last reported. That may be seconds before the report. */
     private long cutAt = Now.LONG_AGO;
-
-    /** How many cuts in a row the view has been {@linkplain skycube.site.Cube.Cut#behind behind}. */
-    private int cutsBehind;
-
-    private long retryAt = Now.LONG_AGO;
-
-    /** A view that is behind asks for another cut, but ever more seldom, since cuts cost all views. */
-    void onCut(boolean isBehind, Now now) {
-        cutsBehind = isBehind ? Math.min(cutsBehind + 1, Integer.SIZE) : 0;
-        retryAt = isBehind
-                ? now.elapsed() + Math.min(FIRST_RETRY_MILLIS << (cutsBehind / 2), COSTLY_MILLIS)
-                : Now.LONG_AGO;
-    }
-
-    boolean isBehind() {
-        return cutsBehind > 0;
-    }
 
     void refreshEvery(long millis) {
         refreshMillis = Math.min(millis, LONGEST_MILLIS);
@@ -80,8 +61,7 @@ final class Cadence {
 
     /** Each report brings newcomers that the hub must ask about, so it waits a little while replies are awaited. */
     boolean isDue(Now now) {
-        return now.elapsed() >= retryAt
-                && (dueAt == Now.LONG_AGO || !canWait(0, now) || (now.elapsed() >= dueAt && !isAwaited(now)));
+        return dueAt == Now.LONG_AGO || !canWait(0, now) || (now.elapsed() >= dueAt && !isAwaited(now));
     }
 
     /** Whether a cut that is so much later would still do. */

@@ -48,6 +48,7 @@ final class Channel {
     /** Whether the latest cut had this view. */
     private boolean continuous;
 
+    private boolean isBehind;
     private boolean hasNewSeries;
     /** Whether the last report named a series. The hubs ask for none of its windows until a report goes without it. */
     private boolean hasReportedSeries;
@@ -120,7 +121,9 @@ final class Channel {
     }
 
     boolean isDue(Now now) {
-        return windows.follower().hasDemands() && cadence.isDue(now);
+        return windows.follower().hasDemands()
+                && cadence.isDue(now)
+                && !(isBehind && windows.cube().isCatchingUp(idInCube));
     }
 
     /** Whether it must be in the present round of refreshes, if the next may come so much later. */
@@ -144,11 +147,11 @@ final class Channel {
     }
 
     boolean isInCut() {
-        return (continuous && !cadence.isBehind()) || view.listsRecords();
+        return (continuous && !isBehind) || view.listsRecords();
     }
 
-    void onCut(Cube.Cut cut, Now now) {
-        cadence.onCut(cut.behind().contains(idInCube), now);
+    void onCut(Cube.Cut cut) {
+        isBehind = cut.behind().contains(idInCube);
         SortedMap<Long, Partial> increments = cut.increments().get(idInCube);
         if (increments != null && continuous) {
             increments.forEach((slice, increment) ->

@@ -274,7 +274,7 @@ final class FrameScheduler {
         cut = parts.cube().cut();
         cutAt = now.elapsed();
         timer.beginRound(cutAgeMillis(now));
-        channels.values().forEach(channel -> channel.onCut(cut, now));
+        channels.values().forEach(channel -> channel.onCut(cut));
         parts.outboxes().enforce(channels.values());
         // Sorting by magnitude alone keeps the order much the same from frame to frame, which the codec can predict.
         channels.values().stream()

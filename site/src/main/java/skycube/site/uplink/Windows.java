@@ -66,6 +66,10 @@ final class Windows {
         follower = new SeriesFollower(cube, outboxes);
     }
 
+    Cube cube() {
+        return cube;
+    }
+
     Outboxes outboxes() {
         return outboxes;
     }

@@ -1,6 +1,8 @@
 package skycube.site.views;
 
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -10,6 +12,7 @@ import skycube.cube.Partial;
 import skycube.cube.Range;
 import skycube.cube.Span;
 import skycube.cube.Split;
+import skycube.cube.aggregate.Projection;
 import skycube.site.Cube;
 
 /**
@@ -31,8 +34,10 @@ final class Loads {
 
     private final Lanes sealed;
     private final Lanes splits;
-    /** For all the work on views with expressions, which can take any time. */
-    private final Lanes projected;
+    /** A view with expressions can take any time, so each has a lane of its own. */
+    private final Map<Projection, Lanes> projected = new WeakHashMap<>();
+
+    private final Executor executor;
     /** A search for log lines may read hours of records, so searches get one thread in all, and leave no panes. */
     private final TaskLane listings;
 
@@ -44,7 +49,7 @@ final class Loads {
         givenUp = new Lanes(new TaskLane(executor, 1), open.repairs);
         sealed = new Lanes(new TaskLane(executor, threads), new TaskLane(executor, threads));
         splits = new Lanes(new TaskLane(executor, threads), sealed.repairs);
-        projected = new Lanes(new TaskLane(executor, threads + 1), sealed.repairs);
+        this.executor = executor;
         listings = new TaskLane(executor, 1);
     }
 
@@ -96,7 +101,11 @@ final class Loads {
     }
 
     private <T> void start(Reader.Ask ask, Lanes usual, CompletableFuture<T> result, Supplier<T> read) {
-        Lanes lanes = ask.view().projection().isPresent() ? projected : usual;
+        Lanes lanes = ask.view()
+                .projection()
+                .map(projection -> projected.computeIfAbsent(
+                        projection, _ -> new Lanes(new TaskLane(executor, 2), sealed.repairs)))
+                .orElse(usual);
         // One scan for all views is under way. Another for each view that asks would take hundreds of times as long.
         var _ = ask.snapshot().caughtUp(ask.view(), ask.span()).thenRun(() -> repairAndRead(ask, lanes, result, read));
     }

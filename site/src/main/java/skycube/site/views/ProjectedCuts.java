@@ -9,26 +9,26 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import skycube.cube.Partial;
 import skycube.cube.aggregate.Projection;
 import skycube.site.Cube.Cut;
 
 /**
  * Gives the views that have expressions their part of each cut. A cut waits only a moment for them. One that needs longer is
- * {@linkplain Cut#behind behind}, and is reported with a later cut, for which it has far less to work out. Only the uplink's thread
+ * {@linkplain Cut#behind behind}, and asks for another cut as soon as it is done. Each such cut gives it less to
+ * work out than the last, until one finds it ready. Only the uplink's thread
  * calls it.
  */
 final class ProjectedCuts {
-    /** This is all that expressions can add to the delay of other views. */
-    private static final long WAIT_MILLIS = 100;
-
     private final SortedMap<Long, ProjectedFeed> feeds = new TreeMap<>();
     private final Projection.Values values;
     private final Executor executor;
     private final long maxWaitingBytes;
+    private final LongSupplier elapsedMillis;
 
-    ProjectedCuts(Projection.Values values, Executor executor, long maxWaitingBytes) {
+    ProjectedCuts(Projection.Values values, Executor executor, long maxWaitingBytes, LongSupplier elapsedMillis) {
+        this.elapsedMillis = elapsedMillis;
         this.values = values;
         this.executor = executor;
         this.maxWaitingBytes = maxWaitingBytes;
@@ -57,6 +57,10 @@ final class ProjectedCuts {
         return new Cut(cut.position(), cut.sealedBefore(), increments, behind);
     }
 
+    boolean isCatchingUp(long view) {
+        return feeds.get(view) instanceof ProjectedFeed feed && feed.isBusy();
+    }
+
     void stop() {
         feeds.values().forEach(ProjectedFeed::giveUp);
         feeds.clear();
@@ -66,19 +70,15 @@ final class ProjectedCuts {
         var awaited = new ArrayList<CompletableFuture<?>>();
         projections.forEach((view, projection) -> {
             if (cut.increments().get(view) instanceof SortedMap<Long, Partial> ofSource) {
-                feeds.computeIfAbsent(view, _ -> feedOf(projection))
-                        .start(ofSource)
-                        .ifPresent(awaited::add);
+                awaited.add(feeds.computeIfAbsent(view, _ -> feedOf(projection)).start(ofSource));
             }
         });
-        CompletableFuture.allOf(awaited.toArray(CompletableFuture[]::new))
-                .handle((_, _) -> true)
-                .completeOnTimeout(false, WAIT_MILLIS, TimeUnit.MILLISECONDS)
-                .join();
+        awaited.forEach(CompletableFuture::join);
     }
 
     private ProjectedFeed feedOf(Projection projection) {
-        return new ProjectedFeed(partial -> projection.apply(partial, values), new TaskLane(executor, 1));
+        return new ProjectedFeed(
+                partial -> projection.apply(partial, values), new TaskLane(executor, 1), elapsedMillis);
     }
 
     private void giveUpExcess(Map<Long, ?> increments) {

@@ -6,33 +6,44 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import skycube.cube.Partial;
 
 /** Turns the increments of one view's source into the view's own, in the background. Only the uplink's thread calls it. */
 final class ProjectedFeed {
-    /** After so many cuts in a row have waited for it in vain, only every such cut waits. */
-    private static final int CUTS_OF_PATIENCE = 4;
+    /** How long a cut waits for a view that is up to date. All other views are likely to be due then. */
+    private static final long USUAL_WAIT_MILLIS = 50;
+
+    /** The wait for a view that is behind. It exceeds the least gap between cuts, so every view that can keep up is reported. */
+    private static final long LONG_WAIT_MILLIS = 250;
+
+    /** After a failure, no cut is taken or held up for its sake for this long. */
+    private static final long REST_MILLIS = 5_000;
 
     private record Job(CompletableFuture<SortedMap<Long, Partial>> increments, long bytes) {}
 
     private final UnaryOperator<Partial> projection;
     private final TaskLane lane;
+    private final LongSupplier elapsedMillis;
     private final Deque<Job> jobs = new ArrayDeque<>();
     private boolean isContinuous;
-    private int cutsBehind;
+    private boolean isBehind;
+    private long restsUntil = Long.MIN_VALUE;
 
-    ProjectedFeed(UnaryOperator<Partial> projection, TaskLane lane) {
+    ProjectedFeed(UnaryOperator<Partial> projection, TaskLane lane, LongSupplier elapsedMillis) {
+        this.elapsedMillis = elapsedMillis;
         this.projection = projection;
         this.lane = lane;
     }
 
-    /** Starts on a cut's increments, and returns that work if the cut should wait for it. */
-    Optional<CompletableFuture<?>> start(SortedMap<Long, Partial> ofSource) {
+    /** Starts on a cut's increments, and returns what the cut is to wait for. */
+    CompletableFuture<?> start(SortedMap<Long, Partial> ofSource) {
         if (ofSource.isEmpty()) {
-            return Optional.empty();
+            return CompletableFuture.completedFuture(true);
         }
-        boolean isIdle = jobs.isEmpty() || jobs.getLast().increments.isDone();
+        long waitMillis = isBusy() ? 0 : isBehind ? LONG_WAIT_MILLIS : USUAL_WAIT_MILLIS;
         var increments = new CompletableFuture<SortedMap<Long, Partial>>();
         jobs.add(new Job(
                 increments,
@@ -42,9 +53,12 @@ final class ProjectedFeed {
             projected.replaceAll((_, partial) -> projection.apply(partial));
             increments.complete(projected);
         });
-        return isIdle && (cutsBehind < CUTS_OF_PATIENCE || cutsBehind % CUTS_OF_PATIENCE == 0)
-                ? Optional.of(increments)
-                : Optional.empty();
+        return increments.handle((_, _) -> true).completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Whether it is at work on an earlier cut, or rests. */
+    boolean isBusy() {
+        return (!jobs.isEmpty() && !jobs.getLast().increments.isDone()) || elapsedMillis.getAsLong() < restsUntil;
     }
 
     /** The increments that are done, by slice. It is empty from the loss of any until the feed has caught up again. */
@@ -58,13 +72,13 @@ final class ProjectedFeed {
             jobs.remove().increments.resultNow().forEach((slice, partial) -> done.merge(slice, partial, this::merged));
         }
         isContinuous |= jobs.isEmpty();
-        cutsBehind = jobs.isEmpty() ? 0 : cutsBehind + 1;
+        isBehind = !jobs.isEmpty();
         return isContinuous ? Optional.of(done) : Optional.empty();
     }
 
     /** Whether what has been taken stops short of the latest cut. */
     boolean isBehind() {
-        return cutsBehind > 0;
+        return isBehind;
     }
 
     long waitingBytes() {
@@ -77,7 +91,8 @@ final class ProjectedFeed {
         jobs.clear();
         lane.dropWaiting();
         isContinuous = false;
-        cutsBehind++;
+        isBehind = true;
+        restsUntil = elapsedMillis.getAsLong() + REST_MILLIS;
     }
 
     private Partial merged(Partial into, Partial more) {

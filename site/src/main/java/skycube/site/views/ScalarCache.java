@@ -84,7 +84,8 @@ final class ScalarCache implements Projection.Values {
                 .mapToLong(row -> ENTRY_BYTES + fresh.get(row).length + values.get(row).length)
                 .sum();
         if (bytes.addAndGet(added) > maxBytes) {
-            known.clear();
+            // One that is being worked out stays, so that its expression does not get a second turn.
+            known.values().removeIf(other -> other == of || !other.turn.isLocked());
             bytes.set(0);
         }
     }

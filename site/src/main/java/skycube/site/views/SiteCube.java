@@ -128,7 +128,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         Scalar.Evaluator present =
                 (scalar, use, rows, isAbandoned) -> evaluator.evaluate(scalar, use, rows, isAbandoned);
         var scalars = new ScalarCache(present, parts.settings.scalarBytes(), parts.elapsedMillis);
-        projectedCuts = new ProjectedCuts(scalars, parts.executor, parts.settings.tallyBytes());
+        projectedCuts = new ProjectedCuts(scalars, parts.executor, parts.settings.tallyBytes(), parts.elapsedMillis);
         var lister = new RecordLister(scanner, present, parts.settings.lookBytes());
         panes = new ViewPanes(parts, scanner, () -> kept, () -> leader);
         var standing = new StandingRollUp(parts, () -> rollUpDimensions.get(), scanner);
@@ -282,6 +282,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         inbox.wake();
         return projectedCuts.project(
                 new Cut(latestCut.position(), latestCut.sealedBefore(), cut.get()), views.projections());
+    }
+
+    @Override
+    public boolean isCatchingUp(long view) {
+        return projectedCuts.isCatchingUp(view);
     }
 
     @Override

@@ -88,7 +88,7 @@ final class ChannelTest {
             var increments = new TreeMap<>(Map.of(0L, flood(second == 1 ? 250_000 : 100, 0)));
             var cut = new Cube.Cut(second, 0, Map.of(VIEW.id(), increments));
             assertThat(channel.isDue(now)).isTrue();
-            channel.onCut(cut, NOW);
+            channel.onCut(cut);
             channel.refresh(cut, now.elapsed(), 50_000, new Draft(encoder, timer, second, 50_000, 50_000), now);
             channel.poll(Windows.Room.FOR_ANY, _ -> {}, now);
         }
