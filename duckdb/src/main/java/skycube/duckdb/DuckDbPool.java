@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,9 @@ public final class DuckDbPool implements AutoCloseable {
     private final Deque<Idle> idle = new ConcurrentLinkedDeque<>();
 
     private final Semaphore idleCount = new Semaphore(0, true);
+    /** Its holder gets the next child, so that sessions are served in the order of their arrival. */
+    private final ReentrantLock queue = new ReentrantLock(true);
+
     private volatile boolean isClosed;
 
     public DuckDbPool(Limits limits) {
@@ -67,17 +71,28 @@ public final class DuckDbPool implements AutoCloseable {
      * @throws DuckDbException if no child is to be had
      */
     public DuckDbSession open(long timeoutMillis, BooleanSupplier isAbandoned) throws InterruptedException {
-        for (long waited = 0; !isAbandoned.getAsBoolean() && waited <= timeoutMillis; waited += PATIENCE_MILLIS) {
-            boolean hasNoChild = unstarted.availablePermits() == limits.children();
-            ChildProcess child = hasNoChild ? null : takeIdle();
-            if (child == null && unstarted.tryAcquire()) {
-                child = start();
-            }
-            if (child != null) {
-                return new DuckDbSession(this, child, limits, timeoutMillis, isAbandoned);
+        long began = System.nanoTime();
+        long deadline = began + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+        ChildProcess child = null;
+        boolean mayStart = false;
+        if (queue.tryLock(timeoutMillis, TimeUnit.MILLISECONDS)) {
+            try {
+                do {
+                    boolean hasWaited = System.nanoTime() - began > TimeUnit.MILLISECONDS.toNanos(PATIENCE_MILLIS);
+                    child = takeIdle(
+                            runningChildren() == 0 || (hasWaited && unstarted.availablePermits() > 0)
+                                    ? 0
+                                    : PATIENCE_MILLIS);
+                    mayStart = child == null && unstarted.tryAcquire();
+                } while (child == null && !mayStart && !isAbandoned.getAsBoolean() && System.nanoTime() - deadline < 0);
+            } finally {
+                queue.unlock();
             }
         }
-        throw new DuckDbException(UNAVAILABLE, "all " + limits.children() + " processes that run SQL are busy");
+        if (child == null && !mayStart) {
+            throw new DuckDbException(UNAVAILABLE, "all " + limits.children() + " processes that run SQL are busy");
+        }
+        return new DuckDbSession(this, child != null ? child : start(), limits, timeoutMillis, isAbandoned);
     }
 
     public int runningChildren() {
@@ -105,8 +120,8 @@ public final class DuckDbPool implements AutoCloseable {
         unstarted.release();
     }
 
-    private @Nullable ChildProcess takeIdle() throws InterruptedException {
-        while (idleCount.tryAcquire(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)) {
+    private @Nullable ChildProcess takeIdle(long waitMillis) throws InterruptedException {
+        while (idleCount.tryAcquire(waitMillis, TimeUnit.MILLISECONDS)) {
             ChildProcess child = idle.removeFirst().child();
             if (child.isAlive()) {
                 return child;

@@ -11,7 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes between a parent and its child, in the formats of {@link DataOutput}. Both ends are of one build.
+ * The bytes between a parent and its child, in the formats of {@link DataOutput}. Both ends are of one build,
+ * but hubs store rows in this form, so the bytes of a row must never change.
  *
  * <pre>
  * request  EXECUTE, a text; QUERY, a text and the most bytes of a row; or APPEND, a table's name, its columns, rows, END

@@ -5,12 +5,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,7 @@ public final class ResultTable extends AbstractList<List<@Nullable Object>> {
             }
             places = count < places.length ? places : Arrays.copyOf(places, count + count / 2);
             places[count++] = (long) blocks.size() << Integer.SIZE | block.size();
+            out.writeByte(Protocol.ROW);
             for (int column = 0; column < columns.size(); column++) {
                 Protocol.writeValue(Protocol.readValue(in), out);
             }
@@ -51,6 +55,24 @@ public final class ResultTable extends AbstractList<List<@Nullable Object>> {
             }
         }
         blocks.add(block.toByteArray());
+    }
+
+    /** The table whose {@link #blocks} those are. */
+    public static ResultTable ofBlocks(List<TypedColumn> columns, List<byte[]> blocks) {
+        List<ByteArrayInputStream> streams = Stream.concat(blocks.stream(), Stream.of(new byte[] {Protocol.END}))
+                .map(ByteArrayInputStream::new)
+                .toList();
+        try {
+            return new ResultTable(
+                    columns, new DataInputStream(new SequenceInputStream(Collections.enumeration(streams))));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Its rows as the {@link Protocol} has them, for storing. Nobody may write to them. */
+    public List<byte[]> blocks() {
+        return List.copyOf(blocks);
     }
 
     public List<TypedColumn> columns() {
@@ -68,6 +90,7 @@ public final class ResultTable extends AbstractList<List<@Nullable Object>> {
                 new ByteArrayInputStream(blockOf(row), (int) places[Objects.checkIndex(row, count)], bytesOf(row)));
         var values = new ArrayList<@Nullable Object>(columns.size());
         try {
+            in.skipNBytes(1);
             while (values.size() < columns.size()) {
                 values.add(Protocol.readValue(in));
             }

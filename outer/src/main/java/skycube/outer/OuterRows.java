@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Digest;
 import skycube.duckdb.JsonValue;
 import skycube.duckdb.ResultTable;
+import skycube.duckdb.TypedColumn;
 import skycube.outer.cut.Cut;
 import skycube.sql.Row;
 import skycube.sql.Rows;
@@ -34,9 +35,23 @@ public final class OuterRows implements Rows {
         return new OuterRows(result, cut, part);
     }
 
-    /** @param nothing a result without rows */
-    static OuterRows unknown(ResultTable nothing, Cut cut) {
-        return new OuterRows(nothing, cut, null);
+    /** No rows, for an answer that can say nothing of them. */
+    public static OuterRows unknown(Cut cut) {
+        return ofBlocks(List.of(), cut);
+    }
+
+    /** The exact rows whose {@link #blocks} those are. */
+    public static OuterRows ofBlocks(List<byte[]> blocks, Cut cut) {
+        var columns = new ArrayList<>(cut.typedColumns());
+        if (cut.membership().hasRowColumn()) {
+            columns.add(new TypedColumn(Cut.ROW_COLUMN, "BIGINT"));
+        }
+        return exact(ResultTable.ofBlocks(columns, blocks), cut);
+    }
+
+    /** The values, without their bounds. */
+    public List<byte[]> blocks() {
+        return result.blocks();
     }
 
     /** Whether they are not exact, and only the part's own doubts keep a row of the truth from being among them. */

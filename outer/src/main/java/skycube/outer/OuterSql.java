@@ -52,7 +52,7 @@ public record OuterSql(Cut cut, List<Plan> plans) {
             return OuterRows.bounded(
                     run(session, window, parts), cut, parts.getFirst().rows());
         } catch (SqlException _) {
-            return OuterRows.unknown(session.query("SELECT 1 LIMIT 0"), cut);
+            return OuterRows.unknown(cut);
         }
     }
 

@@ -27,9 +27,9 @@ import skycube.sql.Row;
 import skycube.sql.SqlException;
 
 /** Puts a query to the product's classes over {@link PlainSites}, and to DuckDB over the same records. */
-final class Oracle {
+public final class Oracle {
     /** Its children end with the JVM. */
-    static final DuckDbPool POOL = new DuckDbPool(DuckDbPool.Limits.of(2));
+    public static final DuckDbPool POOL = new DuckDbPool(DuckDbPool.Limits.of(2));
 
     private static final long TIMEOUT_MILLIS = 60_000;
 
@@ -85,7 +85,7 @@ final class Oracle {
         product = new OneTimeSql(Schema.CDN, POOL, sites, CATALOG);
     }
 
-    static Cut cut(String sql) throws InterruptedException {
+    public static Cut cut(String sql) throws InterruptedException {
         return new Oracle(0, 0).product.describe(new Question(sql, PlainSites.SPAN, TIMEOUT_MILLIS), () -> false);
     }
 

@@ -29,9 +29,9 @@ import skycube.sql.Plan;
 import skycube.sql.Result;
 
 /** Answers parts from a list of records in the plainest way, and can be told to know less than all. */
-final class PlainSites implements PartSource {
+public final class PlainSites implements PartSource {
     static final long END = 1_799_020_860_000L;
-    static final Span SPAN = new Span(END - 180_000, END);
+    public static final Span SPAN = new Span(END - 180_000, END);
 
     private static final List<String> DOMAINS =
             List.of("a.com", "a.b.com", "www.b.com", "B.com", "\uff21.de", "\ud83d\ude00.de", "it's.x.org", "", "17");
@@ -45,7 +45,7 @@ final class PlainSites implements PartSource {
     /** If it is set, totals are blurred and some groups are withheld. */
     SplittableRandom blur;
 
-    PlainSites(int count, long seed) {
+    public PlainSites(int count, long seed) {
         var random = new SplittableRandom(seed);
         records = new ArrayList<>(
                 Stream.generate(() -> record(random)).limit(count).toList());

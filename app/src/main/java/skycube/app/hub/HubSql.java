@@ -14,6 +14,7 @@ import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
 import skycube.outer.hub.AnswersTable;
 import skycube.outer.hub.HubPartSource;
+import skycube.outer.hub.OuterFinalsMaker;
 import skycube.outer.hub.StandingSql;
 
 /** The SQL above the hub, put together. No child process is started until a query needs one. */
@@ -33,7 +34,9 @@ record HubSql(HubCaller hubCaller, Function<Scope, OneTimeSql> oneTimeByScope, S
                 lookups,
                 questions,
                 answers,
+                hubCaller.hub().derivedFinals(),
                 Runtime.getRuntime().maxMemory() / 16);
+        OuterFinalsMaker.start(standing, hubCaller.hub().derivedFinals(), hubCaller.hub()::definitions);
         var sites = new HubPartSource(hubCaller);
         Function<Scope, OneTimeSql> oneTime = scope -> {
             TableCatalog tables =

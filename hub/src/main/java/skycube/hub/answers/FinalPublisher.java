@@ -151,6 +151,7 @@ final class FinalPublisher {
             AnswerVersion answer = AnswerVersion.ofFinal(stored.apply(sharedPlan));
             sharedPlan.publish(answer);
             pending.closeWith(answer);
+            finals.derived().announce(sharedPlan.plan().fingerprint(), pending.window());
         }
     }
 

@@ -13,6 +13,7 @@ import skycube.cube.CorruptException;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Answer.Coverage;
+import skycube.hub.model.ResultStore;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.sql.BlockedRows;
@@ -29,6 +30,7 @@ import skycube.sql.Row;
  * part n  its rows
  * part -1 what {@link ChangedWindows} has noted of the window, which thereby expires with the answer
  * part -2 followed by a query's id, and with no value: that query has given the window up
+ * part -3 followed by a name and a number: a block of {@link DerivedFinals}
  * </pre>
  */
 final class Finals {
@@ -37,9 +39,11 @@ final class Finals {
     private static final StoreTable TABLE = StoreTable.FINALS;
     private static final int NOTE = -1;
     private static final int GIVEN_UP = -2;
+    private static final int DERIVED = -3;
 
     private final Store store;
     private final FinalsExpiry expiry;
+    private final DerivedFinals derived = new DerivedFinals(this);
 
     Finals(Store store) {
         this.store = store;
@@ -75,6 +79,18 @@ final class Finals {
 
     void putNote(long plan, Span window, byte[] note) {
         putPart(plan, window, NOTE, note);
+    }
+
+    DerivedFinals derived() {
+        return derived;
+    }
+
+    byte @Nullable [] derivedBlock(ResultStore.Address address, int block) {
+        return store.get(derivedKey(address, block));
+    }
+
+    void putDerivedBlock(ResultStore.Address address, int block, byte[] bytes) {
+        expiry.write(hourOf(address.window()), new Store.Put(derivedKey(address, block), bytes));
     }
 
     /** Notes that the query will never have that answer. A later query may fare better, as after a write-off. */
@@ -249,6 +265,14 @@ final class Finals {
 
     private static byte[] givenUpKey(long plan, Span window, long query) {
         return prefixOf(plan, window).fixed(GIVEN_UP).fixed(query).toArray();
+    }
+
+    private static byte[] derivedKey(ResultStore.Address address, int block) {
+        return prefixOf(address.plan(), address.window())
+                .fixed(DERIVED)
+                .fixed(address.name())
+                .fixed(block)
+                .toArray();
     }
 
     private static ByteWriter prefixOf(long plan, Span window) {

@@ -1,19 +1,29 @@
 package skycube.outer.hub;
 
 import java.util.List;
+import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.outer.cut.Cut;
 import skycube.sql.Plan;
 import skycube.wire.Definition;
 
-/** A standing query's cut, and the plans of its parts. It is made from the definition alone, without a child. */
-public record CompiledQuery(Definition definition, Cut cut, List<Plan> plans) {
+/**
+ * A standing query's cut, and the plans of its parts. It is made from the definition alone, without a child.
+ *
+ * @param fingerprint it is equal for queries whose outer SQL gives the same rows for a window, and names those rows on the disk
+ */
+public record CompiledQuery(Definition definition, Cut cut, List<Plan> plans, long fingerprint) {
     public static CompiledQuery of(Schema schema, Definition query) {
         List<Plan> plans = query.parts().stream()
                 .map(part -> Plan.compileStored(schema, part.sql()))
                 .toList();
         return new CompiledQuery(
-                query, query.cut().map(StoredCuts::load).orElseGet(() -> Cut.of(plans.getFirst())), plans);
+                query,
+                query.cut().map(StoredCuts::load).orElseGet(() -> Cut.of(plans.getFirst())),
+                plans,
+                query.cut()
+                        .map(cut -> Digest.of(cut.parts() + cut.description() + cut.lookups()))
+                        .orElse(0L));
     }
 
     /** Whether more records can make a row vanish, by raising a count or a sum over a limit. */

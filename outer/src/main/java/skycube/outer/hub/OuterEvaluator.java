@@ -2,7 +2,6 @@ package skycube.outer.hub;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
@@ -10,7 +9,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
@@ -22,7 +20,6 @@ import skycube.outer.Lookups;
 import skycube.outer.OuterRows;
 import skycube.outer.OuterSql;
 import skycube.outer.Unanswered;
-import skycube.sql.Rows;
 import skycube.sql.SqlException;
 import skycube.wire.Definition;
 
@@ -41,12 +38,8 @@ final class OuterEvaluator {
     /** If a window with fewer rows was stopped, its rows were not the cause, and the pause is for all windows. */
     private static final long FLOOD_ROWS = 100_000;
 
-    private static final int ENTRY_BYTES = 512;
-
-    private record Window(long query, long start) {}
-
-    /** @param inputs for each part, what decides its rows */
-    private record Result(List<Object> inputs, OuterRows rows) {}
+    /** An answer that stands in for one that is too large is made from so many of its part's rows. */
+    private static final int STAND_IN_ROWS = 1_000;
 
     private static final class State {
         final ReentrantLock turn = new ReentrantLock(true);
@@ -55,46 +48,65 @@ final class OuterEvaluator {
         long pausedUntilNanos = System.nanoTime();
         /** The pause is for windows whose parts have at least this many rows. */
         long pausedFromRows;
+
+        boolean pauses(long rows) {
+            return System.nanoTime() - pausedUntilNanos < 0 && rows >= pausedFromRows;
+        }
     }
 
     private final DuckDbPool pool;
     private final Lookups lookups;
-    private final Cache<Window, Result> results;
+    private final OuterResults results;
     /** Those of deleted queries go unused, and then expire. */
     private final Cache<Long, State> states = Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterAccess(Duration.ofDays(1))
             .build();
 
-    OuterEvaluator(DuckDbPool pool, Lookups lookups, long cacheBytes) {
+    OuterEvaluator(DuckDbPool pool, Lookups lookups, OuterResults results) {
         this.pool = pool;
         this.lookups = lookups;
-        results = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(cacheBytes)
-                .weigher((Window _, Result result) -> (int)
-                        Math.min(Integer.MAX_VALUE, ENTRY_BYTES + result.rows().memoryBytes()))
-                .build();
+        this.results = results;
     }
 
     Answer answer(CompiledQuery query, List<Answer> parts) throws InterruptedException {
-        Span span = parts.getFirst().window();
         var sql = new OuterSql(query.cut(), query.plans());
-        var window = new Window(query.definition().id(), span.start());
-        List<Object> inputs = parts.stream().map(OuterEvaluator::inputOf).toList();
-        Optional<OuterRows> rows = known(window, inputs);
+        Optional<OuterRows> rows = results.get(query, parts);
         if (rows.isEmpty()) {
-            State state = states.get(window.query(), _ -> new State());
+            State state = states.get(query.definition().id(), _ -> new State());
             state.turn.lockInterruptibly();
             try {
-                rows = known(window, inputs);
-                rows = Optional.of(rows.isPresent() ? rows.get() : run(query, sql, parts, state));
-                results.put(window, new Result(inputs, rows.get()));
+                rows = results.get(query, parts);
+                rows = rows.isPresent() ? rows : Optional.of(results.put(query, parts, run(query, sql, parts, state)));
+            } catch (Unanswered e) {
+                if (state.pausedFromRows == 0 || !state.pauses(rowsIn(parts))) {
+                    throw e;
+                }
+                return standIn(query, sql, parts, state);
             } finally {
                 state.turn.unlock();
             }
         }
-        return sql.answer(span, parts, rows.get());
+        return sql.answer(parts.getFirst().window(), parts, rows.get());
+    }
+
+    /**
+     * An answer for parts that are too large, which is neither exact nor final. It lists only rows that each stem from one of the
+     * part's, since a total over some of those could fall below that of an earlier answer.
+     */
+    private Answer standIn(CompiledQuery query, OuterSql sql, List<Answer> parts, State state)
+            throws InterruptedException {
+        List<Answer> heads =
+                parts.stream().map(part -> PartHead.of(part, STAND_IN_ROWS)).toList();
+        Span window = parts.getFirst().window();
+        try {
+            if (query.cut().membership().hasRowColumn()) {
+                return sql.answer(window, heads, evaluate(query, sql, heads));
+            }
+        } catch (DuckDbException _) {
+            state.pausedFromRows = 0; // Its rows were not the cause.
+        }
+        return sql.answer(window, heads, OuterRows.unknown(query.cut()));
     }
 
     Optional<Suspension> suspensionOf(Definition query) {
@@ -103,36 +115,35 @@ final class OuterEvaluator {
                 .map(state -> new Suspension(state.reason, List.copyOf(state.failedWindows)));
     }
 
-    /** A final answer's rows follow from what it covers. An open one's are known by their identity, and are not kept alive by it. */
-    private static Object inputOf(Answer part) {
-        return List.of(part.sites(), part.missing(), part.isFinal() ? "final" : new SameRows(part.rows()));
+    private static long rowsIn(List<Answer> parts) {
+        return parts.stream().mapToLong(part -> part.rows().count()).sum();
     }
 
-    private Optional<OuterRows> known(Window window, List<Object> inputs) {
-        return Optional.ofNullable(results.getIfPresent(window))
-                .filter(result -> result.inputs().equals(inputs))
-                .map(Result::rows);
+    private OuterRows evaluate(CompiledQuery query, OuterSql sql, List<Answer> parts) throws InterruptedException {
+        List<LookupTable> tables = query.definition().cut().orElseThrow().lookups().stream()
+                .map(lookups::upload)
+                .toList();
+        try (DuckDbSession session =
+                pool.open(Math.min(MAX_RUN_MILLIS, RUN_MILLIS + rowsIn(parts) / ROWS_PER_MILLISECOND), () -> false)) {
+            for (int place = 0; place < tables.size(); place++) {
+                session.load(tables.get(place)
+                        .asTable(query.cut().tables().get(place), OptionalLong.empty(), OptionalLong.empty()));
+            }
+            return sql.rows(session, parts.getFirst().window(), parts);
+        }
     }
 
     private OuterRows run(CompiledQuery query, OuterSql sql, List<Answer> parts, State state)
             throws InterruptedException {
-        long inputRows = parts.stream().mapToLong(part -> part.rows().count()).sum();
-        if (System.nanoTime() - state.pausedUntilNanos < 0 && inputRows >= state.pausedFromRows) {
+        long inputRows = rowsIn(parts);
+        if (state.pauses(inputRows)) {
             throw new Unanswered(
                     Unanswered.Reason.NOT_YET,
                     "the query is suspended, and is tried again within a minute: " + state.reason);
         }
         Span window = parts.getFirst().window();
-        List<LookupTable> tables = query.definition().cut().orElseThrow().lookups().stream()
-                .map(lookups::upload)
-                .toList();
-        try (DuckDbSession session =
-                pool.open(Math.min(MAX_RUN_MILLIS, RUN_MILLIS + inputRows / ROWS_PER_MILLISECOND), () -> false)) {
-            for (int place = 0; place < tables.size(); place++) {
-                session.load(tables.get(place)
-                        .asTable(query.cut().tables().get(place), OptionalLong.empty(), OptionalLong.empty()));
-            }
-            OuterRows rows = sql.rows(session, window, parts);
+        try {
+            OuterRows rows = evaluate(query, sql, parts);
             state.failedWindows.remove(window.start());
             return rows;
         } catch (SqlException e) {
@@ -159,21 +170,5 @@ final class OuterEvaluator {
             state.failedWindows.pollFirst();
         }
         return new Unanswered(reason, detail);
-    }
-
-    private static final class SameRows extends WeakReference<Rows> {
-        SameRows(Rows rows) {
-            super(rows);
-        }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof SameRows same && get() != null && get() == same.get();
-        }
-
-        @Override
-        public int hashCode() {
-            return 0;
-        }
     }
 }

@@ -16,6 +16,7 @@ import skycube.duckdb.DuckDbSession;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Follower;
+import skycube.hub.model.ResultStore;
 import skycube.hub.model.Suspension;
 import skycube.outer.Dialect;
 import skycube.outer.Lookups;
@@ -32,8 +33,8 @@ import skycube.wire.Definition;
 import skycube.wire.StoredCut;
 
 /**
- * The answers of all standing queries, with or without SQL above their parts. It is safe for any thread. The outer SQL runs only
- * when somebody reads, and its answers are not stored: a final one follows from the parts' finals, which never change.
+ * The answers of all standing queries, with or without SQL above their parts. It is safe for any thread. For an open window, the outer
+ * SQL runs only when somebody reads.
  */
 public final class StandingSql {
     /**
@@ -69,12 +70,18 @@ public final class StandingSql {
      * @param running it must not be, or they could delay the standing answers
      */
     public StandingSql(
-            Schema schema, HubAccess hub, Lookups lookups, DuckDbPool cutting, DuckDbPool running, long cacheBytes) {
+            Schema schema,
+            HubAccess hub,
+            Lookups lookups,
+            DuckDbPool cutting,
+            DuckDbPool running,
+            ResultStore finals,
+            long cacheBytes) {
         this.schema = schema;
         this.hub = hub;
         this.lookups = lookups;
         this.cutting = cutting;
-        evaluator = new OuterEvaluator(running, lookups, cacheBytes);
+        evaluator = new OuterEvaluator(running, lookups, new OuterResults(finals, cacheBytes));
     }
 
     /** @throws SqlException if the text is refused */
@@ -107,6 +114,12 @@ public final class StandingSql {
         List<Plan> parts =
                 cut.parts().stream().map(part -> Plan.compile(schema, part)).toList();
         return new Prepared(cut, Optional.of(StoredCuts.store(cut, uploads)), parts.getFirst());
+    }
+
+    /** How a query was prepared when it was added. Its lookups may have changed since. */
+    public Prepared preparedAs(Definition query) {
+        CompiledQuery known = compile(query);
+        return new Prepared(known.cut(), query.cut(), known.plans().getFirst());
     }
 
     /** It needs no child, so the hub's thread may call it too. */
@@ -151,7 +164,7 @@ public final class StandingSql {
         return query.hasOuterSql() ? evaluator.answer(compile(query), parts) : parts.getFirst();
     }
 
-    private CompiledQuery compile(Definition query) {
+    CompiledQuery compile(Definition query) {
         return compiled.get(query.id(), _ -> CompiledQuery.of(schema, query));
     }
 

@@ -1,0 +1,109 @@
+package skycube.outer.hub;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Span;
+import skycube.hub.answers.DerivedFinals;
+import skycube.hub.model.Answer;
+import skycube.wire.Definition;
+
+/**
+ * Runs the outer SQL of each window whose parts have become final, so that its answer is stored before anybody reads it. It has one
+ * thread, and so uses one child however many queries there are. A window that it misses is made by its first reader.
+ */
+public final class OuterFinalsMaker {
+    private static final Logger LOG = LoggerFactory.getLogger(OuterFinalsMaker.class);
+
+    /** Ten minutes of the finals of 10,000 queries. Beyond that, the oldest are left to their readers. */
+    private static final int MAX_WAITING = 100_000;
+
+    /** Finals are taken in batches, so that a changing catalog is indexed once a second at most. */
+    private static final long GATHER_MILLIS = 1_000;
+
+    private record NewFinal(long plan, Span window) {}
+
+    private final BlockingDeque<NewFinal> waiting = new LinkedBlockingDeque<>(MAX_WAITING);
+    private final StandingSql standing;
+    private final DerivedFinals finals;
+    private final Supplier<? extends Map<String, Definition>> catalog;
+    private Map<String, Definition> indexed = Map.of();
+    private Map<Long, List<CompiledQuery>> byPlan = Map.of();
+
+    private OuterFinalsMaker(
+            StandingSql standing, DerivedFinals finals, Supplier<? extends Map<String, Definition>> catalog) {
+        this.standing = standing;
+        this.finals = finals;
+        this.catalog = catalog;
+    }
+
+    /** @param catalog it gives the same object until the standing queries change */
+    public static void start(
+            StandingSql standing, DerivedFinals finals, Supplier<? extends Map<String, Definition>> catalog) {
+        var maker = new OuterFinalsMaker(standing, finals, catalog);
+        finals.onNewFinal((window, plan) -> maker.add(new NewFinal(plan, window)));
+        Thread.ofPlatform().name("outer-finals").daemon().start(maker::work);
+    }
+
+    private void add(NewFinal next) {
+        while (!waiting.offerLast(next)) {
+            waiting.pollFirst();
+        }
+    }
+
+    private void work() {
+        try {
+            while (true) {
+                var batch = new ArrayList<>(List.of(waiting.take()));
+                waiting.drainTo(batch);
+                updateIndex();
+                for (NewFinal next : batch) {
+                    for (CompiledQuery query : byPlan.getOrDefault(next.plan, List.of())) {
+                        make(query, next.window);
+                    }
+                }
+                Thread.sleep(GATHER_MILLIS);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void make(CompiledQuery query, Span window) throws InterruptedException {
+        try {
+            List<Answer> parts = query.plans().stream()
+                    .flatMap(plan -> finals.finalOf(plan, window).stream())
+                    .toList();
+            if (query.definition().windows().has(window)
+                    && parts.size() == query.plans().size()) {
+                standing.whole(query.definition(), parts);
+            }
+        } catch (RuntimeException e) {
+            LOG.debug(
+                    "A final answer of {} is left to its first reader",
+                    query.definition().name(),
+                    e);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void updateIndex() {
+        Map<String, Definition> present = catalog.get();
+        if (present != indexed) {
+            indexed = present;
+            byPlan = new HashMap<>();
+            present.values().stream()
+                    .filter(Definition::hasOuterSql)
+                    .map(standing::compile)
+                    .forEach(query -> query.plans()
+                            .forEach(plan -> byPlan.computeIfAbsent(plan.fingerprint(), _ -> new ArrayList<>())
+                                    .add(query)));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package skycube.outer.hub;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Schema;
+import skycube.cube.Series;
+import skycube.duckdb.DuckDbPool;
+import skycube.hub.model.Answer;
+import skycube.hub.model.ResultStore;
+import skycube.outer.Lookups;
+import skycube.outer.Oracle;
+import skycube.outer.PlainSites;
+import skycube.sql.Row;
+import skycube.wire.Definition;
+
+class OuterEvaluatorTest implements ResultStore {
+    private final Map<Address, List<byte[]>> disk = new HashMap<>();
+
+    @Test
+    void aFinalIsReadFromTheDiskAfterARestartAndNeedsNoChild() throws Exception {
+        CompiledQuery query = compile(
+                "SELECT bytes, repeat('x', 99) AS filler, [count(*)] AS list, count(*) > 1 AS again, avg(status) AS mean,"
+                        + " sum(bytes) * sum(bytes) AS square, nullif(count(*), 1) AS n FROM requests GROUP BY bytes");
+        List<Answer> parts = partsOf(query, 2_000);
+        Answer before = evaluator(Oracle.POOL).answer(query, parts);
+
+        Answer after = evaluator(new DuckDbPool(DuckDbPool.Limits.of(0))).answer(query, parts);
+
+        assertThat(disk.values()).singleElement().matches(blocks -> blocks.size() > 1);
+        assertThat(after.isFinal()).isTrue();
+        assertThat(rowsOf(after)).hasSize(parts.getFirst().rows().count()).isEqualTo(rowsOf(before));
+        assertThat(after.rows().fingerprint()).isEqualTo(before.rows().fingerprint());
+    }
+
+    @Test
+    void aWindowThatIsTooLargeHasItsFirstRowsAndIsNotFinal() throws Exception {
+        CompiledQuery query = compile(
+                "SELECT bytes || '', latency_us, count(*) AS n FROM requests GROUP BY bytes, latency_us ORDER BY n DESC");
+        List<Answer> parts = partsOf(query, 200_000);
+        try (var small = new DuckDbPool(new DuckDbPool.Limits(1, 512 << 20, 1 << 20))) {
+            OuterEvaluator evaluator = evaluator(small);
+
+            Answer answer = evaluator.answer(query, parts);
+
+            assertThat(answer.isFinal() || answer.exact()).isFalse();
+            assertThat(answer.unlisted()).containsKey("n");
+            assertThat(disk).isEmpty();
+            assertThat(evaluator.suspensionOf(query.definition())).isPresent();
+            assertThat(rowsOf(answer))
+                    .isEqualTo(
+                            evaluator(Oracle.POOL).answer(query, parts).rows().page(0, 1_000));
+        }
+    }
+
+    @Override
+    public Optional<List<byte[]>> get(Address address) {
+        return Optional.ofNullable(disk.get(address));
+    }
+
+    @Override
+    public void put(Address address, List<byte[]> blocks) {
+        disk.put(address, blocks);
+    }
+
+    private OuterEvaluator evaluator(DuckDbPool pool) {
+        return new OuterEvaluator(pool, new Lookups(() -> null), new OuterResults(this, 1 << 20));
+    }
+
+    private static List<Answer> partsOf(CompiledQuery query, int records) {
+        return new PlainSites(records, 1).answer(query.plans(), PlainSites.SPAN, 0, () -> false);
+    }
+
+    private static List<Row> rowsOf(Answer answer) {
+        return answer.rows().page(0, answer.rows().count());
+    }
+
+    private static CompiledQuery compile(String sql) throws InterruptedException {
+        var cut = Optional.of(StoredCuts.store(Oracle.cut(sql), List.of()));
+        return CompiledQuery.of(
+                Schema.CDN,
+                new Definition(
+                        1,
+                        "q",
+                        sql,
+                        Series.once(PlainSites.SPAN),
+                        5_000,
+                        false,
+                        "",
+                        0,
+                        0,
+                        Definition.NEVER,
+                        Optional.empty(),
+                        cut,
+                        Optional.empty()));
+    }
+}
