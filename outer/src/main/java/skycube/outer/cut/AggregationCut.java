@@ -196,15 +196,7 @@ final class AggregationCut {
                 && selection.distinct().isEmpty()
                 && (selection.limit().isEmpty() || dropsLimit)
                 && Field.values(selection.items()).stream().noneMatch(item -> containsOwn(item, Trees::isUnnest));
-        return new Replacement(
-                Optional.of(select), bounds, new Cut.Membership(hasRowColumn, followsPart, hasUpperLimit()));
-    }
-
-    private boolean hasUpperLimit() {
-        var rising = new RisingValues(engine);
-        return selection.qualify().isPresent()
-                || !selection.having().stream()
-                        .allMatch(term -> RisingValues.isOfKeysOnly(term) || rising.setsNoUpperLimit(term));
+        return new Replacement(Optional.of(select), bounds, new Cut.Membership(hasRowColumn, followsPart, true));
     }
 
     private ColumnBounds boundsOf(JsonNode item, boolean hasRowColumn, GroupTable table) {

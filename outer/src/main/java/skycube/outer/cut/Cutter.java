@@ -204,11 +204,12 @@ public final class Cutter {
                         .of(query, typed).stream()
                                 .map(isKey -> ColumnBounds.of(isKey ? Cut.Bounds.KEY : Cut.Bounds.NONE))
                                 .toList();
+        Cut.Membership rows = whole != null && hasOnePart ? whole.membership() : Cut.Membership.UNKNOWN;
         return new Cut(
                 parts.texts(),
                 checked(outer, query),
                 outputs(names, typed, bounds),
-                whole != null && hasOnePart ? whole.membership() : Cut.Membership.UNKNOWN,
+                new Cut.Membership(rows.hasRowColumn(), rows.followsPart(), UpperLimits.areIn(query)),
                 List.copyOf(normalizer.tables().keySet()),
                 parts.warnings());
     }

@@ -53,40 +53,6 @@ record RisingValues(SqlEngine engine) {
                 node -> is(node, "TOTAL") || Builtins.isAggregate(node) || isWindow(node) || isSubquery(node));
     }
 
-    /** Whether the condition surely keeps no count or sum below a limit. A ratio is neither. */
-    boolean setsNoUpperLimit(JsonNode condition) {
-        if (is(condition, "CONJUNCTION_AND") || is(condition, "CONJUNCTION_OR")) {
-            return childrenOf(condition).stream().allMatch(this::setsNoUpperLimit);
-        }
-        String operator =
-                RecordTests.COMPARISONS.getOrDefault(condition.get("type").asText(), "");
-        if (operator.isEmpty()) {
-            return false;
-        }
-        boolean isValueLeft = isOfKeysOnly(condition.get("right"));
-        JsonNode value = condition.get(isValueLeft ? "left" : "right");
-        return (isValueLeft || isOfKeysOnly(condition.get("left")))
-                && (isLevel(value)
-                        || (operator.startsWith(isValueLeft ? ">" : "<")
-                                && !operator.equals("<>")
-                                && neverFalls(value)));
-    }
-
-    /** Whether it is a ratio, a mean, an extreme or a percentile, which do not grow with the number of records. */
-    private boolean isLevel(JsonNode value) {
-        if (is(value, "OPERATOR_CAST")) {
-            return isLevel(value.get("child"));
-        }
-        List<JsonNode> varying = childrenOf(value).stream()
-                .filter(operand -> !isOfKeysOnly(operand))
-                .toList();
-        return Total.of(value).filter(total -> !total.merge().equals("sum")).isPresent()
-                || functionOf(value).matches("avg|median|quantile_\\w+|min|max")
-                || (functionOf(value).equals("/") && varying.size() == 2)
-                || (functionOf(value).matches("[-+*/]|round|floor|ceil")
-                        && varying.stream().allMatch(this::isLevel));
-    }
-
     private boolean isScaled(List<JsonNode> operands) {
         return neverFalls(operands.getFirst())
                 && engine.evaluate(operands.getLast())
