@@ -3,6 +3,7 @@ package skycube.lab.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -64,6 +65,11 @@ class PsqlTest {
                             + "AND regexp_matches(path, '1/.*77$') ORDER BY reverse(path) DESC LIMIT 2"))
                     .containsExactly("/S1/277", "/S1/177");
 
+            assertThat(ask("\\du")).singleElement().asString().startsWith("skycube|");
+            for (String statement : dashboard(start)) {
+                assertThat(ask(statement)).as(statement).isNotEmpty().noneMatch(line -> line.contains("ERROR"));
+            }
+
             cluster.nodesOf("s1").forEach(NodeProcess::kill);
             String lines = "SELECT path" + within + "LIMIT 2";
             assertThat(ask("SET skycube.timeout = '2s'", lines))
@@ -76,6 +82,23 @@ class PsqlTest {
                             line -> assertThat(line).isEqualTo("/s0/0"),
                             line -> assertThat(line).isEqualTo("/s0/1"));
         }
+    }
+
+    /** The statements of the dashboard that is shipped, with its macros and variables spelled out as Grafana's data source does. */
+    private static List<String> dashboard(long start) throws IOException {
+        JsonNode dashboard =
+                Api.JSON.readTree(Path.of("../deploy/grafana/traffic.json").toFile());
+        return Stream.concat(
+                        dashboard.findValuesAsText("rawSql").stream(),
+                        Stream.of(dashboard.at("/templating/list/1/query").asText()))
+                .map(sql -> sql.replace(
+                                "$__timeFilter(ts)",
+                                "ts BETWEEN '%s' AND '%s'"
+                                        .formatted(Instant.ofEpochMilli(start - 1_234), Instant.now()))
+                        .replace("$__timeGroupAlias(ts, $__interval)", "floor(extract(epoch from ts)/5)*5 AS \"time\"")
+                        .replace("$__interval_ms", "5000")
+                        .replace("${site:sqlstring}", "'s0','s1'"))
+                .toList();
     }
 
     /** Returns the lines that it prints, errors and notices too. */

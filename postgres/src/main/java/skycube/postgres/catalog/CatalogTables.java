@@ -29,7 +29,10 @@ final class CatalogTables {
     static final Map<String, String> DEFINITIONS = Map.ofEntries(
             Map.entry("pg_settings", "SELECT name, setting FROM _settings"),
             Map.entry("pg_namespace", "SELECT oid, name nspname, 10 nspowner, NULL::TEXT[] nspacl FROM _schemas"),
-            Map.entry("pg_roles", "SELECT 10 oid, 'skycube' rolname, false rolsuper, true rolcanlogin"),
+            Map.entry("pg_roles", """
+                    SELECT 10 oid, 'skycube' rolname, false rolsuper, true rolcanlogin, true rolinherit, false rolcreaterole,
+                        false rolcreatedb, -1 rolconnlimit, NULL::TIMESTAMP rolvaliduntil, false rolreplication, false rolbypassrls"""),
+            Map.entry("pg_auth_members", "SELECT 0 roleid, 0 \"member\" WHERE false"),
             Map.entry("pg_database", """
                     SELECT 1 oid, 'skycube' datname, 10 datdba, 6 "encoding", false datistemplate, true datallowconn, 'C' datcollate,
                       'C' datctype, NULL::TEXT daticulocale, 'c' datlocprovider, NULL::TEXT[] datacl, 0 dattablespace"""),
