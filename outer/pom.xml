@@ -36,5 +36,9 @@
       <artifactId>caffeine</artifactId>
       <version>3.3.1</version>
     </dependency>
+    <dependency>
+      <groupId>skycube</groupId>
+      <artifactId>skycube-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -14,13 +14,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.sql.Row;
+import skycube.testing.RandomSelect;
 
 /** Every exact answer is DuckDB's over the records, and every bound holds. {@code -Dseeds=N} runs more random queries. */
 class AgainstDuckDbTest {
     private static final int QUERIES_PER_SEED = 20;
 
     static Stream<String> writtenQueries() throws IOException {
-        try (var file = AgainstDuckDbTest.class.getResourceAsStream("queries.sql")) {
+        return Stream.concat(queriesIn("queries.sql"), queriesIn("operators.sql"));
+    }
+
+    private static Stream<String> queriesIn(String name) throws IOException {
+        try (var file = AgainstDuckDbTest.class.getResourceAsStream(name)) {
             return new String(file.readAllBytes(), UTF_8)
                     .lines()
                     .filter(line -> !line.isBlank() && !line.startsWith("--"));

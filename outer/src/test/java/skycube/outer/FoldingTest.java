@@ -75,6 +75,8 @@ class FoldingTest {
                 "SELECT domain, count(*) AS n FROM requests WHERE status IN (SELECT status FROM meanings WHERE meaning = 'fine') GROUP BY 1 ORDER BY n DESC LIMIT 10",
                 "SELECT status, meaning, count(*) AS n FROM requests JOIN meanings USING (status) WHERE meaning <> 'odd' GROUP BY ALL ORDER BY n DESC LIMIT 1",
                 "SELECT ts, meaning FROM requests JOIN meanings USING (status) WHERE meaning LIKE 'f%' LIMIT 10",
+                "SELECT ts FROM requests WHERE status = (SELECT max(status) FROM meanings) LIMIT 10",
+                "SELECT * FROM (SELECT * FROM requests) AS virtual_table WHERE 1 <> 1",
                 "SELECT upper(domain), format_bytes(count(*)), count(*) AS n" + TOP,
                 "SELECT 'top' AS list, domain, count(*) AS n" + TOP + " OFFSET 5",
                 "SELECT upper(domain), n FROM (SELECT domain, count(*) AS n" + TOP + ") ORDER BY 1",
@@ -145,6 +147,29 @@ class FoldingTest {
                 "SELECT domain FROM requests JOIN owners USING (domain) GROUP BY domain, price HAVING " + having);
 
         assertThat(cut.membership().hasUpperLimit()).isEqualTo(isUpperLimit);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        false | SELECT domain FROM requests GROUP BY 1 HAVING count(*) > 0.2 * (SELECT count(*) FROM requests)
+        true  | SELECT domain FROM requests GROUP BY 1 HAVING count(*) < 0.2 * (SELECT count(*) FROM requests)
+        true  | SELECT domain FROM requests GROUP BY 1 HAVING (SELECT count(*) FROM requests) < 100
+        false | SELECT domain, count(*) / sum(count(*)) OVER () AS share FROM requests GROUP BY 1 QUALIFY share > 0.2
+        true  | SELECT domain, count(*) / sum(count(*)) OVER () AS share FROM requests GROUP BY 1 QUALIFY share < 0.2
+        false | SELECT site, domain FROM requests GROUP BY 1, 2 QUALIFY rank() OVER (PARTITION BY site ORDER BY count(*) DESC) = 1
+        true  | SELECT site, domain FROM requests GROUP BY 1, 2 QUALIFY rank() OVER (PARTITION BY site ORDER BY count(*)) = 1
+        false | SELECT domain FROM (SELECT domain, path, count(*) AS n FROM requests GROUP BY ALL) WHERE n > 9 GROUP BY 1 HAVING count(*) > 5
+        true  | SELECT domain FROM (SELECT domain, path, count(*) AS n FROM requests GROUP BY ALL) WHERE n = 1 GROUP BY 1 HAVING count(*) > 5
+        true  | SELECT domain FROM (SELECT domain, path, count(*) AS n FROM requests GROUP BY ALL) GROUP BY 1 HAVING max(n) < 5
+        false | FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1), (SELECT count(*) AS total FROM requests) WHERE n > total / 5
+        false | SELECT upper(site), sum(bytes) AS bytes FROM requests WHERE bytes < 99 GROUP BY 1 HAVING countif(status = 404) / nullif(count(*), 0) < 0.5
+        true  | SELECT upper(site), count(*) FROM requests GROUP BY 1 ORDER BY 2 LIMIT 1
+        true  | SELECT upper(site) FROM requests GROUP BY 1 HAVING -1 * count(*) > -5
+        true  | SELECT domain FROM owners WHERE domain NOT IN (SELECT domain FROM requests)
+        true  | SELECT owner FROM owners LEFT JOIN requests USING (domain) WHERE status IS NULL GROUP BY 1
+        """)
+    void aRuleWaitsForCompleteWindowsOnlyIfWantOfRecordsCanMakeItTrue(boolean waits, String sql) throws Exception {
+        assertThat(Oracle.cut(sql).membership().hasUpperLimit()).isEqualTo(waits);
     }
 
     @Test

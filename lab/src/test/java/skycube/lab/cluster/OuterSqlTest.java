@@ -80,6 +80,10 @@ class OuterSqlTest {
                                     Map.of("sql", RULE, "alert", Map.of(), "window", "24h", "since", start))
                             .status())
                     .isEqualTo(201);
+            assertThat(upload(east, "other,columns\n")).isEqualTo(200);
+            assertThat(east.put("/v1/queries/top", definition(standing.get("top"), start))
+                            .status())
+                    .isEqualTo(200);
             assertThat(upload(west, "domain,owner\nwww.example.org,Somebody Else\n"))
                     .isEqualTo(200);
 
@@ -175,6 +179,8 @@ class OuterSqlTest {
         String lines =
                 "SELECT upper(path) AS p, bytes FROM requests WHERE site = 's1' AND length(path) % 2 = 0 ORDER BY bytes % 1000 DESC, bytes, p LIMIT 7 OFFSET 2";
         checkRows(ask(east, lines, start), oracle, lines, start);
+        assertThat(ask(east, "SELECT * FROM requests WHERE 1 = 0", start).get("rows"))
+                .isEmpty();
         checkRows(ask(cluster.clients().node("s1-2"), lines, start), oracle, lines, start);
         assertThat(ask(cluster.clients().node("s1-3"), "SELECT owner FROM owners", start)
                         .at("/rows/0/owner")
@@ -322,12 +328,16 @@ class OuterSqlTest {
     }
 
     private static void put(Api hub, String name, String sql, long since) throws Exception {
-        Map<String, Object> definition = Map.of("sql", sql, "window", "5s", "refresh", "1s", "since", since);
+        Map<String, Object> definition = definition(sql, since);
         Wait.until(
                 name + " to be confirmed",
                 PATIENCE,
                 () -> hub.put("/v1/queries/" + name, definition).status() != 503);
         assertThat(hub.read("/v1/queries/" + name).get("sql").asText()).isEqualTo(sql);
+    }
+
+    private static Map<String, Object> definition(String sql, long since) {
+        return Map.of("sql", sql, "window", "5s", "refresh", "1s", "since", since);
     }
 
     private static int upload(Api hub, String csv) throws Exception {

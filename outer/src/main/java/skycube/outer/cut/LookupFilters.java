@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.duckdb.Quoting;
 import skycube.outer.cut.Relation.Join;
 import skycube.outer.cut.Relation.Records;
+import skycube.outer.tree.Constant;
 import skycube.outer.tree.SqlEngine;
 
 /**
@@ -40,6 +41,7 @@ record LookupFilters(SqlEngine engine, RecordColumns columns, Predicate<JsonNode
             return written;
         }
         var filters = new ArrayList<>(written.filters().stream()
+                .map(term -> rewrite(term, this::asConstant))
                 .map(term -> withList(term, written.alias()).orElse(term))
                 .toList());
         var joins = new ArrayList<Join>();
@@ -47,6 +49,25 @@ record LookupFilters(SqlEngine engine, RecordColumns columns, Predicate<JsonNode
                 .forEach(join ->
                         joins.add(asLeftJoin(join, filters, written.alias()).orElse(join)));
         return new Records(written.alias(), written.fields(), filters, joins, written.order(), written.place());
+    }
+
+    /** A subquery that gives one value of the lookups becomes that value. One that refers to the records fails here, and stays. */
+    private @Nullable JsonNode asConstant(JsonNode node) {
+        if (!isSubquery(node)) {
+            return null;
+        }
+        boolean isCandidate =
+                node.get("subquery_type").asText().equals("SCALAR") && !contains(node, part -> is(part, "COLLATE"));
+        return !isCandidate || !loadLookups.test(node)
+                ? node
+                : engine.query("SELECT typeof(v), CAST(v AS VARCHAR) FROM (SELECT " + engine.printExpression(node)
+                                + " AS v)")
+                        .map(rows -> new Constant(String.valueOf(rows.getFirst().getFirst()), (String)
+                                rows.getFirst().getLast()))
+                        .flatMap(Constant::sql)
+                        .filter(sql -> sql.length() <= MAX_CHARACTERS)
+                        .map(sql -> engine.parse("SELECT " + sql).at("/select_list/0"))
+                        .orElse(node);
     }
 
     /** For {@code column [NOT] IN (SELECT …)}. */

@@ -10,6 +10,7 @@ import static skycube.outer.tree.Nodes.with;
 import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.contains;
+import static skycube.outer.tree.Trees.elements;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isQuery;
@@ -103,7 +104,7 @@ final class Normalizer {
     }
 
     JsonNode normalize(JsonNode query) {
-        return ofBoundedSize(normalize(query, Map.of()));
+        return ofBoundedSize(ImpliedClauses.withLimit(normalize(query, Map.of()), engine));
     }
 
     /** The other tables that the query has named. */
@@ -127,7 +128,7 @@ final class Normalizer {
                 case "BASE_TABLE" -> table(node, named);
                 case "TABLE_FUNCTION" -> tableFunction(node, named);
                 case "FUNCTION" -> call(rewriteChildren(node, child -> normalize(child, named)));
-                case "COLUMN_REF" -> timeKeyword(node);
+                case "COLUMN_REF" -> timeKeyword(withoutSchema(node));
                 case "SUBQUERY" ->
                     isSubquery(node)
                             ? ImpliedClauses.withDistinct(rewriteChildren(node, child -> normalize(child, named)))
@@ -166,7 +167,7 @@ final class Normalizer {
                     subqueryTable(is(body, "RECURSIVE_CTE_NODE") ? recursion(entry, body) : body, name, columns));
         }
         JsonNode bare = with(query, "cte_map", with(query.get("cte_map"), "map", List.of()));
-        return rewriteChildren(bare, child -> normalize(child, named));
+        return ImpliedClauses.withDistinctSides(rewriteChildren(bare, child -> normalize(child, named)));
     }
 
     /** A recursive query must stay within a WITH, so it gets one of its own. */
@@ -190,9 +191,7 @@ final class Normalizer {
             return subqueryTable(definition.at("/subquery/node"), tableAliasOf(table), columns);
         }
         boolean isPlain = table.get("catalog_name").asText().isEmpty();
-        if (isPlain
-                && name.name().equalsIgnoreCase(schema.table())
-                && lower(name.schema()).matches("|main|public")) {
+        if (isPlain && namesRecords(name)) {
             namesOfRecords.add(name);
             return with(with(table, "schema_name", RECORDS), "alias", tableAliasOf(table));
         }
@@ -217,6 +216,21 @@ final class Normalizer {
                             + "() could reach files, the network or settings. Upload a table with PUT /v1/lookups/NAME, and join that");
         }
         return with(table, "function", rewriteChildren(call, child -> normalize(child, named)));
+    }
+
+    /** The records move to a schema of their own, so a column cannot keep the one that it was written with. */
+    private JsonNode withoutSchema(JsonNode column) {
+        List<JsonNode> names = elements(column.get("column_names"));
+        return names.size() == 3
+                        && namesRecords(new TableName(
+                                names.get(0).asText(), names.get(1).asText()))
+                ? with(column, "column_names", names.subList(1, 3))
+                : column;
+    }
+
+    private boolean namesRecords(TableName name) {
+        return name.name().equalsIgnoreCase(schema.table())
+                && lower(name.schema()).matches("|main|public");
     }
 
     private JsonNode timeKeyword(JsonNode column) {

@@ -55,6 +55,9 @@ final class RecordJoins {
     }
 
     private Records join(JsonNode join, Records written, boolean isLeft) {
+        if (isPlainInnerJoin(join) && isPlainInnerJoin(join.get(isLeft ? "right" : "left"))) {
+            return joinOneByOne(join, written, isLeft);
+        }
         String type = typeWithRecordsLeft(join, written, isLeft);
         Records records = type.matches("RIGHT|FULL") ? withNullsWhenAbsent(written) : written;
         JsonNode other = join.get(isLeft ? "right" : "left");
@@ -85,6 +88,27 @@ final class RecordJoins {
                 .put("join_type", type)
                 .set("using_columns", array(List.of()));
         return withJoin(onlyFilters ? records : records.withFields(fields), node, conditions, matchesOnce);
+    }
+
+    private static boolean isPlainInnerJoin(JsonNode table) {
+        return table.path("join_type").asText().equals("INNER")
+                && table.get("ref_type").asText().matches("REGULAR|CROSS")
+                && table.get("using_columns").isEmpty();
+    }
+
+    /** Joins the records to the nearer of two tables, and then to the other under all the conditions. The columns keep their order. */
+    private Records joinOneByOne(JsonNode join, Records records, boolean isLeft) {
+        String side = isLeft ? "right" : "left";
+        JsonNode pair = join.get(side);
+        JsonNode withNearer =
+                with(join, side, pair.get(isLeft ? "left" : "right")).putNull("condition");
+        JsonNode withOther = with(join, side, pair.get(side))
+                .set(
+                        "condition",
+                        allOf(Stream.of(pair, join)
+                                .flatMap(one -> member(one, "condition").stream())
+                                .toList()));
+        return join(withOther, join(withNearer, records, isLeft), isLeft);
     }
 
     /** A column of USING has the value of a side that is surely there. */

@@ -111,7 +111,11 @@ final class RegroupingWriter {
                 .filter(distinct -> distinct.get("distinct_on_targets").isEmpty())
                 .isPresent();
         if (isPlainDistinct) {
-            return Lists.concat(asked, Ties.byPlace(selection.items().size()));
+            return Lists.concat(
+                    asked.stream()
+                            .filter(sort -> !sort.has(Analyzer.BREAKS_TIES))
+                            .toList(),
+                    Ties.byPlace(selection.items().size()));
         }
         boolean hasTiesLeft = !selection.hasPlainGroups() || !selection.treatsGroupsApart();
         return Stream.of(

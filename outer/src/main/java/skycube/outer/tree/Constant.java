@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import skycube.duckdb.Quoting;
 
 /**
  * The value of an expression that reads no column.
@@ -52,5 +53,11 @@ public record Constant(String type, @Nullable String text) {
 
     public Optional<String> varchar() {
         return Optional.ofNullable(text).filter(_ -> type.equals("VARCHAR"));
+    }
+
+    /** An expression that has this value. It is empty for a type whose text may lose something. */
+    public Optional<String> sql() {
+        return Optional.of("CAST(%s AS %s)".formatted(text == null ? "NULL" : Quoting.literal(text), type))
+                .filter(_ -> isNumberType(type) || isTimeType(type) || type.matches("VARCHAR|BOOLEAN"));
     }
 }

@@ -1,4 +1,4 @@
-package skycube.outer;
+package skycube.testing;
 
 import static java.util.stream.Collectors.joining;
 
@@ -9,10 +9,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Writes random queries beyond the sites' dialect. Each has an ORDER BY that leaves no ties. */
-final class RandomSelect {
+public final class RandomSelect {
     private RandomSelect() {}
 
-    static String of(SplittableRandom random) {
+    public static String of(SplittableRandom random) {
         var draw = new Draw(random);
         List<String> keys =
                 Stream.generate(draw::key).limit(random.nextInt(3)).distinct().toList();
