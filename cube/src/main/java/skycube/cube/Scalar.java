@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An expression over one record, in DuckDB's SQL. The cube does not understand it, and has an {@link Evaluator} work it out.
@@ -26,7 +27,7 @@ public record Scalar(String sql, List<Column> columns, Map<String, String> const
          * @param rows each has a String or a Long for each of the expression's columns
          * @return the result for each row
          */
-        List<byte[]> evaluate(Scalar scalar, Use use, List<List<Object>> rows, BooleanSupplier isAbandoned);
+        List<byte[]> evaluate(Scalar scalar, Use use, List<List<@Nullable Object>> rows, BooleanSupplier isAbandoned);
     }
 
     /** What is wanted of an expression's value. */
@@ -61,11 +62,11 @@ public record Scalar(String sql, List<Column> columns, Map<String, String> const
     }
 
     /** A row for an {@link Evaluator}, from a {@link Key} of the expression's columns. */
-    public List<Object> argumentsIn(byte[] key) {
-        var values = new ArrayList<>(columns.size());
+    public List<@Nullable Object> argumentsIn(byte[] key) {
+        var values = new ArrayList<@Nullable Object>(columns.size());
         int at = 0;
         for (Column column : columns) {
-            values.add(column.type() == Column.Type.TEXT ? Key.textAt(key, at) : Long.valueOf(Key.integerAt(key, at)));
+            values.add(Key.valueAt(column.type(), key, at));
             at = Key.skip(column.type(), key, at);
         }
         return values;

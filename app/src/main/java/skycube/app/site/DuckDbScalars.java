@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skycube.app.http.Problem;
 import skycube.cube.Scalar;
 import skycube.duckdb.DuckDbException;
@@ -36,7 +37,8 @@ final class DuckDbScalars implements Scalar.Evaluator {
     }
 
     @Override
-    public List<byte[]> evaluate(Scalar scalar, Scalar.Use use, List<List<Object>> rows, BooleanSupplier isAbandoned) {
+    public List<byte[]> evaluate(
+            Scalar scalar, Scalar.Use use, List<List<@Nullable Object>> rows, BooleanSupplier isAbandoned) {
         try (var session = pool.open(TIMEOUT_MILLIS, isAbandoned)) {
             session.load(arguments(scalar, rows));
             var results = session.query("SELECT " + asText(scalar, use) + " FROM arguments");
@@ -79,7 +81,7 @@ final class DuckDbScalars implements Scalar.Evaluator {
     }
 
     /** A table needs a column, even for an expression that reads none. */
-    private static Table arguments(Scalar scalar, List<List<Object>> rows) {
+    private static Table arguments(Scalar scalar, List<List<@Nullable Object>> rows) {
         Map<String, String> constants =
                 scalar.columns().isEmpty() && scalar.constants().isEmpty()
                         ? Map.of("no column", "")

@@ -56,7 +56,7 @@ final class GroupValues {
         int place = columns.indexOf(matcher.column());
         return row -> {
             byte[] text = Key.textAt(row[place], 0).getBytes(UTF_8);
-            return matcher.passes(text, 0, text.length);
+            return !Key.isNull(Column.Type.TEXT, row[place], 0) && matcher.passes(text, 0, text.length);
         };
     }
 

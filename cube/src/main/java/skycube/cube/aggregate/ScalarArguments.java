@@ -2,6 +2,7 @@ package skycube.cube.aggregate;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Scalar;
@@ -11,7 +12,7 @@ import skycube.cube.Scalar;
  *
  * @param rowOfPlace by a record's place in the selection
  */
-record ScalarArguments(List<List<Object>> rows, int[] rowOfPlace) {
+record ScalarArguments(List<List<@Nullable Object>> rows, int[] rowOfPlace) {
     static ScalarArguments of(Scalar scalar, Columns columns, Selection selection) {
         List<CodedColumn> read = scalar.columns().stream().map(columns::coded).toList();
         var distinct = new Keys();

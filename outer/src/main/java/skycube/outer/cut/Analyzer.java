@@ -251,7 +251,10 @@ final class Analyzer {
                                 .toList()));
     }
 
-    /** After a limit, only another choice of columns and another order leave the selection what it was. */
+    /**
+     * After a limit, only another choice of columns and another order leave the selection what it was. DuckDB takes no {@code try}
+     * around a group or an aggregate.
+     */
     private static boolean canMerge(JsonNode outer, Selection inner) {
         JsonNode clauses = with(outer, "from_table", noTable());
         boolean onlyProjects = !outer.hasNonNull("where_clause")
@@ -263,7 +266,7 @@ final class Analyzer {
                 && inner.treatsGroupsApart()
                 && !aggregates(outer)
                 && Scope.findOddStar(outer).isEmpty()
-                && !contains(clauses, Trees::isSubquery)
+                && !contains(clauses, node -> Trees.isSubquery(node) || is(node, "OPERATOR_TRY"))
                 && (inner.limit().isEmpty() || onlyProjects);
     }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Scalar;
@@ -96,7 +97,7 @@ final class ScalarCache implements Projection.Values {
             throw pause.cause;
         }
         try {
-            List<List<Object>> rows =
+            List<List<@Nullable Object>> rows =
                     arguments.stream().map(scalar::argumentsIn).toList();
             return evaluator.evaluate(scalar, Scalar.Use.TEXT, rows, () -> false).stream()
                     .map(ScalarCache::keyOf)
