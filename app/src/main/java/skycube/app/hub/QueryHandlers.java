@@ -175,8 +175,12 @@ record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
             throw new Problem(403, "an alert pages the cluster's operators, so it needs a token without a condition");
         }
         // A token's condition may have changed since its query was cut, so such a token never gets the earlier cut.
-        StandingSql.Prepared prepared = !scope.isLimited() && hubCaller.hub().definitions().get(request.name()) instanceof Definition holder
- && holder.owner().equals(request.owner()) && holder.sql().equals(request.sql()) ? standing.preparedAs(holder) : standing.prepare(request.sql(), scope);
+        StandingSql.Prepared prepared = !scope.isLimited()
+                        && hubCaller.hub().definitions().get(request.name()) instanceof Definition holder
+                        && holder.owner().equals(request.owner())
+                        && holder.sql().equals(request.sql())
+                ? standing.preparedAs(holder)
+                : standing.prepare(request.sql(), scope);
         request.alert()
                 .ifPresent(rule -> AlertRuleJson.requireFits(
                         rule, request.name(), prepared.cut().keyNames(), prepared.hidesGroupColumn()));

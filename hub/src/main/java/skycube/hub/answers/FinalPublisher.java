@@ -143,15 +143,15 @@ final class FinalPublisher {
         show(pending, plan -> plan.finalAnswer(pending.window(), finals).orElseThrow());
     }
 
-    private static void show(PendingAnswer pending, Function<SharedPlan, Answer> stored) {
+    private void show(PendingAnswer pending, Function<SharedPlan, Answer> stored) {
         SharedPlan sharedPlan = pending.sharedPlan();
         sharedPlan.wake();
+        finals.derived().announce(sharedPlan.plan().fingerprint(), pending.window());
         if (sharedPlan.pendingAnswers().remove(pending.window(), pending)
                 && (pending.isFollowed() || pending.answer().hasReaders())) {
             AnswerVersion answer = AnswerVersion.ofFinal(stored.apply(sharedPlan));
             sharedPlan.publish(answer);
             pending.closeWith(answer);
-            finals.derived().announce(sharedPlan.plan().fingerprint(), pending.window());
         }
     }
 

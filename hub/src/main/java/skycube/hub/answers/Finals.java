@@ -90,7 +90,7 @@ final class Finals {
     }
 
     void putDerivedBlock(ResultStore.Address address, int block, byte[] bytes) {
-        expiry.write(hourOf(address.window()), new Store.Put(derivedKey(address, block), bytes));
+        expiry.write(hourOf(address.window()), List.of(new Store.Put(derivedKey(address, block), bytes)));
     }
 
     /** Notes that the query will never have that answer. A later query may fare better, as after a write-off. */
