@@ -27,6 +27,9 @@ final class EventStream {
 
     private static final long REFUSED_PAUSE_MILLIS = 250;
 
+    /** Each heartbeat comes after a check that the hub runs. A check asks the disk, so a busy stream makes no more of them. */
+    private static final long CHECK_MILLIS = HEARTBEAT_MILLIS - 500;
+
     /**
      * One query of the stream.
      *
@@ -64,6 +67,7 @@ final class EventStream {
     private final long[] ids;
 
     private long sentId;
+    private long checkedAt = Now.LONG_AGO;
     private long wroteAt = Now.LONG_AGO;
 
     EventStream(Call call, List<Source> sources, PageRequest request, AnswerPages pages) {
@@ -102,7 +106,10 @@ final class EventStream {
                 return;
             }
             call.bearer(); // throws once the token is revoked
-            requireRunning.run();
+            if (Clock.elapsed() - checkedAt >= CHECK_MILLIS) {
+                checkedAt = Clock.elapsed();
+                requireRunning.run();
+            }
             if (!sendRound(due)) {
                 Thread.sleep(REFUSED_PAUSE_MILLIS);
             }

@@ -59,6 +59,13 @@ record HubCaller(LinkLoop loop, Hub hub, DiskReserve reserve) implements HubAcce
         hub.waitingFor().ifPresent(HubCaller::refuseWhileCatchingUp);
     }
 
+    /** As {@link #requireServing}, but it waits out an interruption as a question would. */
+    void awaitServing() {
+        if (standstill().isPresent() || hub.waitingFor().isPresent()) {
+            ask((_, _) -> true);
+        }
+    }
+
     private <T> T awaitOnce(long expectedMillis, Call<CompletableFuture<T>> question) {
         requireRunning();
         return join(

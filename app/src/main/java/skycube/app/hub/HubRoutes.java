@@ -18,14 +18,14 @@ final class HubRoutes {
 
     static Routes of(Node node, HubSql sql, AnswerPages pages, AlertReports alerts) {
         HubCaller hubCaller = sql.hubCaller();
-        var queries = new QueryHandlers(hubCaller, sql.standing());
+        var monitor = HubMonitor.start(hubCaller);
+        var queries = new QueryHandlers(hubCaller, monitor, sql.standing());
         var lookups =
                 new LookupHandlers(hubCaller, sql.lookups(), node.topology().schema());
         var answers = new AnswerHandlers(hubCaller, sql, pages);
         var streams = new StreamHandlers(hubCaller, sql.standing(), pages);
         AuditLog audit = node.openAudit();
         var postgres = PostgresPort.open(node, sql, audit);
-        var monitor = HubMonitor.start(hubCaller);
         var sites = new SiteHandlers(hubCaller, monitor, node, alerts);
         var routes = new Routes().auditedBy(audit);
         Console.addTo(routes);

@@ -5,8 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.app.alerts.AlertRuleJson;
 import skycube.app.http.Call;
@@ -27,7 +31,7 @@ import skycube.outer.hub.StandingSql;
 import skycube.wire.Definition;
 
 /** Putting, listing and deleting standing queries. A token reads those in its scope; only its owner deletes one. */
-record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
+record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standing) {
     private static final String AMBIGUOUS =
             "an earlier query named \"%1$s\" has been deleted, and another has that name now, so nothing was changed. If"
                     + " this request was a repeat, there is nothing left to do. To delete the query that has the name now,"
@@ -78,10 +82,26 @@ record QueryHandlers(HubCaller hubCaller, StandingSql standing) {
         ObjectNode reply = Json.object();
         ArrayNode queries = reply.putArray("queries");
         Scope scope = call.scope();
-        hubCaller.ask((hub, _) -> hub.queries()).stream()
-                .filter(query -> scope.includes(query.definition()))
-                .forEach(query -> queries.add(json(query)));
+        listed().filter(query -> scope.includes(query.definition())).forEach(query -> queries.add(json(query)));
         call.reply(200, reply);
+    }
+
+    /** The definitions are the present ones. Their figures are from the last reading if the hub's thread is busy. */
+    private Stream<StandingQuery> listed() {
+        hubCaller.awaitServing();
+        Map<String, StandingQuery> read =
+                monitor.queries().stream().collect(Collectors.toMap(StandingQuery::name, query -> query));
+        return hubCaller.hub().definitions().entrySet().stream()
+                .map(query -> read.get(query.getKey()) instanceof StandingQuery known
+                                && known.definition().id() == query.getValue().id()
+                        ? known
+                        : new StandingQuery(
+                                query.getKey(),
+                                query.getValue(),
+                                hubCaller.hub().viewTextOf(query.getValue()),
+                                0,
+                                new TreeMap<>(),
+                                Optional.empty()));
     }
 
     void delete(Call call) {

@@ -33,12 +33,18 @@ import skycube.wire.vote.LogMark;
 final class CompiledCatalog implements ControlLog {
     private static final Logger LOG = LoggerFactory.getLogger(CompiledCatalog.class);
 
+    /** Each change has the cube and the uplink go through all their views. So those that come in a rest after it are taken together. */
+    private static final long REST_FACTOR = 20;
+
+    private static final long LONGEST_REST_NANOS = 500_000_000;
+
     private final SiteLog log;
     private final Schema schema;
     private final ConfirmedSchema confirmed;
     private final Place place;
     private final Consumer<List<Demand>> keepViews;
     private final Demands compiler;
+    private long restsUntilNanos = System.nanoTime();
     private volatile List<Demand> demands = List.of();
     private volatile Catalog shown = Catalog.EMPTY;
     private volatile OptionalLong shownInTerm = OptionalLong.empty();
@@ -121,6 +127,10 @@ final class CompiledCatalog implements ControlLog {
         OptionalLong term = log.leadingTerm();
         Catalog committed = log.catalog();
         if (committed != shown) {
+            if (System.nanoTime() - restsUntilNanos < 0) {
+                return;
+            }
+            long began = System.nanoTime();
             requireAgreement(committed);
             List<Demand> next = compiler.of(committed);
             keepViews.accept(next);
@@ -129,6 +139,8 @@ final class CompiledCatalog implements ControlLog {
                     .ifPresent(this::warnOfOtherRegion);
             demands = next;
             shown = committed;
+            restsUntilNanos =
+                    System.nanoTime() + Math.min(REST_FACTOR * (System.nanoTime() - began), LONGEST_REST_NANOS);
         }
         shownInTerm = term;
     }

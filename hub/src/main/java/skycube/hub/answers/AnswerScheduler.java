@@ -125,6 +125,7 @@ final class AnswerScheduler {
     }
 
     private void visit(SharedPlan plan, Now now) {
+        sharedPlans.noteProgress(plan);
         agenda.wakeAt(plan, now.elapsed() + IDLE_MILLIS);
         List.copyOf(plan.pendingAnswers().values()).forEach(pending -> visit(pending, now));
         if (refinementScheduler.chase(plan, clock.time(), now)) {

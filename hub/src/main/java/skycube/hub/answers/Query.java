@@ -136,11 +136,12 @@ final class Query {
 
     private long oldestUnfinished(Predicate<PendingAnswer> counts) {
         long unopened = coming == null || old.first() < recentFrom ? old.first() : coming.first();
-        return pendingAnswers()
-                .filter(counts)
-                .findFirst()
-                .map(pending -> Math.min(pending.window().start(), unopened))
-                .orElse(unopened);
+        for (var open : sharedPlan.pendingAnswers().entrySet()) {
+            if (windows().has(open.getKey()) && counts.test(open.getValue())) {
+                return Math.min(open.getKey().start(), unopened);
+            }
+        }
+        return unopened;
     }
 
     /** The windows that a hub opens without being asked, and whose answers have not expired at that time. */

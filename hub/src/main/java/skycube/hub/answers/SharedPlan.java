@@ -39,6 +39,7 @@ final class SharedPlan {
     private NavigableMap<Long, Long> views;
 
     private final long ownView;
+    private final String viewText;
     private final Shape shape;
     private final Agenda<SharedPlan> agenda;
     private final SiteSelection.Pool selections;
@@ -64,6 +65,7 @@ final class SharedPlan {
     SharedPlan(Plan plan, Fleet fleet, SiteSelection.Pool selections, Agenda<SharedPlan> agenda) {
         this.agenda = agenda;
         ownView = plan.view().id();
+        viewText = plan.view().canonical();
         this.selections = selections;
         this.plan = plan;
         rolledUp = plan.rolledUp(fleet.schema(), ROLLUP_ROWS);
@@ -105,6 +107,10 @@ final class SharedPlan {
     /** The id of its view, as the plan has it. */
     long ownView() {
         return ownView;
+    }
+
+    String viewText() {
+        return viewText;
     }
 
     /** How long the fleet keeps final answers. */

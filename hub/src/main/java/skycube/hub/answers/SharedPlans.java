@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,9 @@ public final class SharedPlans implements KnownViews {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPlans.class);
     private static final StoreTable PROGRESS = StoreTable.QUERY_PROGRESS;
 
+    /** @param reportedAs the ids under which sites report the view */
+    public record PartView(Plan plan, long id, Set<Long> reportedAs) {}
+
     private final Store store;
     private final Finals finals;
     /** Other threads read it too, to find a query's {@link AnswerCache}. */
@@ -46,6 +50,7 @@ public final class SharedPlans implements KnownViews {
     private final SortedMap<Long, SharedPlan> byPlan = new TreeMap<>();
     private final Map<Long, List<SharedPlan>> byView = new HashMap<>();
     private final Map<Long, Long> savedProgress = new HashMap<>();
+    private final Set<SharedPlan> progressed = new LinkedHashSet<>();
     private final Set<Long> unfit = new HashSet<>();
     private final SiteNumbers siteNumbers;
     private final SiteSelection.Pool selections;
@@ -121,13 +126,20 @@ public final class SharedPlans implements KnownViews {
         return Optional.ofNullable(queries.get(definition.id()));
     }
 
-    public Optional<Plan> planOf(Definition definition) {
-        return query(definition).map(query -> query.sharedPlan().plan());
+    /** Empty if this hub cannot compile that query. */
+    public Optional<PartView> viewOf(Definition definition) {
+        return query(definition)
+                .map(Query::sharedPlan)
+                .map(shared -> new PartView(shared.plan(), shared.ownView(), shared.views()));
     }
 
-    /** The ids under which sites report that query's view. */
-    public Set<Long> viewsOf(Definition definition) {
-        return query(definition).map(query -> query.sharedPlan().views()).orElse(Set.of());
+    /** The views of all that query's parts. Any thread may ask. */
+    public String viewTextOf(Definition whole) {
+        return whole.parts().stream()
+                .flatMap(part -> query(part).stream())
+                .map(query -> query.sharedPlan().viewText())
+                .distinct()
+                .collect(Collectors.joining("; "));
     }
 
     public Stream<View> viewsOfQueries(Predicate<Definition> kind) {
@@ -211,15 +223,22 @@ public final class SharedPlans implements KnownViews {
         return new UnfinishedWindows(queries(), siteNumbers, fleet.sites());
     }
 
+    /** Call it for each plan whose windows may have become final. */
+    void noteProgress(SharedPlan plan) {
+        progressed.add(plan);
+    }
+
     void saveProgress() {
         var changes = new ArrayList<Store.Change>();
-        for (Query query : queries.values()) {
+        for (Query query :
+                progressed.stream().flatMap(plan -> plan.queries().stream()).toList()) {
             long from = query.neededFrom();
             if (!Objects.equals(savedProgress.put(query.definition().id(), from), from)) {
                 changes.add(new Store.Put(
                         key(query.definition()), new ByteWriter().signed(from).toArray()));
             }
         }
+        progressed.clear();
         if (!changes.isEmpty()) {
             store.write(changes);
         }

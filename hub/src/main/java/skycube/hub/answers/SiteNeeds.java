@@ -53,7 +53,10 @@ final class SiteNeeds {
 
     /** Tells the sites that have yet to begin, or are out of service and in no window that is not final. Use it at once. */
     Predicate<FleetSite> retiredSites(long time) {
-        BitSet waitedFor = sharedPlans.unfinishedWindows().waitedFor();
+        boolean areAllInService = links.sites().all().stream()
+                .allMatch(receiver -> receiver.site().isInServiceAt(time));
+        BitSet waitedFor =
+                areAllInService ? new BitSet() : sharedPlans.unfinishedWindows().waitedFor();
         return site -> time < site.since()
                 || (!site.isInServiceAt(time)
                         && !links.sites().isVoter(site.name())
@@ -79,7 +82,8 @@ final class SiteNeeds {
     /** By site, the absent sites and hub for which it keeps something. */
     private Function<String, List<String>> awaited(long time, Now now) {
         BitSet absent = setOf(links.sites().active().stream().filter(site -> !site.isReachable(now)));
-        Map<Integer, BitSet> awaited = sharedPlans.unfinishedWindows().awaitedWithEach(absent, time);
+        Map<Integer, BitSet> awaited =
+                absent.isEmpty() ? Map.of() : sharedPlans.unfinishedWindows().awaitedWithEach(absent, time);
         var namesBySet = new HashMap<BitSet, List<String>>();
         return site -> namesBySet.computeIfAbsent(
                 awaited.getOrDefault(numbers.of(site), new BitSet()),

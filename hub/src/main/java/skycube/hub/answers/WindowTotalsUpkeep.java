@@ -1,7 +1,7 @@
 package skycube.hub.answers;
 
+import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.TreeSet;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
@@ -23,7 +23,7 @@ final class WindowTotalsUpkeep {
     private final EvaluationBudget budget;
     private final long memoryBytes;
     /** The windows that have had news since they were last weighed. */
-    private final Set<WindowId> grown = new TreeSet<>();
+    private final Set<WindowId> grown = new LinkedHashSet<>();
 
     private long weighedAt = Now.LONG_AGO;
 

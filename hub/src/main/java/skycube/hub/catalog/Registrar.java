@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -19,6 +18,7 @@ import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.hub.answers.Answers;
+import skycube.hub.answers.SharedPlans;
 import skycube.hub.links.Links;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Deletion;
@@ -33,7 +33,6 @@ import skycube.hub.model.Registration;
 import skycube.hub.model.Registration.NameTaken;
 import skycube.hub.model.Registration.Registered;
 import skycube.hub.model.Registration.Unconfirmed;
-import skycube.hub.model.StandingQuery;
 import skycube.sql.ConditionBudget;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
@@ -146,7 +145,7 @@ public final class Registrar {
         Definition wanted = draft(request);
         Definition holder = registry.byName().getOrDefault(request.name(), wanted);
         if (!isSame(holder, wanted, request.since().isPresent())) {
-            return CompletableFuture.completedFuture(new NameTaken(standing(request.name(), holder)));
+            return CompletableFuture.completedFuture(new NameTaken(describer().describe(request.name(), holder)));
         }
         if (holder == wanted
                 && !wanted.cut().stream().flatMap(cut -> cut.lookups().stream()).allMatch(lookups()::isCurrent)) {
@@ -164,12 +163,16 @@ public final class Registrar {
                 .thenApply(stored -> registry.names()
                         .nameOf(holder)
                         .filter(_ -> stored)
-                        .<Registration>map(name -> new Registered(standing(name, holder), isNew))
+                        .<Registration>map(name -> new Registered(describer().describe(name, holder), isNew))
                         .orElseGet(Unconfirmed::new));
     }
 
     public LookupIndex lookups() {
         return lookups.index();
+    }
+
+    public QueryDescriber describer() {
+        return new QueryDescriber(answers.plans(), answers.costlyViews(), links.sites(), polledAt.get());
     }
 
     public CompletableFuture<LookupChange> putLookup(
@@ -323,7 +326,10 @@ public final class Registrar {
     private Set<String> sitesThatRefuse(Definition once) {
         return answers.costlyViews()
                 .sitesThatRefuse(
-                        answers.plans().viewsOf(once),
+                        answers.plans()
+                                .viewOf(once)
+                                .map(SharedPlans.PartView::reportedAs)
+                                .orElse(Set.of()),
                         once.windows().window(once.windows().first()));
     }
 
@@ -346,41 +352,6 @@ public final class Registrar {
                 .filter(answer -> answer.exact() && answer.missing().isEmpty())
                 .filter(answer -> answer.sites().stream().anyMatch(site -> !site.complete()))
                 .isPresent();
-    }
-
-    /** The view and its cost are those of all the query's parts together. */
-    public StandingQuery standing(String name, Definition definition) {
-        List<Definition> ownParts = definition.parts();
-        List<Plan> plans = ownParts.stream()
-                .flatMap(part -> answers.plans().planOf(part).stream())
-                .toList();
-        Set<Long> reportedAs = ownParts.stream()
-                .flatMap(part -> answers.plans().viewsOf(part).stream())
-                .collect(Collectors.toSet());
-        var bytes = new TreeMap<String, Long>();
-        links.sites().all().stream()
-                .filter(receiver -> plans.stream()
-                        .anyMatch(plan -> plan.covers(receiver.site().place())))
-                .forEach(receiver -> bytes.put(
-                        receiver.site().name(),
-                        reportedAs.stream()
-                                .mapToLong(id -> receiver.traffic().bytesPerMinute(id, polledAt.get()))
-                                .sum()));
-        long sharers = plans.stream()
-                .flatMap(plan -> answers.plans().usersOf(plan.view().id()).stream())
-                .filter(user -> !ownParts.contains(user))
-                .distinct()
-                .count();
-        return new StandingQuery(
-                name,
-                definition,
-                plans.stream().map(plan -> plan.view().canonical()).distinct().collect(Collectors.joining("; ")),
-                (int) sharers,
-                bytes,
-                ownParts.stream()
-                        .flatMap(part -> answers.plans().suspensionOf(part).stream())
-                        .findFirst()
-                        .or(() -> answers.costlyViews().suspensionOf(reportedAs)));
     }
 
     /** Says why the request would be refused if its name were free, if it would be. */

@@ -9,7 +9,7 @@ import skycube.wire.Definition;
  *
  * @param name the definition's own, or {@code NAME~ID} if an older one has that
  * @param sharerCount how many other queries use its view
- * @param bytesPerMinute by site, what its view has lately cost on the link
+ * @param bytesPerMinute by site, what its view has lately cost on the link. A long list has only {@link #ALL_SITES}
  */
 public record StandingQuery(
         String name,
@@ -17,4 +17,7 @@ public record StandingQuery(
         String view,
         int sharerCount,
         SortedMap<String, Long> bytesPerMinute,
-        Optional<Suspension> suspension) {}
+        Optional<Suspension> suspension) {
+    /** No site can have this name. */
+    public static final String ALL_SITES = "*";
+}

@@ -39,7 +39,21 @@ public final class Reel {
      *
      * @param floodShare how much of a flood it gets
      */
-    record Track(View view, Partial[] partials, byte[][] values, double floodShare) {}
+    record Track(View view, Partial[] partials, byte[][] values, double floodShare) {
+        /** Hashing its view took a tenth of a light site's time. */
+        @Override
+        public int hashCode() {
+            return System.identityHashCode(partials);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Track track
+                    && partials == track.partials
+                    && view.equals(track.view)
+                    && floodShare == track.floodShare;
+        }
+    }
 
     /** Some seconds in a row, as the sites with that order play them. */
     record Cut(Playlist.Order order, long firstSecond, int seconds) {

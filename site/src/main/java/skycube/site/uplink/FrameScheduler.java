@@ -78,6 +78,7 @@ final class FrameScheduler {
 
     private final PositionTimes logPositions = new PositionTimes();
 
+    private Map<Long, List<Demand>> demanded = Map.of();
     private Cube.Cut cut;
     private long cutAt = Now.LONG_AGO;
     private long builtAt = Now.LONG_AGO;
@@ -107,8 +108,10 @@ final class FrameScheduler {
         Schema schema = parts.layout().schema();
         byView.forEach((id, demands) -> {
             View view = demands.getFirst().view();
-            keepOrOpen(before, id, view, () -> new Channel(cube, id, view, schema))
-                    .demand(demands, cut.sealedBefore());
+            Channel channel = keepOrOpen(before, id, view, () -> new Channel(cube, id, view, schema));
+            if (!demands.equals(demanded.get(id))) {
+                channel.demand(demands, cut.sealedBefore());
+            }
             if (!view.distributions().isEmpty()) {
                 long valuesId = ExactValues.idOf(id);
                 keepOrOpen(
@@ -120,6 +123,7 @@ final class FrameScheduler {
         });
         before.values().forEach(channel -> channel.windows().close());
         due.removeAll(before.values());
+        demanded = byView;
         List<Early> waiting = earlyOrders.stream()
                 .filter(early -> now.since(early.at) < EARLY_MILLIS)
                 .toList();

@@ -1,0 +1,100 @@
+package skycube.hub.catalog;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import skycube.cube.Now;
+import skycube.hub.answers.CostlyViews;
+import skycube.hub.answers.SharedPlans;
+import skycube.hub.links.SiteRoster;
+import skycube.hub.model.StandingQuery;
+import skycube.wire.Definition;
+
+/** Describes standing queries at one moment. It remembers what it has worked out for a view, so it is used at once and dropped. */
+public final class QueryDescriber {
+    /** A list gives each query's bytes by site only up to this many pairs. Sixty sites and 400 queries are within it. */
+    static final long MOST_PAIRS = 25_000;
+
+    private final SharedPlans plans;
+    private final CostlyViews costlyViews;
+    private final SiteRoster sites;
+    private final Now now;
+    private final Map<Long, Long> bytesByView = new HashMap<>();
+    private final Map<Long, Integer> usersByView = new HashMap<>();
+
+    public QueryDescriber(SharedPlans plans, CostlyViews costlyViews, SiteRoster sites, Now now) {
+        this.costlyViews = costlyViews;
+        this.plans = plans;
+        this.sites = sites;
+        this.now = now;
+    }
+
+    public StandingQuery describe(String name, Definition definition) {
+        return describe(name, definition, true);
+    }
+
+    public List<StandingQuery> describeAll(SortedMap<String, Definition> byName) {
+        boolean isBySite = (long) byName.size() * sites.all().size() <= MOST_PAIRS;
+        return byName.entrySet().stream()
+                .map(query -> describe(query.getKey(), query.getValue(), isBySite))
+                .toList();
+    }
+
+    /** The view and its cost are those of all the query's parts together. */
+    private StandingQuery describe(String name, Definition definition, boolean isBySite) {
+        List<Definition> parts = definition.parts();
+        List<SharedPlans.PartView> views =
+                parts.stream().flatMap(part -> plans.viewOf(part).stream()).toList();
+        int users = views.stream()
+                .map(SharedPlans.PartView::id)
+                .distinct()
+                .mapToInt(view -> usersByView.computeIfAbsent(view, plans::queriesOf))
+                .sum();
+        return new StandingQuery(
+                name,
+                definition,
+                plans.viewTextOf(definition),
+                users - views.size(),
+                bytesOf(views, isBySite),
+                parts.stream()
+                        .flatMap(part -> plans.suspensionOf(part).stream())
+                        .findFirst()
+                        .or(() -> costlyViews.suspensionOf(idsOf(views))));
+    }
+
+    private SortedMap<String, Long> bytesOf(List<SharedPlans.PartView> views, boolean isBySite) {
+        Set<Long> ids = idsOf(views);
+        var bytes = new TreeMap<String, Long>();
+        if (isBySite) {
+            sites.all().stream()
+                    .filter(site -> views.stream()
+                            .anyMatch(view -> view.plan().covers(site.site().place())))
+                    .forEach(site -> bytes.put(
+                            site.site().name(),
+                            ids.stream()
+                                    .mapToLong(id -> site.traffic().bytesPerMinute(id, now))
+                                    .sum()));
+        } else {
+            bytes.put(
+                    StandingQuery.ALL_SITES,
+                    ids.stream()
+                            .mapToLong(id -> bytesByView.computeIfAbsent(id, this::bytesAtAllSites))
+                            .sum());
+        }
+        return bytes;
+    }
+
+    private long bytesAtAllSites(long view) {
+        return sites.all().stream()
+                .mapToLong(site -> site.traffic().bytesPerMinute(view, now))
+                .sum();
+    }
+
+    private static Set<Long> idsOf(List<SharedPlans.PartView> views) {
+        return views.stream().flatMap(view -> view.reportedAs().stream()).collect(Collectors.toSet());
+    }
+}
