@@ -33,20 +33,30 @@ public record Report(
     private static final long ITEM_BYTES = 500;
 
     long heapBytes() {
-        return ITEM_BYTES
-                + blocks.stream()
-                        .mapToLong(block -> block.totals.heapBytes() + ITEM_BYTES * block.windows.size())
-                        .sum()
-                + statuses.stream()
-                        .mapToLong(status -> ITEM_BYTES + status.detailBytes())
-                        .sum();
+        long bytes = ITEM_BYTES;
+        for (Block block : blocks) {
+            bytes += block.content.heapBytes() + ITEM_BYTES * block.windows.size();
+        }
+        for (Status status : statuses) {
+            bytes += ITEM_BYTES + status.detailBytes();
+        }
+        return bytes;
     }
 
     /**
      * Totals to add to each of some windows, in ascending order. Overlapping windows share one block. A group may be
      * listed with no records, which says that none of it is withheld. The order of cells means nothing.
      */
-    public record Block(List<Span> windows, Partial totals) {}
+    public record Block(List<Span> windows, BlockTotals content) {
+        public Block(List<Span> windows, Partial totals) {
+            this(windows, new BlockTotals.Named(totals));
+        }
+
+        /** For a block that a hub has decoded, each call builds the tables anew. */
+        public Partial totals() {
+            return content.byName();
+        }
+    }
 
     /**
      * @param fresh whether the window starts over, from nothing, before this report's blocks are added
@@ -78,7 +88,9 @@ public record Report(
 
         /** About what its splits and coarse groups take. */
         public long detailBytes() {
-            return splits.stream().mapToLong(Split::bytes).sum()
+            return (splits.isEmpty()
+                            ? 0
+                            : splits.stream().mapToLong(Split::bytes).sum())
                     + (withheld == null || withheld.coarse == null ? 0 : withheld.coarse.cells.memoryBytes());
         }
     }

@@ -5,14 +5,14 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import skycube.cube.Cells;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
-import skycube.cube.Partial;
 import skycube.cube.Series;
 import skycube.hub.ledger.WindowStore;
 import skycube.wire.Frame;
+import skycube.wire.NumberedCells;
 import skycube.wire.Report;
+import skycube.wire.Report.Block;
 
 /**
  * Bounds the time and the disk that applying one frame takes, counted in bytes copied. The codec bounds only what a frame decodes to, but a block
@@ -111,22 +111,16 @@ final class FrameLimit {
     }
 
     private static long totalsBytesOf(Report report) {
-        return report.blocks().stream()
-                .mapToLong(block -> block.windows().size() * bytesOf(block.totals()))
-                .reduce(0, Fold::add);
-    }
-
-    private static long bytesOf(Partial totals) {
-        Cells groups = totals.groups();
-        long bytes = bytesOf(groups) + groups.keys().keyBytes();
-        for (Cells histogram : totals.histograms()) {
-            bytes += CELL_BYTES + bytesOf(histogram);
+        long bytes = 0;
+        for (Block block : report.blocks()) {
+            List<NumberedCells> tables = block.content().byNumber();
+            for (int index = 0; index < tables.size(); index++) {
+                NumberedCells table = tables.get(index);
+                long keyBytes = index % (1 + report.shape().distributions()) == 0 ? table.keyBytes() : 0;
+                long each = CELL_BYTES + keyBytes + table.size() * (CELL_BYTES + TOTAL_BYTES * table.width());
+                bytes = Fold.add(bytes, block.windows().size() * each);
+            }
         }
-        return CELL_BYTES + bytes;
-    }
-
-    private static long bytesOf(Cells cells) {
-
-        return cells.size() * (CELL_BYTES + TOTAL_BYTES * cells.width());
+        return bytes;
     }
 }

@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import skycube.cube.Buckets;
-import skycube.cube.Cells;
 import skycube.cube.Column;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
@@ -21,6 +20,7 @@ import skycube.wire.Frame;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.LogHistory.Epoch;
+import skycube.wire.NumberedCells;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
@@ -60,22 +60,14 @@ final class FrameValidator {
 
     static Frame check(Frame frame, Progress progress, KnownViews views) {
         var begun = new HashSet<WindowId>();
+        var buffer = new Key();
         for (Report report : frame.reports()) {
-            Shape shape = report.shape();
-            require(views.shapeOf(report.view()).map(shape::equals).orElseGet(() -> isPossible(shape)), "a shape");
-            require(report.position() >= 0 && report.position() <= progress.position(), "a position");
-            require(
-                    report.series().size() <= SPARE_SERIES + SERIES_PER_QUERY * views.queriesOf(report.view())
-                            && report.series().stream().allMatch(FrameValidator::isPossible),
-                    "a series");
+            checkHeading(report, progress, views);
             for (Block block : report.blocks()) {
-                require(block.windows().stream().allMatch(FrameValidator::isPossible), "a window");
-                require(areAscending(block.windows()), "an order of windows");
-                check(block.totals().groups(), shape, false);
-                block.totals().histograms().forEach(histogram -> check(histogram, shape, true));
+                check(block, report.shape(), buffer);
             }
             for (Status status : report.statuses()) {
-                check(status, shape);
+                check(status, report.shape());
                 require(
                         !status.fresh() || begun.add(new WindowId(report.view(), status.window())),
                         "a second start of a window");
@@ -84,13 +76,31 @@ final class FrameValidator {
         return frame;
     }
 
-    private static boolean areInRange(long... numbers) {
-        return Arrays.stream(numbers).allMatch(number -> number >= 0 && number <= MAX_NUMBER);
+    private static void checkHeading(Report report, Progress progress, KnownViews views) {
+        Shape known = views.shapeOf(report.view()).orElse(null);
+        require(known == null ? isPossible(report.shape()) : known.equals(report.shape()), "a shape");
+        require(report.position() >= 0 && report.position() <= progress.position(), "a position");
+        int extraSeries = report.series().size() - SPARE_SERIES;
+        require(extraSeries <= 0 || extraSeries <= SERIES_PER_QUERY * views.queriesOf(report.view()), "a series");
+        for (Series series : report.series()) {
+            require(isPossible(series), "a series");
+        }
     }
 
-    private static boolean areAscending(List<Span> windows) {
-        return IntStream.range(1, windows.size())
-                .allMatch(n -> windows.get(n - 1).compareTo(windows.get(n)) < 0);
+    private static void check(Block block, Shape shape, Key buffer) {
+        List<Span> windows = block.windows();
+        for (int index = 0; index < windows.size(); index++) {
+            require(isPossible(windows.get(index)), "a window");
+            require(index == 0 || windows.get(index - 1).compareTo(windows.get(index)) < 0, "an order of windows");
+        }
+        List<NumberedCells> tables = block.content().byNumber();
+        for (int table = 0; table < tables.size(); table++) {
+            check(tables.get(table), shape, table % (1 + shape.distributions()) > 0, buffer);
+        }
+    }
+
+    private static boolean areInRange(long... numbers) {
+        return Arrays.stream(numbers).allMatch(number -> number >= 0 && number <= MAX_NUMBER);
     }
 
     private static boolean isPossible(Shape shape) {
@@ -137,7 +147,7 @@ final class FrameValidator {
             require(arePossible(withheld.totals(), shape), "a total");
             if (withheld.coarse() != null) {
                 require(arePossible(withheld.coarse().caps(), shape), "a cap");
-                check(withheld.coarse().cells(), shape, false);
+                check(NumberedCells.of(withheld.coarse().cells()), shape, false, new Key());
             }
         }
         for (Split split : status.splits()) {
@@ -160,25 +170,30 @@ final class FrameValidator {
         }
     }
 
-    private static void check(Cells cells, Shape shape, boolean isHistogram) {
-        var buffer = new Key();
-        for (int row = 0; row < cells.size(); row++) {
-            byte[] key = buffer.clear().encoded(cells.keys(), row).bytes();
-            int at = 0;
-            for (int column = 0; column < shape.keys().size(); column++) {
-                at = skip(shape.keys().get(column), key, at, buffer.length());
-            }
-            int end = isHistogram ? skip(Column.Type.INTEGER, key, at, buffer.length()) : at;
-            require(end == buffer.length() && cells.get(row, 0) >= 0, "a cell");
-            for (int measure = 1; measure < cells.width(); measure++) {
-                require(
-                        isHistogram
-                                || isPossible(
-                                        cells.get(row, measure), shape.folds().get(measure)),
-                        "a negative total");
-            }
-            require(!isHistogram || Long.compareUnsigned(Key.integerAt(key, at), Buckets.COUNT) < 0, "a bucket");
+    /** A key is checked only when it first crosses, since a frame that fails a check ends its chain. */
+    private static void check(NumberedCells cells, Shape shape, boolean isHistogram, Key buffer) {
+        for (int cell = cells.firstNew(); cell < cells.size(); cell++) {
+            check(cells.key(cell, buffer), shape, isHistogram);
         }
+        for (int measure = 0; measure < (isHistogram ? 1 : cells.width()); measure++) {
+            long[] column = cells.columns()[measure];
+            long least = 0;
+            for (int cell = 0; cell < cells.size(); cell++) {
+                least = Math.min(least, column[cell]);
+            }
+            require(isPossible(least, shape.folds().get(measure)), "a negative total");
+        }
+    }
+
+    private static void check(Key key, Shape shape, boolean isHistogram) {
+        int at = 0;
+        for (Column.Type type : shape.keys()) {
+            at = skip(type, key.bytes(), at, key.length());
+        }
+        require(
+                (isHistogram ? skip(Column.Type.INTEGER, key.bytes(), at, key.length()) : at) == key.length(),
+                "a cell");
+        require(!isHistogram || Long.compareUnsigned(Key.integerAt(key.bytes(), at), Buckets.COUNT) < 0, "a bucket");
     }
 
     private static int skip(Column.Type type, byte[] key, int from, int length) {

@@ -6,7 +6,7 @@ import skycube.cube.Now;
 /** Counts bytes, in all and over the last minute. */
 public final class Meter {
     static final long MEMORY_MILLIS = 65_000;
-    private static final long STEP_MILLIS = 5_000;
+    static final long STEP_MILLIS = 5_000;
 
     private final long[] steps = new long[(int) (MEMORY_MILLIS / STEP_MILLIS)];
     private long newestStep;
@@ -19,11 +19,6 @@ public final class Meter {
     /** Over the twelve whole steps before the present one. */
     public long perMinute(Now now) {
         return Arrays.stream(advance(now)).sum() - steps[Math.floorMod(newestStep, steps.length)];
-    }
-
-    /** Whether a new meter would give the same {@link #perMinute} from now on. */
-    boolean isIdle(Now now) {
-        return Arrays.stream(advance(now)).sum() == 0;
     }
 
     void add(long bytes, Now now) {

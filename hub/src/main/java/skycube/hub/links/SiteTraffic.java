@@ -1,16 +1,18 @@
 package skycube.hub.links;
 
+import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import skycube.cube.Now;
 import skycube.hub.model.Answer;
 import skycube.wire.Frame;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.Report;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
 
 /** Measures one site's frames: their bytes, which views they are spent on, what the link forces out, and what is yet to come. */
 public final class SiteTraffic {
@@ -20,22 +22,19 @@ public final class SiteTraffic {
     private static final long BEHIND_MILLIS = 10_000;
 
     private final Meter meter = new Meter();
-    private final Map<Long, Meter> viewMeters = new HashMap<>();
+    private final ViewMeters viewMeters = new ViewMeters();
     private final Backlog backlog = new Backlog();
-    private long metersPrunedAt;
     private long behindAt = Now.LONG_AGO;
     private Set<Answer.Degradation> degradations = Set.of();
     private long degradedAt = Now.LONG_AGO;
 
     /** The frames' bytes are shared out among their views by the cells that each had. */
     public long bytesPerMinute(long view, Now now) {
-        Meter viewMeter = viewMeters.get(view);
-        return viewMeter == null ? 0 : viewMeter.perMinute(now);
+        return viewMeters.perMinute(view, now);
     }
 
-    /** Forgets what it has measured of all other views. */
+    /** Forgets what the past windows of all other views have cost. */
     public void retainViews(Predicate<Long> isInUse) {
-        viewMeters.keySet().removeIf(isInUse.negate());
         backlog.retainViews(isInUse);
     }
 
@@ -71,16 +70,16 @@ public final class SiteTraffic {
     }
 
     private void shareOut(Frame frame, int bytes, Now now) {
-        if (now.since(metersPrunedAt) >= Meter.MEMORY_MILLIS) {
-            metersPrunedAt = now.elapsed();
-            viewMeters.values().removeIf(viewMeter -> viewMeter.isIdle(now));
-        }
-        double weight =
-                frame.reports().stream().mapToLong(SiteTraffic::weightOf).sum();
-        for (Report report : frame.reports()) {
-            long share = Math.round(bytes * weightOf(report) / weight);
-            viewMeters.computeIfAbsent(report.view(), _ -> new Meter()).add(share, now);
-            backlog.onReport(report, share, now);
+        long[] weights = new long[frame.reports().size()];
+        Arrays.setAll(weights, index -> weightOf(frame.reports().get(index)));
+        double bytesPerWeight = bytes / (double) LongStream.of(weights).sum();
+        for (int index = 0; index < weights.length; index++) {
+            Report report = frame.reports().get(index);
+            int share = (int) Math.round(bytesPerWeight * weights[index]);
+            viewMeters.add(report.view(), share, now);
+            if (!report.statuses().isEmpty()) {
+                backlog.onReport(report, share, now);
+            }
         }
     }
 
@@ -89,23 +88,21 @@ public final class SiteTraffic {
         if (report.slowed()) {
             forced.add(Answer.Degradation.TIME);
         }
-        report.statuses().stream()
-                .map(Report.Status::withheld)
-                .filter(Objects::nonNull)
-                .filter(Report.Withheld::pressed)
-                .forEach(withheld -> {
-                    forced.add(Answer.Degradation.SKETCH);
-                    if (withheld.coarse() != null) {
-                        forced.add(Answer.Degradation.DIMENSIONS);
-                    }
-                });
+        for (Status status : report.statuses()) {
+            if (status.withheld() instanceof Withheld withheld && withheld.pressed()) {
+                forced.add(Answer.Degradation.SKETCH);
+                if (withheld.coarse() != null) {
+                    forced.add(Answer.Degradation.DIMENSIONS);
+                }
+            }
+        }
     }
 
     private static long weightOf(Report report) {
-        return 2
-                + report.blocks().stream()
-                        .mapToLong(
-                                block -> block.totals().size() * report.shape().width())
-                        .sum();
+        long weight = 2;
+        for (Block block : report.blocks()) {
+            weight += block.content().cells() * report.shape().width();
+        }
+        return weight;
     }
 }

@@ -1,61 +1,111 @@
 package skycube.wire.codec;
 
+import skycube.cube.Fold;
+
 /**
- * A sum, as the count times the key's past mean, with a deviation that grows by the root of the count. A least or
+ * Codes a sum as the count times the key's past mean, with a deviation that grows by the root of the count. A least or
  * greatest value is treated as the sum of one record.
  */
 final class Amounts implements Measure {
     private static final int MEAN = 0;
     private static final int RECORDS = 1;
     private static final int DEVIATION = 2;
-    private static final float KEPT = 0.95f;
 
-    private final Odds odds;
-    private final int kind;
-    private final int own;
-    private final boolean isSum;
+    private static final int NEW_KEY_HINT = 4;
+    private static final int NO_RECORDS_HINT = 5;
+    private static final float KEPT = 0.95f;
+    private static final float LEAST_GAIN = 0.1f;
+
+    private final Roster roster;
+    private final ValueBatch batch;
+    private final int offset;
+    private final Fold fold;
+    private final ValueCoder values;
     /** Of means, the bits of their floats: averaging those gives about the geometric mean. */
     private final MovingAverage usualMean = new MovingAverage(Float.floatToIntBits(1000), 64);
 
     private final MovingAverage usualVariation = new MovingAverage(1, 64);
 
-    Amounts(Odds odds, int kind, int own, boolean isSum) {
-        this.odds = odds;
-        this.kind = kind;
-        this.own = own;
-        this.isSum = isSum;
+    /** @param offset where its floats begin among a key's */
+    Amounts(Memory memory, Roster roster, int offset, Fold fold) {
+        this.roster = roster;
+        this.offset = offset;
+        batch = memory.batch;
+        this.fold = fold;
+        values = new ValueCoder(memory, roster, fold == Fold.SUM ? Kind.SUM : fold == Fold.MIN ? Kind.MIN : Kind.MAX);
     }
 
     @Override
-    public long code(Coder coder, float[] floats, int at, float records, long value) {
-        float terms = isSum ? records : 1;
-        if (floats[at + RECORDS] == 0) {
-            float mean = terms * Float.intBitsToFloat((int) usualMean.get());
-            return Forecast.fromZero(coder, odds, kind + 1, own + 1, mean, 0, value);
+    public void code(Coder coder, CellListing listing, long[] column, Occasion occasion) {
+        values.beginTable(occasion);
+        for (int first = 0, size; first < listing.size; first += size) {
+            size = listing.batchFrom(first);
+            for (int index = 0; index < size; index++) {
+                expect(index, listing.slots[first + index], termsOf(listing.columns[0][first + index]));
+                batch.values[index] = toCode(column[first + index]);
+            }
+            values.code(coder, size, listing.columns[0], first);
+            for (int index = 0; index < size; index++) {
+                column[first + index] = fromCode(batch.values[index]);
+                float terms = termsOf(listing.columns[0][first + index]);
+                if (terms > 0) {
+                    learn(batch.slots[index], terms, Math.abs((float) batch.values[index]) + Forecast.NEXT_TO_NOTHING);
+                }
+            }
         }
-        float deviation = floats[at + DEVIATION] * scale(floats, at, terms);
-        int doubt = Math.min(3, Forecast.grade(terms) >> 3);
-        return Forecast.code(coder, odds, kind, own, terms * floats[at + MEAN], deviation, doubt, value);
     }
 
-    @Override
-    public void learn(float[] floats, int at, float records, float value) {
-        float terms = isSum ? records : 1;
+    private float termsOf(long records) {
+        return Math.clamp(records, 0, fold == Fold.SUM ? Long.MAX_VALUE : 1);
+    }
+
+    /** The total of no records crosses as zero, whatever the fold. */
+    private long toCode(long value) {
+        return fold == Fold.SUM || (fold == Fold.MIN && value < 0) ? value : value == fold.identity() ? 0 : value + 1;
+    }
+
+    private long fromCode(long code) {
+        return fold == Fold.SUM || (fold == Fold.MIN && code < 0) ? code : code == 0 ? fold.identity() : code - 1;
+    }
+
+    private void expect(int index, int slot, float terms) {
+        float[] floats = roster.floats();
+        int at = slot * roster.floatsPerKey + offset;
+        if (terms == 0) {
+            batch.expect(index, slot, 0, 0, NO_RECORDS_HINT);
+        } else if (floats[at + RECORDS] == 0) {
+            float mean = terms * Float.intBitsToFloat((int) usualMean.get());
+            batch.expect(index, slot, 2 * mean, 16 * mean * mean, NEW_KEY_HINT);
+        } else {
+            float deviation = floats[at + DEVIATION] * scale(floats[at + RECORDS], terms);
+            batch.expect(
+                    index,
+                    slot,
+                    terms * floats[at + MEAN],
+                    deviation * deviation,
+                    Math.min(3, Forecast.grade(terms) >> 3));
+        }
+    }
+
+    private void learn(int slot, float terms, float value) {
+        float[] floats = roster.floats();
+        int at = slot * roster.floatsPerKey + offset;
         float mean = floats[at + MEAN];
         if (floats[at + RECORDS] == 0) {
-            usualMean.add(Float.floatToIntBits(value / terms));
+            usualMean.add(Float.floatToIntBits((value + 1) / terms));
             floats[at + DEVIATION] = usualVariation.get() * value / terms;
         } else {
-            float miss = 1.25f * Math.abs(value - terms * mean) / scale(floats, at, terms);
-            float gain = Math.max(0.1f, terms / (floats[at + RECORDS] + 2 * terms));
-            floats[at + DEVIATION] += (miss - floats[at + DEVIATION]) * gain;
+            float miss = 1.25f * Math.abs(value - terms * mean) / scale(floats[at + RECORDS], terms)
+                    + Forecast.NEXT_TO_NOTHING;
+            floats[at + DEVIATION] +=
+                    (miss - floats[at + DEVIATION]) * Math.max(LEAST_GAIN, terms / (floats[at + RECORDS] + 2 * terms));
             usualVariation.add(Math.min(16, miss / (mean + 1)));
         }
         floats[at + RECORDS] = floats[at + RECORDS] * KEPT + terms;
         floats[at + MEAN] += (value - terms * mean) / floats[at + RECORDS];
     }
 
-    private static float scale(float[] floats, int at, float terms) {
-        return Forecast.root(terms + terms * (terms / floats[at + RECORDS]));
+    private static float scale(float pastRecords, float terms) {
+        return Forecast.root(terms + terms * (terms / pastRecords));
     }
 }

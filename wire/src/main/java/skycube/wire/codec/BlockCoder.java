@@ -2,12 +2,14 @@ package skycube.wire.codec;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.cube.Fold;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
+import skycube.wire.BlockTotals;
+import skycube.wire.NumberedCells;
 import skycube.wire.codec.Fields.Field;
 
 /**
@@ -19,44 +21,47 @@ import skycube.wire.codec.Fields.Field;
  * with steps: the time's column; whether there is a rest, and its tables; each step's time and tables
  * </pre>
  */
-record BlockCoder(Fields fields, Memory memory, Views.Known view, Regime regime, Span window, long position) {
+record BlockCoder(Fields fields, Memory memory, Views views, Views.Known view, Regime regime, Span window) {
     private static final List<Fold> COUNT = List.of(Fold.COUNT);
-    private static final int WHOLE_KEYS = -1;
 
-    /** @param totals to a decoder, empty ones, which it fills */
-    void code(Partial totals) {
+    /** @param given null at a decoder */
+    BlockTotals code(@Nullable Partial given) {
         Shape shape = view.shape;
-        TimeSteps cut = TimeSteps.of(shape, totals).orElse(null);
-        int steps = shape.keys().contains(Column.Type.INTEGER)
+        var tables = new ArrayList<NumberedCells>(1 + shape.distributions());
+        TimeSteps cut = given == null || !view.hasIntegerKey
+                ? null
+                : TimeSteps.of(shape, given).orElse(null);
+        int steps = view.hasIntegerKey
                 ? fields.below(
                         Field.TIME_STEPS,
-                        0,
+                        view.hadSteps ? 4 : 0,
                         TimeSteps.MAX_STEPS + 1,
                         cut == null ? 0 : cut.steps().size())
                 : 0;
+        view.hadSteps = steps > 0;
         if (steps == 0) {
-            tables(shape, WHOLE_KEYS, window.start(), totals);
-            return;
+            codeTables(shape, Lane.WHOLE_KEYS, window.start(), given, tables);
+        } else {
+            codeSteps(steps, cut, tables);
         }
-        int column = fields.below(Field.TIME_STEPS, 1, shape.keys().size(), cut == null ? 0 : cut.column());
-        steps(steps, cut != null ? cut : new TimeSteps(shape, column, totals));
+        return new BlockTotals.Numbered(shape, tables);
     }
 
-    private void steps(int count, TimeSteps cut) {
-        if (fields.flag(Field.TIME_STEPS, 2, cut.rest().size() > 0)) {
-            tables(view.shape, WHOLE_KEYS, window.start(), cut.rest());
+    private void codeSteps(int count, @Nullable TimeSteps cut, List<NumberedCells> tables) {
+        int column = fields.below(Field.TIME_STEPS, 1, view.shape.keys().size(), cut == null ? 0 : cut.column());
+        if (fields.flag(Field.TIME_STEPS, 2, cut != null && cut.rest().size() > 0)) {
+            codeTables(view.shape, Lane.WHOLE_KEYS, window.start(), cut == null ? null : cut.rest(), tables);
         }
-        Shape shape = cut.shapeOfSteps();
-        boolean isDecoding = cut.steps().isEmpty();
-        var given = cut.steps().entrySet().iterator();
-        for (int i = 0; i < count; i++) {
+        Coder.require(view.shape.keys().get(column) == Column.Type.INTEGER, "a time that is no integer");
+        Shape shape = TimeSteps.shapeOfSteps(view.shape, column);
+        for (int left = count; left > 0; left--) {
             fields.coder().spend(512L * (shape.distributions() + 1) + shape.width());
-            var step = isDecoding ? Map.entry(0L, Partial.empty(shape)) : given.next();
-            long time = time(step.getKey());
-            tables(shape, cut.column(), window.start() ^ time << 8, step.getValue());
-            if (isDecoding) {
-                cut.restore(time, step.getValue());
-            }
+            var step = cut == null ? null : cut.steps().pollFirstEntry();
+            long time = time(step == null ? 0 : step.getKey());
+            int first = tables.size();
+            codeTables(shape, column, window.start() ^ time << 8, step == null ? null : step.getValue(), tables);
+            tables.subList(first, tables.size())
+                    .replaceAll(table -> TimeSteps.restore(table, view.shape, column, time));
         }
     }
 
@@ -71,25 +76,39 @@ record BlockCoder(Fields fields, Memory memory, Views.Known view, Regime regime,
     }
 
     /**
-     * @param leftOut the key that the tables lack, or {@link #WHOLE_KEYS}
+     * @param leftOut see {@link Lane.Id}
      * @param period differs between tables whose keys count their records from different beginnings
      */
-    private void tables(Shape shape, int leftOut, long period, Partial totals) {
+    private void codeTables(
+            Shape shape, int leftOut, long period, @Nullable Partial given, List<NumberedCells> tables) {
         Coder coder = fields.coder();
-        var occasion = new Occasion(regime.isComplete(), period, position);
-        memory.lane(coder, lane(leftOut, Lane.GROUPS), shape.keys(), shape.folds())
-                .code(coder, totals.groups(), occasion);
+        PeerExposure peers = regime.isLive() ? views.peersOf(view, window, period) : new PeerExposure();
+        var occasion = new Occasion(regime.isComplete(), period, view.position, peers);
+        Lane groups = groupsLane(new Lane.Id(view.number, regime.laneOf(window), leftOut, Lane.GROUPS), shape);
+        tables.add(groups.code(coder, given == null ? null : given.groups(), occasion));
         for (int table = 0; table < shape.distributions(); table++) {
             coder.spend(shape.keys().size());
             var types = new ArrayList<>(shape.keys());
             types.add(Column.Type.INTEGER);
-            memory.lane(coder, lane(leftOut, table), types, COUNT)
-                    .code(coder, totals.histograms().get(table), occasion);
+            Lane lane =
+                    memory.lane(coder, new Lane.Id(view.number, regime.laneOf(window), leftOut, table), types, COUNT);
+            // A histogram counts the very records that its groups have just counted.
+            PeerExposure ofGroups = groups.lastExposure() > 0 ? PeerExposure.of(groups.lastExposure()) : peers;
+            tables.add(lane.code(
+                    coder,
+                    given == null ? null : given.histograms().get(table),
+                    new Occasion(regime.isComplete(), period, view.position, ofGroups)));
         }
     }
 
-    private Lane.Id lane(int leftOut, int table) {
-        Lane.Id usual = regime.lane(view.number, window, table);
-        return leftOut == WHOLE_KEYS ? usual : new Lane.Id(view.number, Odds.of(usual.regime(), ~leftOut), table);
+    /** A view mostly stays in one lane, and looking that up would miss the processor's cache several times. */
+    private Lane groupsLane(Lane.Id id, Shape shape) {
+        Lane lane = view.lastLane;
+        if (lane == null || view.lastLaneSweeps != memory.sweeps() || !lane.id.equals(id)) {
+            lane = memory.lane(fields.coder(), id, shape.keys(), shape.folds());
+            view.lastLane = lane;
+            view.lastLaneSweeps = memory.sweeps();
+        }
+        return lane;
     }
 }

@@ -4,45 +4,51 @@ import java.util.Arrays;
 
 /** One table's cells in the order of their slots. An encoder fills it beforehand, and a decoder as it reads. */
 final class CellListing {
-    private final int width;
-    private int size;
-    private int[] slots;
-    private long[] values;
+    private static final long[] NO_VALUES = {};
 
-    CellListing(int width, int capacity) {
-        this.width = width;
-        slots = new int[capacity + 1];
-        values = new long[Math.multiplyExact(slots.length, width)];
+    /** The arrays have room for one cell more than there are, so that a key can be tried in the next place. */
+    int[] slots = {};
+
+    /** By measure, then by cell. A table without measures has the column of its records all the same, with zeros. */
+    final long[][] columns;
+
+    int size;
+
+    /** The cells from this one on have keys that are new to the lane. */
+    int firstNew;
+
+    CellListing(int width) {
+        columns = new long[Math.max(1, width)][];
+        Arrays.fill(columns, NO_VALUES);
     }
 
-    int size() {
-        return size;
-    }
-
-    /** The slot of a cell, or -1 beyond the last. */
-    int slot(int cell) {
-        return cell < size ? slots[cell] : -1;
-    }
-
-    long value(int cell, int measure) {
-        return values[cell * width + measure];
-    }
-
-    long records(int cell) {
-        return width == 0 ? 0 : value(cell, 0);
-    }
-
-    /** Sets the slot of a cell, which may be the next new one. */
-    void place(int cell, int slot) {
-        if (cell == slots.length) {
-            slots = Arrays.copyOf(slots, 2 * cell);
-            values = Arrays.copyOf(values, Math.multiplyExact(slots.length, width));
+    /** Makes room for the slots and records of so many cells, unless an encoder has filled them in. */
+    void reserve(int cells) {
+        if (slots.length == 0) {
+            slots = new int[cells + 1];
+            columns[0] = new long[cells + 1];
         }
-        slots[cell] = slot;
-        size = Math.max(size, cell + 1);
     }
 
-    void set(int cell, int measure, long value) {
-        values[cell * width + measure] = value;
+    /** How many cells from that one on make a batch. Those of new keys begin small, since each teaches what to expect of the next. */
+    int batchFrom(int cell) {
+        return Math.min(
+                ValueBatch.CAPACITY, cell < firstNew ? firstNew - cell : Math.min(size - cell, cell - firstNew + 1));
+    }
+
+    boolean hasRecordsInAll() {
+        int cell = 0;
+        while (cell < size && columns[0][cell] != 0) {
+            cell++;
+        }
+        return cell == size;
+    }
+
+    /** The values of a measure. Call it once the size is known. */
+    long[] column(int measure) {
+        if (columns[measure].length < size) {
+            columns[measure] = new long[size];
+        }
+        return columns[measure];
     }
 }

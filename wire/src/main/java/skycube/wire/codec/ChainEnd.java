@@ -1,7 +1,7 @@
 package skycube.wire.codec;
 
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
@@ -16,10 +16,9 @@ final class ChainEnd {
 
     private final Fields fields = new Fields();
     private final Views views = new Views(fields);
+    private final Outlines outlines = new Outlines(fields);
     private final Memory memory;
     private final Statuses statuses;
-    private long position;
-    private int lastView;
     private boolean isFrameBegun;
 
     ChainEnd(long memoryBytes) {
@@ -29,7 +28,7 @@ final class ChainEnd {
 
     /** Codes whether the frame has another report, and ends the frame if not. */
     boolean continues(Coder coder, boolean value) {
-        fields.enter(coder, lastView);
+        fields.enter(coder, 0);
         boolean continues = fields.flag(Field.HAS_REPORT, isFrameBegun ? 1 : 0, value);
         if (!continues) {
             coder.seal();
@@ -44,37 +43,32 @@ final class ChainEnd {
     }
 
     Report code(Report report) {
-        fields.coder().spend(256);
-        Views.Known view = views.code(report);
-        position += fields.signed(Field.POSITION, isFrameBegun ? 1 : 0, report.position() - position);
-        lastView = view.number;
+        boolean isEncoding = fields.coder() instanceof RangeEncoder;
+        Views.Known view = views.code(report, !isFrameBegun);
         isFrameBegun = true;
-        boolean slowed = fields.flag(Field.SLOWED, 0, report.slowed());
-        var windows = new WindowCoder(fields, view.calendar, position);
+        Outline outline = outlines.code(view, isEncoding ? Outline.of(report, view.regimes) : Outline.EMPTY);
+        fields.coder().spend(256 + 64L * outline.statuses().size());
+        var blocks = new Block[outline.blocks().size()];
+        for (int index = 0; index < blocks.length; index++) {
+            blocks[index] = block(
+                    view,
+                    outline.blocks().get(index),
+                    isEncoding ? report.blocks().get(index).totals() : null);
+        }
         return new Report(
                 view.id,
                 view.shape,
-                position,
+                view.position,
                 view.series,
-                slowed,
-                blocks(view, windows, report),
-                statuses.code(view, position, windows, report.statuses()));
+                outline.slowed(),
+                List.of(blocks),
+                statuses.code(view, outline, report.statuses()));
     }
 
-    private List<Block> blocks(Views.Known view, WindowCoder windows, Report report) {
-        var blocks = new ArrayList<Block>();
-        for (long left = windows.size(Field.BLOCKS, report.blocks().size()); left != 0; left--) {
-            fields.coder().spend(512L * (view.shape.distributions() + 1) + view.shape.width());
-            Block block = blocks.size() < report.blocks().size()
-                    ? report.blocks().get(blocks.size())
-                    : new Block(List.of(), Partial.empty(view.shape));
-            List<Span> spans = windows.list(block.windows());
-            Regime regime = windows.regime(view.regimes.of(block, report));
-            Span window = spans.isEmpty() ? WindowCoder.NO_WINDOW : spans.getFirst();
-            new BlockCoder(fields, memory, view, regime, window, position).code(block.totals());
-            blocks.add(new Block(spans, block.totals()));
-        }
-        view.regimes.onSent(report);
-        return blocks;
+    private Block block(Views.Known view, Outline.Part part, @Nullable Partial given) {
+        List<Span> windows = part.windows();
+        fields.coder().spend(512L * (view.shape.distributions() + 1) + view.shape.width() + 64L * windows.size());
+        Span first = windows.isEmpty() ? Outlines.NO_WINDOW : windows.getFirst();
+        return new Block(windows, new BlockCoder(fields, memory, views, view, part.regime(), first).code(given));
     }
 }

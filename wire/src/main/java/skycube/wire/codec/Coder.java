@@ -31,6 +31,12 @@ abstract sealed class Coder permits RangeEncoder, RangeDecoder {
 
     abstract boolean bit(int probability, boolean bit);
 
+    /** One of the symbols of a {@link Frequencies} table. */
+    abstract int symbol(char[] table, int symbol);
+
+    /** As {@link #bits}, for at most 32. */
+    abstract long fewBits(int count, long value);
+
     /** A number below a limit of at most 2^{@value #DIGIT_BITS}, each as likely as any other. */
     abstract int digit(int limit, int value);
 
@@ -53,20 +59,25 @@ abstract sealed class Coder permits RangeEncoder, RangeDecoder {
         return result;
     }
 
-    /** The lowest bits of a value. */
+    /** The lowest bits of a value. They bypass the range coder. */
     final long bits(int count, long value) {
-        long result = 0;
-        for (int done = 0; done < count; done += DIGIT_BITS) {
-            int limit = 1 << Math.min(DIGIT_BITS, count - done);
-            result |= (long) digit(limit, (int) (value >>> done) & (limit - 1)) << done;
-        }
-        return result;
+        return count <= 32 ? fewBits(count, value) : fewBits(32, value) | fewBits(count - 32, value >>> 32) << 32;
     }
 
     /** Adds a value to the frame's digest, and returns it. */
     final long witness(long value) {
         digest = (Long.rotateLeft(digest, 23) ^ value) * 0x9e3779b97f4a7c15L + 1;
         return value;
+    }
+
+    final void witness(long[] values, int size) {
+        long sum = 0;
+        long sumOfSums = 0;
+        for (int at = 0; at < size; at++) {
+            sum += values[at];
+            sumOfSums += sum;
+        }
+        witness(sum ^ Long.rotateLeft(sumOfSums, 29));
     }
 
     /** Ends the frame with its digest, which proves that both ends saw the same values. */

@@ -1,26 +1,27 @@
 package skycube.wire.codec;
 
-/**
- * The last value that went with each cue. Views repeat one another: they name the same windows, and count the same
- * records of the same key. A value that is heard again costs a fraction of a bit.
- */
+/** Remembers the last value that went with each cue, as long as no other cue needs its place. */
 final class Echoes {
     private static final int SLOTS = 1 << 14;
 
-    private final int[] cues = new int[SLOTS];
-    private final long[] values = new long[SLOTS];
+    /** Each cue, and then its value. */
+    private final long[] words = new long[2 * SLOTS];
 
     boolean has(int cue) {
-        return cues[cue & (SLOTS - 1)] == cue;
+        return words[at(cue)] == cue;
     }
 
     long get(int cue) {
-        return values[cue & (SLOTS - 1)];
+        return words[at(cue) + 1];
     }
 
     long put(int cue, long value) {
-        cues[cue & (SLOTS - 1)] = cue;
-        values[cue & (SLOTS - 1)] = value;
+        words[at(cue)] = cue;
+        words[at(cue) + 1] = value;
         return value;
+    }
+
+    private static int at(int cue) {
+        return 2 * (cue & (SLOTS - 1));
     }
 }

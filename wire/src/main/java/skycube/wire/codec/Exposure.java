@@ -3,51 +3,60 @@ package skycube.wire.codec;
 import java.util.function.DoubleSupplier;
 
 /**
- * How much traffic a lane's table stands for, in units that its first table sets. Time would not do, since a window's
- * end cuts it unevenly and the load varies. The encoder states it as a logarithm, no more finely than the cells can
- * tell it.
+ * How much traffic a lane's table stands for. Time would not do, since a window's end cuts it unevenly and the load varies. Both ends
+ * guess it from the {@link PeerExposure}. The encoder corrects that guess where this pays, no more finely than the cells can tell.
  */
 final class Exposure {
     private static final int CHANGE = Odds.of(0, 501);
     private static final int LEVELS_PER_OCTAVE = 64;
     private static final int LIMIT = 20 * LEVELS_PER_OCTAVE;
 
+    private static final float LEAST = 0x1p-20f;
+    private static final float MOST = 0x1p20f;
+
+    /** A guess is corrected if it is off by more than the root of this, in the deviations of independent records. */
+    private static final float WORTH_CORRECTING = 40;
+
     private final Odds odds;
-    private final int own;
     private final MovingAverage usual = new MovingAverage(1, 16);
-    private Occasion occasion = new Occasion(false, -1, -1);
+    private boolean isComplete;
+    private long window = -1;
+    private long position = -1;
     private boolean beginsWindow;
     private boolean isRepeat;
-    /** The level of a table that no window's end has cut. */
-    private int usualLevel;
+    /** How many of this lane's units make one of its peers'. */
+    private float scale = 1;
 
-    private boolean wasCut;
+    private int wasCorrected;
     private float ofTable;
     private float elapsed;
     private float ofWindow;
     private float ofAllCompleteTables;
 
-    Exposure(Odds odds, int own) {
+    Exposure(Odds odds) {
         this.odds = odds;
-        this.own = own;
     }
 
     /**
      * Moves on to the next table.
      *
      * @param records about how many the lane's tables have; 0 if it knows no keys, and nothing is coded
-     * @param fit the encoder's estimate
+     * @param fit the encoder's estimate, and 0 at a decoder
      */
     void code(Coder coder, Occasion next, float records, DoubleSupplier fit) {
-        ofAllCompleteTables = occasion.isComplete() ? ofAllCompleteTables / (1 + elapsed / 32) + ofTable : 0;
-        beginsWindow = next.window() != occasion.window();
-        isRepeat = !next.isComplete() && !beginsWindow && next.position() == occasion.position();
-        occasion = next;
+        ofAllCompleteTables = isComplete ? ofAllCompleteTables / (1 + elapsed / 32) + ofTable : 0;
+        beginsWindow = next.window() != window;
+        isRepeat = !next.isComplete() && !beginsWindow && next.position() == position;
+        isComplete = next.isComplete();
+        window = next.window();
+        position = next.position();
         if (isRepeat) {
             ofTable = usual() / 64;
         } else {
-            int level = records == 0 ? usualLevel : level(coder, records, fit.getAsDouble());
-            ofTable = (float) StrictMath.pow(2, (double) level / LEVELS_PER_OCTAVE);
+            ofTable = bounded(scale * next.peers().meanOr(usual() / scale));
+            if (records > 0) {
+                correct(coder, records, fit.getAsDouble(), next.peers().trust());
+            }
             usual.add(ofTable);
         }
         elapsed = ofTable / usual();
@@ -55,7 +64,7 @@ final class Exposure {
     }
 
     boolean isComplete() {
-        return occasion.isComplete();
+        return isComplete;
     }
 
     boolean beginsWindow() {
@@ -90,14 +99,31 @@ final class Exposure {
         return ofAllCompleteTables;
     }
 
-    private int level(Coder coder, float records, double fit) {
+    /** Tells the peers how many records a complete table had, and how many were expected. Returns its exposure in their units. */
+    float report(PeerExposure peers, float counted, float expected) {
+        float found = bounded(ofTable / scale * (counted + 0.1f) / (expected + 0.1f));
+        peers.add(found, bounded(expected / ofTable * usual()));
+        return found;
+    }
+
+    private void correct(Coder coder, float records, double fit, float trustInPeers) {
         int grain = 1 << Math.clamp(7 - Forecast.grade(records) / 8, 0, 6);
-        long wanted = Math.round((Math.log(fit) / Math.log(2) * LEVELS_PER_OCTAVE - usualLevel) / grain);
-        int context = Odds.of(CHANGE, grain << 2 | (wasCut ? 2 : 0) | (beginsWindow ? 1 : 0));
-        long change = odds.signed(coder, context, Odds.of(own, context), Math.clamp(wanted, -LIMIT, LIMIT));
-        int level = Math.clamp(usualLevel + change * grain, -LIMIT, LIMIT);
-        wasCut = level < usualLevel - LEVELS_PER_OCTAVE / 4;
-        usualLevel += (level - usualLevel) / (level > usualLevel + LEVELS_PER_OCTAVE / 4 ? 2 : 16);
-        return level;
+        double miss = Math.sqrt(fit) - Math.sqrt(ofTable);
+        long wanted = fit > 0 && 4 * miss * miss * records > WORTH_CORRECTING * usual()
+                ? Math.round(Math.log(fit / ofTable) / Math.log(2) * LEVELS_PER_OCTAVE / grain)
+                : 0;
+        int context = Odds.of(CHANGE, grain << 2 | wasCorrected << 1 | (trustInPeers > 0.2f ? 1 : 0));
+        long change = odds.signed(coder, CHANGE, context, Math.clamp(wanted, -LIMIT, LIMIT));
+        wasCorrected = change == 0 ? 0 : 1;
+        if (change != 0) {
+            double octaves = (double) Math.clamp(change * grain, -LIMIT, LIMIT) / LEVELS_PER_OCTAVE;
+            ofTable = bounded(ofTable * (float) StrictMath.pow(2, octaves));
+            scale = bounded(scale * (float) StrictMath.pow(2, octaves * trustInPeers / 2));
+        }
+    }
+
+    /** NaN counts as the most. */
+    private static float bounded(float value) {
+        return value < LEAST ? LEAST : value < MOST ? value : MOST;
     }
 }

@@ -6,7 +6,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import skycube.cube.Span;
 
-/** Codes the small facts around the cells. Each {@link Field} is learned for the view, and for all views together. */
+/** Codes the small facts around the cells. Each {@link Field} is learned for all views together, and for those that are alike. */
 final class Fields {
     enum Field {
         HAS_REPORT,
@@ -16,6 +16,7 @@ final class Fields {
         POSITION,
         SERIES_STAY,
         SERIES,
+        OUTLINE,
         SLOWED,
         BLOCKS,
         REGIME,
@@ -42,12 +43,12 @@ final class Fields {
     private final Odds odds = new Odds(2);
     private final Echoes echoes = new Echoes();
     private Coder coder = new RangeEncoder();
-    private int view;
+    private int likeness;
 
-    /** Says what the next fields belong to. */
-    void enter(Coder coder, int view) {
+    /** @param likeness is equal for views that are alike */
+    void enter(Coder coder, int likeness) {
         this.coder = coder;
-        this.view = view;
+        this.likeness = likeness;
     }
 
     Coder coder() {
@@ -56,12 +57,12 @@ final class Fields {
 
     boolean flag(Field field, int detail, boolean value) {
         int kind = Odds.of(field.ordinal(), detail);
-        return odds.bit(coder, kind, Odds.of(kind, view), value);
+        return odds.bit(coder, kind, Odds.of(kind, likeness), value);
     }
 
     long number(Field field, int detail, long value) {
         int kind = Odds.of(~field.ordinal(), detail);
-        return coder.witness(odds.number(coder, kind, Odds.of(kind, view), value));
+        return coder.witness(odds.number(coder, kind, Odds.of(kind, likeness), value));
     }
 
     long signed(Field field, int detail, long value) {

@@ -1,6 +1,5 @@
 package skycube.wire.codec;
 
-import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -10,68 +9,86 @@ import skycube.cube.Column;
 import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.Keys;
-import skycube.cube.Sums;
+import skycube.wire.KeyNumbers;
+import skycube.wire.NumberedCells;
 
 /**
  * A run of tables that resemble one another, such as the live blocks of one view, and what has been learned from them.
- * A table is coded as
+ * A table is coded column by column:
  *
  * <pre>
  * the number of new keys, and if there are any: the new names, and the new keys
- * if the lane knows keys: the exposure, and which of them are listed, each followed by its values
- * the values of the new keys
+ * its form, and if the lane knows keys, the exposure
+ * the count of every known key; or else which of them are listed, and the counts of those
+ * the counts of the new keys
+ * each further measure of all cells
  * for each sum whose word has stopped: whether it is known in full, and if so its bits
  * </pre>
- *
- * Known keys take a bit each, listed or not. A table that is tiny against its lane gives gaps between slots instead.
  */
 final class Lane {
     /**
      * @param view the view's number in the chain
-     * @param regime see {@link Regime#lane}
+     * @param regime see {@link Regime#laneOf}
+     * @param leftOut the key that its tables lack, or {@link #WHOLE_KEYS}
      * @param table {@link #GROUPS}, {@link #COARSE}, or the number of a histogram
      */
-    record Id(int view, int regime, int table) {}
+    record Id(int view, int regime, int leftOut, int table) {}
+
+    private enum Form {
+        /** Every known key has a count, and those with none are not listed. */
+        ALL_COUNTS,
+        /** Every known key has a bit that says whether it is listed. */
+        BITS,
+        /** The table is tiny against its lane, and gives the gaps between its slots. */
+        GAPS
+    }
 
     static final int GROUPS = -1;
     static final int COARSE = -2;
+    static final int WHOLE_KEYS = -1;
+    static final int FLAG_CONTEXTS = 16;
 
     private static final int NEW_KEYS = Odds.of(0, 401);
-    private static final int IS_SPARSE = Odds.of(0, 402);
-    private static final int SLOT_GAP = Odds.of(0, 403);
 
     /** With this many known keys for each cell, a pass over them takes too long. */
     private static final int SPARSE_RATIO = 128;
 
     private static final int SPARE_KEYS = 512;
 
+    final Id id;
     final Roster roster;
 
     private final Memory memory;
-    private final int own;
     private final List<Column.Type> types;
     private final List<Fold> folds;
-    private final Rates rates;
     private final Exposure exposure;
-    private final CellModel values;
+    private final Rates rates;
+    private final ListedKeys listedKeys;
+    private final Measure[] measures;
     /** The encoder's index from keys to slots, rebuilt when keys were forgotten. */
     private @Nullable Keys slots;
-
     /** The size of the largest recent table. */
     private float peakCells;
+    /** About how many records a table has, with no key counting for very many. */
+    private float usualRecords;
+    /** A bit for each of the last three tables that is set if it had new keys. */
+    private int growth = 7;
 
+    private Form lastForm = Form.BITS;
+    private float lastExposure;
     private long lastFrame;
 
     Lane(Memory memory, Id id, List<Column.Type> types, List<Fold> folds) {
         this.memory = memory;
+        this.id = id;
         this.types = types;
         this.folds = folds;
-        own = Odds.of(Odds.of(id.view(), id.regime()), id.table());
-        roster = new Roster(Math.max(1, types.size()), Rates.FLOATS + Measure.FLOATS * Math.max(0, width() - 1));
-        int kind = Odds.of(Math.min(0, id.table()), types.size());
-        exposure = new Exposure(memory.odds, own);
-        rates = new Rates(roster, exposure, memory.odds, kind, own);
-        values = new CellModel(memory, roster, rates, folds, kind, own);
+        measures = new Measure[Math.max(0, width() - 1)];
+        roster = new Roster(Math.max(1, types.size()), Rates.FLOATS + Measure.FLOATS * measures.length);
+        exposure = new Exposure(memory.odds);
+        rates = new Rates(memory, roster, exposure, id.table() >= 0 ? Kind.BUCKET : Kind.COUNT);
+        listedKeys = new ListedKeys(memory, roster, rates, exposure);
+        Arrays.setAll(measures, index -> measure(folds.get(index + 1), Rates.FLOATS + Measure.FLOATS * index));
     }
 
     int width() {
@@ -86,22 +103,36 @@ final class Lane {
         return lastFrame;
     }
 
-    /** @param cells to a decoder, an empty table, which it fills */
-    Cells code(Coder coder, Cells cells, Occasion occasion) {
+    /** @param given null at a decoder */
+    NumberedCells code(Coder coder, @Nullable Cells given, Occasion occasion) {
         long before = keyBytes();
-        boolean isEncoding = coder instanceof RangeEncoder;
-        TableDraft draft = isEncoding ? TableDraft.of(cells, types, slots(), memory.names) : TableDraft.blank(width());
+        TableDraft draft =
+                given == null ? TableDraft.blank(width()) : TableDraft.of(given, types, slots(), memory.names);
         CellListing listing = draft.listing();
         int known = roster.size();
         introduce(coder, draft);
-        codeCells(coder, listing, known, occasion);
-        fill(coder, listing, isEncoding ? null : cells);
-        codeLargeSums(coder, listing, cells);
-        lastFrame = memory.frames();
-        peakCells = Math.max(listing.size(), peakCells * 0.98f);
-        maybeTrim();
+        codeCounts(coder, listing, known, occasion);
+        long keyBytes = roster.keyBytes(listing);
+        coder.spend(keyBytes + (8L * width() + 8) * listing.size);
+        for (int measure = 1; measure < width(); measure++) {
+            measures[measure - 1].code(coder, listing, listing.column(measure), occasion);
+        }
+        var cells = new NumberedCells(
+                roster.snapshot(memory.names),
+                listing.size,
+                listing.slots,
+                width() == 0 ? new long[0][] : listing.columns,
+                listing.firstNew,
+                keyBytes,
+                LargeSums.code(coder, folds, draft, given));
+        endTable(listing);
         memory.account(keyBytes() - before);
         return cells;
+    }
+
+    /** The exposure that its last table turned out to have, in its peers' units, or 0 if it could not tell. */
+    float lastExposure() {
+        return lastExposure;
     }
 
     void retain(IntPredicate keeps) {
@@ -110,98 +141,91 @@ final class Lane {
         slots = roster.size() == before ? slots : null;
     }
 
+    private Measure measure(Fold fold, int offset) {
+        return fold.isAdditive() && fold != Fold.SUM
+                ? new Shares(memory, roster, offset)
+                : new Amounts(memory, roster, offset, fold);
+    }
+
     private void introduce(Coder coder, TableDraft draft) {
-        int keys = count(coder, NEW_KEYS, draft.keys().size());
-        if (keys > 0) {
-            Names names = memory.names;
-            int firstNewName = names.size();
-            int most = (int) Math.min(Integer.MAX_VALUE, (long) keys * roster.columns);
-            names.introduce(coder, (int) coder.uniform(most + 1L, draft.names().size()), draft.names());
-            new Newcomers(coder, memory.odds, own, roster.columns, firstNewName, names.size())
-                    .code(keys, draft.keys(), roster);
+        boolean grows = memory.laneChances.bit(coder, growth, !draft.keys().isEmpty());
+        growth = (growth << 1 & 7) | (grows ? 1 : 0);
+        if (!grows) {
+            return;
         }
+        int own = Odds.of(Odds.of(Odds.of(id.view(), id.regime()), id.leftOut()), id.table());
+        long keys = 1
+                + memory.odds.number(
+                        coder, NEW_KEYS, Odds.of(own, NEW_KEYS), draft.keys().size() - 1);
+        Coder.require(keys > 0 && keys <= Integer.MAX_VALUE, "too many keys");
+        coder.spend(keys);
+        Names names = memory.names;
+        int firstNewName = names.size();
+        long most = Math.min(Integer.MAX_VALUE, keys * roster.columns);
+        names.introduce(coder, (int) coder.uniform(most + 1, draft.names().size()), draft.names());
+        new Newcomers(coder, memory.odds, own, roster.columns, firstNewName, names.size())
+                .code((int) keys, draft.keys(), roster, names);
     }
 
-    private void codeCells(Coder coder, CellListing listing, int known, Occasion occasion) {
-        boolean isSparse = known > SPARE_KEYS && flag(coder, IS_SPARSE, known > SPARSE_RATIO * (long) listing.size());
-        Occasion met = isSparse ? new Occasion(false, occasion.window(), occasion.position()) : occasion;
+    /** Codes which cells there are, and their records. */
+    private void codeCounts(Coder coder, CellListing listing, int known, Occasion given) {
+        Form form = codeForm(coder, listing, known, given);
+        Occasion occasion = form == Form.ALL_COUNTS ? given : given.incomplete();
         exposure.code(
-                coder, met, known == 0 ? 0 : values.usualRecords(), () -> rates.fit(listing, known, met.isComplete()));
-        values.beginTable();
-        int cell = isSparse ? byGaps(coder, listing, known) : byBits(coder, listing, known);
+                coder,
+                occasion,
+                known == 0 ? 0 : 1 + usualRecords,
+                () -> rates.fit(listing, known, occasion.isComplete()));
+        listing.firstNew = codeKnown(coder, form, listing, known, occasion);
+        listing.size = listing.firstNew;
         for (int slot = known; slot < roster.size(); slot++) {
-            values.code(coder, listing, cell++, slot);
+            listing.slots[listing.size++] = slot;
         }
-        rates.endTable();
+        if (listing.firstNew < listing.size) {
+            rates.codeNew(coder, listing, occasion);
+        }
+        lastExposure = rates.endTable(occasion);
     }
 
-    private int byBits(Coder coder, CellListing listing, int known) {
-        coder.spend(known);
-        int cell = 0;
-        for (int slot = 0; slot < known; slot++) {
-            if (rates.listed(coder, slot, listing.slot(cell) == slot)) {
-                values.code(coder, listing, cell++, slot);
-            } else if (!exposure.isRepeat()) {
-                roster.attend(slot, false);
-            }
+    private int codeKnown(Coder coder, Form form, CellListing listing, int known, Occasion occasion) {
+        if (form != Form.GAPS) {
+            coder.spend(4L * known);
+            listing.reserve(roster.size());
         }
-        return cell;
-    }
-
-    private int byGaps(Coder coder, CellListing listing, int known) {
-        int cells = count(coder, SLOT_GAP, listing.size() - (roster.size() - known));
-        long slot = -1;
-        for (int cell = 0; cell < cells; cell++) {
-            int context = Odds.of(SLOT_GAP, Integer.numberOfLeadingZeros(known / cells));
-            long gap = memory.odds.number(coder, context, Odds.of(own, context), listing.slot(cell) - slot - 1);
-            Coder.require(gap >= 0 && gap < known - slot - 1, "a key beyond the last");
-            slot += gap + 1;
-            values.code(coder, listing, cell, (int) slot);
+        if (form == Form.ALL_COUNTS) {
+            return rates.codeAll(coder, listing, known, occasion);
         }
+        if (form == Form.BITS && exposure.beginsWindow()) {
+            rates.beginWindow(known);
+        }
+        int cells =
+                form == Form.BITS ? listedKeys.byBits(coder, listing, known) : listedKeys.byGaps(coder, listing, known);
+        rates.codeListed(coder, listing, cells, occasion);
         return cells;
     }
 
-    /** Puts the keys together again for a decoder. An encoder only pays for that. */
-    private void fill(Coder coder, CellListing listing, @Nullable Cells cells) {
-        var key = new Key();
-        for (int cell = 0; cell < listing.size(); cell++) {
-            int slot = listing.slot(cell);
-            for (int column = 0; column < roster.columns; column++) {
-                coder.spend(memory.names.length(roster.name(slot, column)));
-            }
-            if (cells != null) {
-                Coder.require(cells.row(roster.key(slot, memory.names, key)) == cell, "a key twice");
-                for (int measure = 0; measure < width(); measure++) {
-                    cells.set(cell, measure, listing.value(cell, measure));
-                }
-            }
+    private Form codeForm(Coder coder, CellListing listing, int known, Occasion occasion) {
+        Chances chances = memory.laneChances;
+        if (known > SPARE_KEYS
+                && chances.bit(coder, 8 + lastForm.ordinal(), known > SPARSE_RATIO * (long) listing.size)) {
+            lastForm = Form.GAPS;
+        } else {
+            lastForm = occasion.isComplete() && chances.bit(coder, 12 + lastForm.ordinal(), listing.hasRecordsInAll())
+                    ? Form.ALL_COUNTS
+                    : Form.BITS;
         }
+        return lastForm;
     }
 
-    /** Both ends know which words have stopped, so a table without {@linkplain Sums large sums} pays nothing. */
-    private void codeLargeSums(Coder coder, CellListing listing, Cells cells) {
-        for (int measure = 0; measure < width(); measure++) {
-            for (int cell = 0; folds.get(measure) == Fold.SUM && cell < listing.size(); cell++) {
-                if (listing.value(cell, measure) == Fold.UNBOUNDED) {
-                    Key key = roster.key(listing.slot(cell), memory.names, new Key());
-                    coder.spend(key.length());
-                    codeLargeSum(coder, cells, cells.keys().find(key.bytes(), 0, key.length()), measure);
-                }
-            }
+    private void endTable(CellListing listing) {
+        long records = 0;
+        for (int cell = 0; cell < listing.size; cell++) {
+            records += Math.max(0, Math.min(500, listing.columns[0][cell]));
         }
-    }
-
-    private static void codeLargeSum(Coder coder, Cells cells, int row, int measure) {
-        BigInteger given = cells.sum(row, measure);
-        if (coder.bits(1, Sums.isFinite(given) ? 1 : 0) == 0) {
-            return;
-        }
-        int half = Sums.BITS / 2;
-        long high = coder.witness(coder.bits(half, given.shiftRight(half).longValue()));
-        long low = coder.witness(coder.bits(half, given.longValue()));
-        if (coder instanceof RangeDecoder) {
-            cells.setSum(row, measure, BigInteger.valueOf(high).shiftLeft(half).add(BigInteger.valueOf(low)));
-        }
+        usualRecords += (records - usualRecords) / 4;
+        lastFrame = memory.frames();
+        peakCells = Math.max(listing.size, peakCells * 0.98f);
+        maybeTrim();
     }
 
     /** Watched keys come and go. Those that have gone must not make every later table slower. */
@@ -221,22 +245,12 @@ final class Lane {
     private Keys slots() {
         if (slots == null) {
             slots = new Keys();
+            KeyNumbers keys = roster.snapshot(memory.names);
             var key = new Key();
             for (int slot = 0; slot < roster.size(); slot++) {
-                slots.add(roster.key(slot, memory.names, key).bytes(), 0, key.length());
+                slots.add(keys.key(slot, key).bytes(), 0, key.length());
             }
         }
         return slots;
-    }
-
-    private boolean flag(Coder coder, int field, boolean value) {
-        return memory.odds.bit(coder, field, Odds.of(own, field), value);
-    }
-
-    private int count(Coder coder, int field, int value) {
-        long count = memory.odds.number(coder, field, Odds.of(own, field), value);
-        coder.spend(count);
-        Coder.require(count <= Integer.MAX_VALUE, "too many keys");
-        return (int) count;
     }
 }

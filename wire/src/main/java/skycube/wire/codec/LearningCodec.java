@@ -13,7 +13,7 @@ import skycube.wire.Report;
  * Codes each cell against what both ends have learned to expect of it, and each name once. A frame is
  *
  * <pre>
- * n bytes  the range-coded reports, ending in a digest of their values, then any zeros that pay for its work
+ * n bytes  the length of the raw bits, those bits, the range-coded reports, ending in a digest of their values, then any zeros that pay for its work
  * 4 bytes  CRC-32C, high byte first, of the previous frame's CRC followed by those n bytes
  * </pre>
  *
@@ -25,7 +25,7 @@ public final class LearningCodec implements FrameCodec {
     public static final long DEFAULT_MEMORY_BYTES = 40 << 20;
 
     /** "SKY" and the version, which must change with anything that the models do. */
-    private static final int MAGIC = 0x534b5904;
+    private static final int MAGIC = 0x534b5905;
 
     private final long memoryBytes;
     private final DecodingLimit limit;

@@ -1,11 +1,9 @@
 package skycube.wire.codec;
 
-/** Predicts one of a cell's further measures from its count of records, which is coded first. */
+/** Codes one of a table's further measures, given its cells' records, which are coded first. */
 sealed interface Measure permits Shares, Amounts {
+    /** How many floats it keeps for each key in the {@link Roster}. They are zero for a new key. */
     int FLOATS = 3;
 
-    /** @param at where this measure's floats for the key begin. They are zero for a new key. */
-    long code(Coder coder, float[] floats, int at, float records, long value);
-
-    void learn(float[] floats, int at, float records, float value);
+    void code(Coder coder, CellListing listing, long[] values, Occasion occasion);
 }

@@ -4,6 +4,8 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.cube.Fold;
 
@@ -17,7 +19,18 @@ final class Memory {
 
     final Names names = new Names();
     final Odds odds = new Odds(24);
+    final ValueBatch batch = new ValueBatch();
     final Echoes echoes = new Echoes();
+    final Chances echoChances = new Chances(Kind.values().length * ValueCoder.ECHO_CONTEXTS);
+    final Chances listingChances = new Chances(ListedKeys.CONTEXTS);
+    final Chances emptyChances = new Chances(Shares.EMPTY_CONTEXTS);
+    final Chances laneChances = new Chances(Lane.FLAG_CONTEXTS);
+
+    /** For each kind: that of the lanes with one key, of those with more, and of the large ones. */
+    private final @Nullable Forecast[] forecasts = new Forecast[3 * Kind.values().length];
+
+    private final MovingAverage[] usualSpreads =
+            Stream.of(Kind.values()).map(_ -> new MovingAverage(1.2f, 512)).toArray(MovingAverage[]::new);
 
     private final long budgetBytes;
     private final Map<Lane.Id, Lane> lanes = new LinkedHashMap<>();
@@ -26,6 +39,7 @@ final class Memory {
     private long usedNameBytes;
 
     private long frames;
+    private long sweeps;
 
     Memory(long budgetBytes) {
         this.budgetBytes = budgetBytes;
@@ -41,6 +55,25 @@ final class Memory {
 
     void endFrame() {
         frames++;
+    }
+
+    Forecast forecast(Kind kind, Roster roster) {
+        int index = 3 * kind.ordinal() + (roster.isLarge() ? 2 : roster.size() == 1 && kind == Kind.COUNT ? 0 : 1);
+        Forecast forecast = forecasts[index];
+        if (forecast == null) {
+            forecast = new Forecast();
+            forecasts[index] = forecast;
+        }
+        return forecast;
+    }
+
+    Spread newSpread(Kind kind) {
+        return new Spread(usualSpreads[kind.ordinal()]);
+    }
+
+    /** How often lanes may have been dropped. Whoever keeps one must look it up again once this has changed. */
+    long sweeps() {
+        return sweeps;
     }
 
     Lane lane(Coder coder, Lane.Id id, List<Column.Type> types, List<Fold> folds) {
@@ -64,6 +97,7 @@ final class Memory {
     }
 
     private void forgetKeys(long keptBytes) {
+        sweeps++;
         long[] allowances = new long[GRADES];
         for (Lane lane : lanes.values()) {
             for (int slot = 0; slot < lane.roster.size(); slot++) {
@@ -84,6 +118,7 @@ final class Memory {
         lanes.values().forEach(lane -> laneBytes += overhead(lane) + lane.keyBytes());
         if (laneBytes > keptBytes) {
             // A lane that keeps only some of its keys still has all its overhead, and thousands such can add up.
+            lanes.values().forEach(lane -> lane.retain(_ -> false));
             lanes.clear();
             laneBytes = 0;
         }

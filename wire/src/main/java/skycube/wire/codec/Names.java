@@ -23,6 +23,12 @@ final class Names {
 
     private @Nullable Speller speller;
 
+    record Snapshot(byte[] bytes, int[] offsets) {
+        void appendTo(Key key, int name) {
+            key.encoded(bytes, offsets[name], offsets[name + 1]);
+        }
+    }
+
     int size() {
         return size;
     }
@@ -47,8 +53,9 @@ final class Names {
         return index.find(source, from, to - from);
     }
 
-    void appendTo(Key key, int name) {
-        key.encoded(bytes, offsets[name], offsets[name + 1]);
+    /** The names so far. Later changes leave them as they are, since they only append to the arrays or replace them. */
+    Snapshot snapshot() {
+        return new Snapshot(bytes, offsets);
     }
 
     /** @param ascending to a decoder, an empty list */
@@ -72,6 +79,8 @@ final class Names {
         if (kept.cardinality() < size) {
             index = new Keys();
         }
+        bytes = bytes.clone();
+        offsets = offsets.clone();
         size = 0;
         for (int name = kept.nextSetBit(0); name >= 0; name = kept.nextSetBit(name + 1)) {
             int length = length(name);

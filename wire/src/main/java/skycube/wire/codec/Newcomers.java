@@ -37,7 +37,7 @@ final class Newcomers {
     }
 
     /** @param ascending to a decoder, an empty list */
-    void code(int count, List<int[]> ascending, Roster roster) {
+    void code(int count, List<int[]> ascending, Roster roster, Names dictionary) {
         key[0] = -1;
         for (int i = 0; i < count; i++) {
             coder.spend(roster.bytesPerKey());
@@ -51,7 +51,7 @@ final class Newcomers {
                 key[column] = (int) coder.witness(name);
                 nextName += name == nextName ? 1 : 0;
             }
-            roster.add(key);
+            roster.add(key, dictionary);
         }
     }
 

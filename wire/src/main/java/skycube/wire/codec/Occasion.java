@@ -7,5 +7,10 @@ package skycube.wire.codec;
  *     brings all that it has had in the window since it was last listed.
  * @param window the start of its window
  * @param position its report's. A table at the same position as the last has no new records, only withheld ones.
+ * @param peers what other views' tables have shown of the traffic in the same stretch of the log
  */
-record Occasion(boolean isComplete, long window, long position) {}
+record Occasion(boolean isComplete, long window, long position, PeerExposure peers) {
+    Occasion incomplete() {
+        return new Occasion(false, window, position, peers);
+    }
+}

@@ -1,11 +1,26 @@
 package skycube.wire.codec;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import skycube.cube.ByteReader;
+
 /** Follows a {@link RangeEncoder}, keeping the distance from the interval's low end to the point that it named. */
 final class RangeDecoder extends Coder {
     /** The clock and the heap are looked at after every so much work. */
     private static final long TIMED_WORK = 1 << 18;
 
+    private static final VarHandle HIGH_FIRST = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LOW_FIRST =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** The frame's body, and enough zeros that a whole word can be read wherever a byte may be. */
     private final byte[] bytes;
+
+    private final int end;
+    private final long rawEndBit;
+    private long rawBit;
     private final DecodingLimit allowed;
     private final long beganAt;
     private final long maxWork;
@@ -20,13 +35,18 @@ final class RangeDecoder extends Coder {
     }
 
     RangeDecoder(byte[] bytes, DecodingLimit limit) {
-        this.bytes = bytes;
+        end = bytes.length + RANGE_BYTES;
+        this.bytes = Arrays.copyOf(bytes, end + Long.BYTES);
+        var in = new ByteReader(bytes);
+        int rawBytes = in.count();
+        rawBit = 8L * in.skip(rawBytes);
+        rawEndBit = rawBit + 8L * rawBytes;
+        at = (int) (rawEndBit / 8);
         allowed = limit;
         beganAt = limit.millis().getAsLong();
         maxWork = Math.min(Math.min(MAX_WORK, limit.maxWork()), FREE_WORK + WORK_PER_BYTE * bytes.length);
-        while (at < RANGE_BYTES) {
-            shift();
-        }
+        shift(8 * RANGE_BYTES / 2);
+        shift(8 * RANGE_BYTES / 2);
     }
 
     @Override
@@ -54,6 +74,24 @@ final class RangeDecoder extends Coder {
     }
 
     @Override
+    int symbol(char[] table, int ignored) {
+        long unit = range >>> 16;
+        int symbol = Frequencies.symbolAt(table, distance / unit);
+        distance -= unit * table[symbol];
+        range = unit * (table[symbol + 1] - table[symbol]);
+        widen();
+        return symbol;
+    }
+
+    @Override
+    long fewBits(int count, long ignored) {
+        long word = (long) LOW_FIRST.get(bytes, (int) (rawBit >>> 3)) >>> (rawBit & 7);
+        rawBit += count;
+        require(rawBit <= rawEndBit, "too few bits");
+        return word & ((1L << count) - 1);
+    }
+
+    @Override
     void spend(long work) {
         require(work >= 0 && work <= maxWork - spentWork, "more than its size allows");
         spentWork += work;
@@ -65,16 +103,17 @@ final class RangeDecoder extends Coder {
         }
     }
 
+    /** It has no loop, since the processor could not guess when one would end. */
     private void widen() {
-        while (range < LEAST_RANGE) {
-            shift();
-            range <<= 8;
-        }
+        int bits = (Long.numberOfLeadingZeros(range) - (64 - 8 * RANGE_BYTES)) & 24;
+        shift(bits);
+        range <<= bits;
     }
 
-    private void shift() {
-        require(at < bytes.length + RANGE_BYTES, "too few bytes");
-        distance = distance << 8 | (at < bytes.length ? bytes[at] & 0xff : 0);
-        at++;
+    /** Takes in up to three whole bytes. */
+    private void shift(int bits) {
+        distance = distance << bits | Integer.toUnsignedLong((int) HIGH_FIRST.get(bytes, at)) >>> (32 - bits);
+        at += bits >> 3;
+        require(at <= end, "too few bytes");
     }
 }

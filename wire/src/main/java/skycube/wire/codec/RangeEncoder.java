@@ -1,6 +1,7 @@
 package skycube.wire.codec;
 
 import java.util.Arrays;
+import skycube.cube.ByteWriter;
 
 /** Narrows an interval for each value, and writes the leading bytes of its low end as they settle. */
 final class RangeEncoder extends Coder {
@@ -9,9 +10,12 @@ final class RangeEncoder extends Coder {
     private long low;
     private long range = FULL_RANGE;
     private long work;
+    private final ByteWriter rawBytes = new ByteWriter();
+    private long rawBits;
+    private int rawCount;
 
     int size() {
-        return size;
+        return size + rawBytes.size();
     }
 
     @Override
@@ -36,6 +40,26 @@ final class RangeEncoder extends Coder {
     }
 
     @Override
+    int symbol(char[] table, int symbol) {
+        long unit = range >>> 16;
+        low += unit * table[symbol];
+        range = unit * (table[symbol + 1] - table[symbol]);
+        widen();
+        return symbol;
+    }
+
+    @Override
+    long fewBits(int count, long value) {
+        long bits = value & ((1L << count) - 1);
+        rawBits |= bits << rawCount;
+        for (rawCount += count; rawCount >= 8; rawCount -= 8) {
+            rawBytes.oneByte((int) rawBits);
+            rawBits >>>= 8;
+        }
+        return bits;
+    }
+
+    @Override
     void spend(long more) {
         work += more;
     }
@@ -45,7 +69,9 @@ final class RangeEncoder extends Coder {
         low += LEAST_RANGE - 1;
         shift();
         long paidFor = Math.ceilDiv(work - FREE_WORK, WORK_PER_BYTE);
-        return Arrays.copyOf(bytes, Math.toIntExact(Math.max(size, paidFor)));
+        fewBits(7, 0);
+        var body = new ByteWriter().bytes(rawBytes.toArray()).raw(bytes, 0, size);
+        return Arrays.copyOf(body.toArray(), Math.toIntExact(Math.max(body.size(), paidFor)));
     }
 
     private void widen() {

@@ -1,10 +1,9 @@
 package skycube.wire.codec;
 
 /**
- * Predicts each key's count of records as its <em>rate</em> times the {@link Exposure} that it has had since it was
- * last accounted for.
+ * Codes each key's count of records by its <em>rate</em>, times the {@link Exposure} that it has had since it was last accounted for.
  *
- * <p>A rate is kept by a Kalman filter. Its weight is the exposure that it rests on, and wears off by the
+ * <p>A rate is kept by a Kalman filter. Its <em>doubt</em> is one over the exposure that it rests on, and grows by the
  * <em>drift</em>, so busy keys follow their latest counts while rare ones average over long. The drift is learned too:
  * a filter that is too slow errs twice in a row to the same side, and one that is too quick to opposite sides.
  */
@@ -12,152 +11,213 @@ final class Rates {
     static final int FLOATS = 4;
 
     private static final int RATE = 0;
-    private static final int WEIGHT = 1;
+    private static final int DOUBT = 1;
     private static final int LAST_MISS = 2;
     /** The exposure of its window when the key was last listed. */
     private static final int SETTLED = 3;
 
-    private static final int LISTED = Odds.of(0, 201);
-    private static final int FIRST_COUNT = Odds.of(0, 202);
-    private static final float LONGEST_MEMORY_BLOCKS = 300;
+    private static final float LONGEST_MEMORY_TABLES = 300;
 
     private final Roster roster;
-    private final Odds odds;
-    private final int kind;
-    private final int own;
+    private final ValueBatch batch;
     private final Exposure exposure;
-    private final Spread spread = new Spread();
-    private float drift = 0.001f;
+    private final ValueCoder ofAll;
+    private final ValueCoder ofListed;
+    private final ValueCoder ofNew;
+    private final Spread spread;
+    /** Of first counts, the bits of their floats: averaging those gives about the geometric mean. */
+    private final MovingAverage usualFirst = new MovingAverage(Float.floatToIntBits(4), 16);
+
+    private float drift = 0.0002f;
     private float agreement;
     private int witnesses;
-    private int lastFirstCount;
+    private float counted;
+    private float expected;
 
-    Rates(Roster roster, Exposure exposure, Odds odds, int kind, int own) {
+    Rates(Memory memory, Roster roster, Exposure exposure, Kind kind) {
         this.roster = roster;
         this.exposure = exposure;
-        this.odds = odds;
-        this.kind = kind;
-        this.own = own;
+        batch = memory.batch;
+        ofAll = new ValueCoder(memory, roster, kind);
+        ofListed = new ValueCoder(memory, roster, Kind.LISTED_COUNT);
+        ofNew = new ValueCoder(memory, roster, Kind.FIRST_COUNT);
+        spread = memory.newSpread(kind);
     }
 
     /** The exposure that best explains a table's counts. A busy key has less say than its size, as it drifts alone. */
     double fit(CellListing listing, int known, boolean isComplete) {
-        double counted = 0;
-        double expected = 0;
-        for (int cell = 0; cell < listing.size() && listing.slot(cell) < known; cell++) {
-            int slot = listing.slot(cell);
+        double records = 0;
+        double rates = 0;
+        for (int cell = 0; cell < listing.size && listing.slots[cell] < known; cell++) {
+            int slot = listing.slots[cell];
             double say = 1 / (1 + rate(slot) * exposure.usual() / 500);
             if (isComplete || (roster.history(slot) & 1) != 0) {
-                counted += say * Math.max(0, listing.records(cell));
-                expected += isComplete ? 0 : say * rate(slot);
+                records += say * Math.max(0, listing.columns[0][cell]);
+                rates += isComplete ? 0 : say * rate(slot);
             }
         }
-        for (int slot = 0; isComplete && listing.size() > 0 && slot < known; slot++) {
-            expected += rate(slot) / (1 + rate(slot) * exposure.usual() / 500);
+        for (int slot = 0; isComplete && listing.size > 0 && slot < known; slot++) {
+            rates += rate(slot) / (1 + rate(slot) * exposure.usual() / 500);
         }
-        return expected > 0 ? Math.max(counted, 0.5) / expected : exposure.usual();
+        return rates > 0 ? Math.max(records, 0.5) / rates : 0;
     }
 
-    /** Codes whether the table lists a key, and learns from it if not. */
-    boolean listed(Coder coder, int slot, boolean value) {
+    /** Codes a count for every known key, and lists those whose count is not zero. Returns how many those are. */
+    int codeAll(Coder coder, CellListing listing, int known, Occasion occasion) {
+        ofAll.beginTable(occasion);
+        int cell = 0;
+        for (int first = 0; first < known; first += ValueBatch.CAPACITY) {
+            int size = Math.min(ValueBatch.CAPACITY, known - first);
+            for (int index = 0; index < size; index++) {
+                batch.slots[index] = first + index;
+                batch.values[index] = 0;
+            }
+            for (; cell < listing.size && listing.slots[cell] < first + size; cell++) {
+                batch.values[listing.slots[cell] - first] = listing.columns[0][cell];
+            }
+            codeBatch(coder, ofAll, size, 0);
+            cell = coder instanceof RangeDecoder ? list(size, listing, cell) : cell;
+        }
+        return cell;
+    }
+
+    /** Codes the counts of the first cells, whose keys are known. */
+    void codeListed(Coder coder, CellListing listing, int cells, Occasion occasion) {
+        ofListed.beginTable(occasion);
+        for (int first = 0; first < cells; first += ValueBatch.CAPACITY) {
+            int size = Math.min(ValueBatch.CAPACITY, cells - first);
+            System.arraycopy(listing.slots, first, batch.slots, 0, size);
+            System.arraycopy(listing.columns[0], first, batch.values, 0, size);
+            codeBatch(coder, ofListed, size, 1);
+            System.arraycopy(batch.values, 0, listing.columns[0], first, size);
+        }
+    }
+
+    /** Codes the counts of the cells whose keys are new. */
+    void codeNew(Coder coder, CellListing listing, Occasion occasion) {
+        ofNew.beginTable(occasion);
+        long[] counts = listing.columns[0];
         float[] floats = roster.floats();
-        int at = slot * roster.floatsPerKey;
-        if (!exposure.isComplete()) {
-            floats[at + SETTLED] = exposure.beginsWindow() ? 0 : floats[at + SETTLED];
-            return released(coder, slot, floats[at + RATE] * owed(floats, at), value);
+        for (int cell = listing.firstNew; cell < listing.size; cell++) {
+            int slot = listing.slots[cell];
+            float mean = 2 * Float.intBitsToFloat((int) usualFirst.get() & -(1 << 23));
+            batch.expect(0, slot, mean, 2 * mean * mean, cell == listing.firstNew ? 0 : counts[cell - 1] > 1 ? 1 : 2);
+            batch.values[0] = counts[cell];
+            ofNew.code(coder, 1, null, 0);
+            counts[cell] = batch.values[0];
+            usualFirst.add(Float.floatToIntBits(Math.max(1, counts[cell])));
+            int at = slot * roster.floatsPerKey;
+            floats[at + DOUBT] = 1 / (exposure.ofAllCompleteTables() + owed(slot));
+            floats[at + RATE] = (Math.abs((float) counts[cell]) + Forecast.NEXT_TO_NOTHING) * floats[at + DOUBT];
+            floats[at + SETTLED] = exposure.ofWindow();
+            roster.attend(slot, 1);
         }
-        int grade = Math.clamp(Forecast.grade(floats[at + RATE] * exposure.ofTable()), -40, 28);
-        int context = grade << 8 | (roster.history(slot) & 1) << 4 | doubt(slot, floats, at);
-        boolean listed = odds.bit(coder, Odds.of(LISTED + kind, grade), Odds.of(LISTED + own, context), value);
-        if (!listed) {
-            update(floats, at, worn(floats, at), Forecast.NEXT_TO_NOTHING);
-        }
-        return listed;
     }
 
-    long count(Coder coder, int slot, long value) {
-        if (roster.listings(slot) == 0) {
-            return odds.number(coder, Odds.of(kind, FIRST_COUNT), Odds.of(own + lastFirstCount, FIRST_COUNT), value);
+    /** In a new window no key has been accounted for. */
+    void beginWindow(int known) {
+        for (int slot = 0; slot < known; slot++) {
+            roster.floats()[slot * roster.floatsPerKey + SETTLED] = 0;
         }
-        float[] floats = roster.floats();
-        int at = slot * roster.floatsPerKey;
-        float mean = floats[at + RATE] * owed(floats, at);
-        float deviation = poisson(floats, at, worn(floats, at)) * spread.factor(mean);
-        return Forecast.code(coder, odds, kind, own, mean, deviation, doubt(slot, floats, at), value);
     }
 
-    void learn(int slot, float count) {
-        float[] floats = roster.floats();
-        int at = slot * roster.floatsPerKey;
-        float weight = exposure.ofAllCompleteTables();
-        if (roster.listings(slot) == 0) {
-            lastFirstCount = count > 1 ? 1 : 0;
-        } else {
-            weight = worn(floats, at);
-            learnFromMiss(floats, at, weight, count);
-        }
-        update(floats, at, weight, count);
-        floats[at + SETTLED] = exposure.ofWindow();
+    /** How many records the key is expected to have had since it was last accounted for. */
+    float unaccounted(int slot) {
+        return rate(slot) * owed(slot);
     }
 
-    void endTable() {
+    /** Returns the exposure that the table turned out to have, in its peers' units, or 0 if it cannot tell. */
+    float endTable(Occasion occasion) {
         float correlation = agreement / (witnesses + 40);
         drift = Math.clamp(drift * (1 + Math.clamp(6 * correlation, -0.5f, 1f)), 1e-6f, 1f);
-        agreement = 0;
+        float found = exposure.isComplete() && expected > 0 ? exposure.report(occasion.peers(), counted, expected) : 0;
+        agreement = counted = expected = 0;
         witnesses = 0;
+        return found;
     }
 
-    /** A watched key is listed every time, and another when it has gathered enough of its window's records. */
-    private boolean released(Coder coder, int slot, float expected, boolean value) {
-        int history = roster.history(slot);
-        int habit = (history & 7) << 1 | (history >> 3 & 7) / 7;
-        int context = habit << 2 | (exposure.isRepeat() ? 2 : exposure.beginsWindow() ? 1 : 0);
-        int grade = habit == 15 ? 0 : Forecast.grade(expected / exposure.ofWindow() * exposure.usual() + 0.1f) >> 2;
-        return odds.bit(coder, Odds.of(LISTED - kind, context), Odds.of(LISTED - own, grade << 8 | context), value);
+    /** Adds the keys of the batch that have records to the listing from that cell on. Returns the next cell. */
+    private int list(int size, CellListing listing, int firstCell) {
+        int cell = firstCell;
+        for (int index = 0; index < size; index++) {
+            listing.slots[cell] = batch.slots[index];
+            listing.columns[0][cell] = batch.values[index];
+            cell += oneUnlessZero(batch.values[index]);
+        }
+        return cell;
     }
 
-    private void learnFromMiss(float[] floats, int at, float weight, float count) {
-        float mean = floats[at + RATE] * owed(floats, at);
-        if (mean >= 3) {
-            float miss = (count - mean) / poisson(floats, at, weight);
-            float score = Math.clamp(miss / spread.factor(mean), -2f, 2f);
-            spread.learn(mean, miss);
-            agreement += score * floats[at + LAST_MISS];
-            witnesses++;
-            floats[at + LAST_MISS] = score;
+    /** @param areListed 1 if even a key without records counts as listed */
+    private void codeBatch(Coder coder, ValueCoder values, int size, int areListed) {
+        expect(size);
+        values.code(coder, size, null, 0);
+        learn(size, areListed);
+    }
+
+    private void expect(int size) {
+        float[] floats = roster.floats();
+        float wear = 1 + exposure.elapsed() / LONGEST_MEMORY_TABLES;
+        float wander = drift * exposure.elapsed();
+        for (int index = 0; index < size; index++) {
+            int slot = batch.slots[index];
+            int at = slot * roster.floatsPerKey;
+            float owed = owed(slot);
+            float mean = floats[at + RATE] * owed;
+            float doubt = floats[at + DOUBT] * wear + wander * floats[at + RATE];
+            floats[at + DOUBT] = doubt;
+            float factor = spread.factor(mean);
+            int sureness = Math.max(0, Math.min(3, (Forecast.grade(owed * doubt) + 14) >> 2));
+            // A rate that is itself an estimate adds to the variance of a Poisson count.
+            batch.expect(
+                    index,
+                    slot,
+                    mean,
+                    mean * (1 + owed * doubt) * factor * factor,
+                    sureness << 1 | (roster.history(slot) & 1));
         }
     }
 
-    private void update(float[] floats, int at, float weight, float count) {
-        float owed = owed(floats, at);
-        floats[at + RATE] = (floats[at + RATE] * weight + count) / (weight + owed);
-        floats[at + WEIGHT] = weight + owed;
+    private void learn(int size, int areListed) {
+        float[] floats = roster.floats();
+        for (int index = 0; index < size; index++) {
+            int slot = batch.slots[index];
+            int at = slot * roster.floatsPerKey;
+            float found = Math.abs((float) batch.values[index]) + Forecast.NEXT_TO_NOTHING;
+            if (roster.teaches(index, batch.means[index])) {
+                learnFromMiss(at, batch.means[index], batch.variances[index], found);
+            }
+            float doubt = floats[at + DOUBT];
+            float narrowing = 1 / (1 + owed(slot) * doubt);
+            floats[at + RATE] = (floats[at + RATE] + found * doubt) * narrowing;
+            floats[at + DOUBT] = doubt * narrowing;
+            floats[at + SETTLED] = exposure.ofWindow();
+            roster.attend(slot, areListed | oneUnlessZero(batch.values[index]));
+        }
+    }
+
+    private void learnFromMiss(int at, float mean, float variance, float found) {
+        counted += found;
+        expected += mean;
+        float miss = (found - mean) / Forecast.root(variance);
+        if (mean >= 2 && Float.isFinite(miss)) {
+            float score = Math.max(-2f, Math.min(2f, miss));
+            spread.learn(mean, miss * spread.factor(mean));
+            agreement += score * roster.floats()[at + LAST_MISS];
+            witnesses++;
+            roster.floats()[at + LAST_MISS] = score;
+        }
+    }
+
+    private static int oneUnlessZero(long value) {
+        return (int) ((value | -value) >>> 63);
     }
 
     private float rate(int slot) {
         return roster.floats()[slot * roster.floatsPerKey + RATE];
     }
 
-    private float owed(float[] floats, int at) {
-        return exposure.isComplete()
-                ? exposure.ofTable()
-                : Math.max(exposure.ofTable(), exposure.ofWindow() - floats[at + SETTLED]);
-    }
-
-    private float worn(float[] floats, int at) {
-        float weight = floats[at + WEIGHT];
-        return weight / (1 + (drift * floats[at + RATE] * weight + 1 / LONGEST_MEMORY_BLOCKS) * exposure.elapsed());
-    }
-
-    /** The deviation of a Poisson count whose rate is itself an estimate. */
-    private float poisson(float[] floats, int at, float weight) {
-        float owed = owed(floats, at);
-        return Forecast.root(floats[at + RATE] * owed * (1 + Math.min(1e6f, owed / weight)));
-    }
-
-    private int doubt(int slot, float[] floats, int at) {
-        float weight = floats[at + WEIGHT];
-        float owed = owed(floats, at);
-        return roster.listings(slot) == 1 ? 3 : weight < 2.5f * owed ? 2 : weight < 7 * owed ? 1 : 0;
+    private float owed(int slot) {
+        float unsettled = exposure.ofWindow() - roster.floats()[slot * roster.floatsPerKey + SETTLED];
+        return exposure.isComplete() || unsettled < exposure.ofTable() ? exposure.ofTable() : unsettled;
     }
 }

@@ -15,15 +15,21 @@ enum Regime {
     /** One of several parts of the rest. */
     PART_OF_REST;
 
-    Lane.Id lane(int view, Span window, int table) {
+    /** Blocks for which this is equal share their lanes. */
+    int laneOf(Span window) {
         return switch (this) {
-            case WATCHED -> {
-                long phase = window.length() == 0 ? 0 : window.start() % window.length();
-                yield new Lane.Id(view, Odds.of(Odds.of(ordinal(), window.length()), phase), table);
-            }
-            case PART_OF_REST -> REST.lane(view, window, table);
-            case WHOLE, ASKED, REST -> new Lane.Id(view, ordinal(), table);
+            case WATCHED ->
+                Odds.of(
+                        Odds.of(ordinal(), window.length()),
+                        window.length() == 0 ? 0 : window.start() % window.length());
+            case PART_OF_REST -> REST.ordinal();
+            case WHOLE, ASKED, REST -> ordinal();
         };
+    }
+
+    /** Whether its blocks stand for the records since the view's last refresh. */
+    boolean isLive() {
+        return this == WHOLE || this == WATCHED;
     }
 
     boolean isComplete() {

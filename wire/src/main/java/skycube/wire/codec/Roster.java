@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import skycube.cube.Key;
+import skycube.wire.KeyNumbers;
 
 /**
  * The keys that a {@link Lane} knows, in numbered slots: for each its {@link Names}, when it was listed, and some
@@ -12,6 +13,9 @@ import skycube.cube.Key;
 final class Roster {
     private static final int MAX_LISTINGS = 255;
     private static final int MAX_IDLE = 0xffff;
+
+    private static final int LARGE_KEYS = 4_096;
+    private static final float BUSY_MEAN = 128;
 
     final int columns;
     final int floatsPerKey;
@@ -22,6 +26,21 @@ final class Roster {
     private int[] attendance = {};
 
     private float[] floats = {};
+    private int[] lengths = {};
+    /** It is replaced when keys move to other slots. */
+    private Object lineage = new Object();
+
+    private record Snapshot(Object lineage, int size, int columns, int[] names, Names.Snapshot dictionary)
+            implements KeyNumbers {
+        @Override
+        public Key key(int slot, Key buffer) {
+            buffer.clear();
+            for (int column = 0; column < columns; column++) {
+                dictionary.appendTo(buffer, names[slot * columns + column]);
+            }
+            return buffer;
+        }
+    }
 
     Roster(int columns, int floatsPerKey) {
         this.columns = columns;
@@ -33,19 +52,43 @@ final class Roster {
     }
 
     int bytesPerKey() {
-        return 4 * (columns + 1 + floatsPerKey);
+        return 4 * (columns + 2 + floatsPerKey);
     }
 
     int name(int slot, int column) {
         return names[slot * columns + column];
     }
 
-    Key key(int slot, Names dictionary, Key key) {
-        key.clear();
+    /** A large lane has statistics of its own, and saves time where the bytes hardly suffer. */
+    boolean isLarge() {
+        return size > LARGE_KEYS;
+    }
+
+    /** Whether a value should teach the lane how its values spread. In a large lane the busy keys and every eighth other will do. */
+    boolean teaches(int index, float mean) {
+        return (index & 7) == 0 || !isLarge() || mean >= BUSY_MEAN;
+    }
+
+    /** It is the same in every lane that has the key. */
+    int hash(int slot, int seed) {
+        int hash = seed;
         for (int column = 0; column < columns; column++) {
-            dictionary.appendTo(key, name(slot, column));
+            hash = hash * 0x9e3779b1 + name(slot, column);
         }
-        return key;
+        return hash;
+    }
+
+    long keyBytes(CellListing listing) {
+        long bytes = 0;
+        for (int cell = 0; cell < listing.size; cell++) {
+            bytes += lengths[listing.slots[cell]];
+        }
+        return bytes;
+    }
+
+    /** The keys by their slots. Later changes leave it as it is, since they only append to the arrays or replace them. */
+    KeyNumbers snapshot(Names dictionary) {
+        return new Snapshot(lineage, size, columns, names, dictionary.snapshot());
     }
 
     /** The floats of all keys, slot after slot. Good until the next key is added. */
@@ -53,10 +96,15 @@ final class Roster {
         return floats;
     }
 
-    void add(int[] key) {
+    void add(int[] key, Names dictionary) {
         if (size == attendance.length) {
             resize(size + size / 4 + 1);
         }
+        long length = 0;
+        for (int name : key) {
+            length += dictionary.length(name);
+        }
+        lengths[size] = (int) Math.min(Integer.MAX_VALUE, length);
         System.arraycopy(key, 0, names, size++ * columns, columns);
     }
 
@@ -69,10 +117,11 @@ final class Roster {
         return attendance[slot] & 0xff;
     }
 
-    void attend(int slot, boolean listed) {
-        int idle = listed ? 0 : Math.min(MAX_IDLE, (attendance[slot] >>> 16) + 1);
-        int listings = Math.min(MAX_LISTINGS, listings(slot) + (listed ? 1 : 0));
-        attendance[slot] = idle << 16 | listings << 8 | (history(slot) << 1 & 0xff) | (listed ? 1 : 0);
+    /** @param listed 1 or 0, so that it takes no branch */
+    void attend(int slot, int listed) {
+        int idle = Math.min(MAX_IDLE, (attendance[slot] >>> 16) + 1) & (listed - 1);
+        int listings = Math.min(MAX_LISTINGS, listings(slot) + listed);
+        attendance[slot] = idle << 16 | listings << 8 | (history(slot) << 1 & 0xff) | listed;
     }
 
     /** How likely the key is to come again. One that came once is worth little, so a flood pushes out only itself. */
@@ -81,14 +130,17 @@ final class Roster {
     }
 
     void retain(IntPredicate keeps) {
+        names = names.clone();
         int kept = 0;
         for (int slot = 0; slot < size; slot++) {
             if (keeps.test(slot)) {
                 System.arraycopy(names, slot * columns, names, kept * columns, columns);
                 System.arraycopy(floats, slot * floatsPerKey, floats, kept * floatsPerKey, floatsPerKey);
+                lengths[kept] = lengths[slot];
                 attendance[kept++] = attendance[slot];
             }
         }
+        lineage = kept == size ? lineage : new Object();
         size = kept;
         resize(size);
     }
@@ -100,6 +152,7 @@ final class Roster {
     }
 
     void renumber(int[] numbers) {
+        names = names.clone();
         for (int i = 0; i < size * columns; i++) {
             names[i] = numbers[names[i]];
         }
@@ -107,6 +160,7 @@ final class Roster {
 
     private void resize(int capacity) {
         names = Arrays.copyOf(names, Math.multiplyExact(capacity, columns));
+        lengths = Arrays.copyOf(lengths, capacity);
         attendance = Arrays.copyOf(attendance, capacity);
         floats = Arrays.copyOf(floats, Math.multiplyExact(capacity, floatsPerKey));
     }

@@ -1,9 +1,12 @@
 package skycube.wire.codec;
 
-/** A filtered count: the key's past share of such records, drawn towards that of all keys while it rests on few. */
+/** Codes a filtered count by the key's past share of such records, drawn towards that of all keys while it rests on few. */
 final class Shares implements Measure {
+    static final int EMPTY_CONTEXTS = 16;
+
     private static final int PASSED = 0;
     private static final int RECORDS = 1;
+
     /** The share of all keys counts as much as this many records that passed. */
     private static final float PRIOR = 0.75f;
     /** In variances. */
@@ -11,53 +14,100 @@ final class Shares implements Measure {
 
     private static final float KEPT = 0.995f;
 
-    private final Odds odds;
-    private final int kind;
-    private final int own;
-    private final Spread spread = new Spread();
-    /** New keys have a share of their own, or else a flood would change what is expected of everyone. */
+    private final Roster roster;
+    private final ValueBatch batch;
+    private final int offset;
+    private final ValueCoder values;
+    private final Spread spread;
+    /** What has passed, and all records: for new keys and then for the others, or else a flood would change what is expected of everyone. */
     private final float[] usual = {0.5f, 1, 0.5f, 1};
 
-    Shares(Odds odds, int kind, int own) {
-        this.odds = odds;
-        this.kind = kind;
-        this.own = own;
+    private final Chances emptyChances;
+    private boolean isEmptySoFar = true;
+    private long emptyTables;
+
+    /** @param offset where its floats begin among a key's */
+    Shares(Memory memory, Roster roster, int offset) {
+        this.roster = roster;
+        this.offset = offset;
+        batch = memory.batch;
+        emptyChances = memory.emptyChances;
+        values = new ValueCoder(memory, roster, Kind.FILTERED_COUNT);
+        spread = memory.newSpread(Kind.FILTERED_COUNT);
     }
 
     @Override
-    public long code(Coder coder, float[] floats, int at, float records, long value) {
-        float mean = mean(floats, at, records);
-        float passed = floats[at + PASSED];
-        int doubt = records == 1 ? 3 : passed < 0.5f ? 2 : passed < 4 ? 1 : 0;
-        return Forecast.code(coder, odds, kind, own, mean, Forecast.root(mean) * spread.factor(mean), doubt, value);
+    public void code(Coder coder, CellListing listing, long[] column, Occasion occasion) {
+        // Many columns count something that never happens, such as nulls in a field that has none.
+        isEmptySoFar = isEmptySoFar
+                && emptyChances.bit(
+                        coder, (int) Math.min(EMPTY_CONTEXTS - 1, emptyTables++), areAllZero(column, listing.size));
+        if (isEmptySoFar) {
+            return;
+        }
+        values.beginTable(occasion);
+        for (int first = 0, size; first < listing.size; first += size) {
+            boolean isNew = first >= listing.firstNew;
+            size = listing.batchFrom(first);
+            expect(listing, first, size, isNew ? 0 : 2);
+            System.arraycopy(column, first, batch.values, 0, size);
+            values.code(coder, size, listing.columns[0], first);
+            System.arraycopy(batch.values, 0, column, first, size);
+            learn(listing.columns[0], first, size, isNew ? 0 : 2);
+        }
     }
 
-    @Override
-    public void learn(float[] floats, int at, float records, float value) {
-        float mean = mean(floats, at, records);
-        float miss = value - mean;
-        float kept = KEPT;
-        float variance = mean + 0.5f;
-        if (mean >= 3) {
+    private static boolean areAllZero(long[] column, int size) {
+        long bits = 0;
+        for (int cell = 0; cell < size; cell++) {
+            bits |= column[cell];
+        }
+        return bits == 0;
+    }
+
+    private void expect(CellListing listing, int first, int size, int group) {
+        float[] floats = roster.floats();
+        long[] counts = listing.columns[0];
+        float priorRecords = PRIOR * usual[group + RECORDS] / (usual[group + PASSED] + 0.01f);
+        for (int index = 0; index < size; index++) {
+            int slot = listing.slots[first + index];
+            int at = slot * roster.floatsPerKey + offset;
+            float records = Math.abs((float) counts[first + index]);
+            float share = (floats[at + PASSED] + PRIOR) / (floats[at + RECORDS] + priorRecords);
+            float mean = records * share;
             float factor = spread.factor(mean);
-            spread.learn(mean, miss / Forecast.root(mean));
-            variance *= factor * factor;
+            int sureness = Math.max(0, Math.min(3, (Forecast.grade(floats[at + PASSED]) + 12) >> 3));
+            int hint = sureness << 1 | -Forecast.grade(records) >>> 31;
+            batch.expect(index, slot, mean, mean * (Math.abs(1 - share) + 0.001f) * factor * factor, hint);
         }
-        if (miss * miss > SURPRISE * variance) {
-            // An incident has begun or ended, and the past says little.
-            kept = Math.min(kept, records / (floats[at + RECORDS] + records) / 2);
-        }
-        int group = floats[at + RECORDS] == 0 ? 0 : 2;
-        float say = 1 / (1 + mean);
-        usual[group + PASSED] = usual[group + PASSED] * 0.9999f + Math.min(value, 3 * mean + 2) * say;
-        usual[group + RECORDS] = usual[group + RECORDS] * 0.9999f + records * say;
-        floats[at + PASSED] = floats[at + PASSED] * kept + value;
-        floats[at + RECORDS] = floats[at + RECORDS] * kept + records;
     }
 
-    private float mean(float[] floats, int at, float records) {
-        int group = floats[at + RECORDS] == 0 ? 0 : 2;
-        float recordsPerPass = usual[group + RECORDS] / (usual[group + PASSED] + 0.01f);
-        return records * (floats[at + PASSED] + PRIOR) / (floats[at + RECORDS] + PRIOR * recordsPerPass);
+    private void learn(long[] counts, int first, int size, int group) {
+        float[] floats = roster.floats();
+        float allPassed = Forecast.NEXT_TO_NOTHING;
+        float allRecords = Forecast.NEXT_TO_NOTHING;
+        for (int index = 0; index < size; index++) {
+            int at = batch.slots[index] * roster.floatsPerKey + offset;
+            float records = Math.abs((float) counts[first + index]);
+            float passed = Math.abs((float) batch.values[index]) + Forecast.NEXT_TO_NOTHING;
+            float mean = batch.means[index];
+            float miss = passed - mean;
+            float kept = KEPT;
+            float say = 1 / (1 + mean);
+            if (miss * miss > SURPRISE * (batch.variances[index] + 0.5f)) {
+                // An incident has begun or ended, and the past says little.
+                kept = (records + 1) / (floats[at + RECORDS] + records + 1) / 2;
+                say /= 1 + passed * say / 4;
+            }
+            if (roster.teaches(index, mean) && mean >= 3) {
+                spread.learn(mean, miss * spread.factor(mean) / Forecast.root(batch.variances[index]));
+            }
+            floats[at + PASSED] = floats[at + PASSED] * kept + passed;
+            floats[at + RECORDS] = floats[at + RECORDS] * kept + records;
+            allPassed += passed * say;
+            allRecords += records * say;
+        }
+        usual[group + PASSED] += allPassed - usual[group + PASSED] * size / 10_000;
+        usual[group + RECORDS] += allRecords - usual[group + RECORDS] * size / 10_000;
     }
 }

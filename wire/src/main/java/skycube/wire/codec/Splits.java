@@ -16,9 +16,8 @@ import skycube.wire.codec.Fields.Field;
 final class Splits {
     private static final Split NO_SPLIT = new Split(new Range(0, new Name(new byte[0]), 0, 0), List.of());
     private static final Piece NO_PIECE = new Piece(0, 0, 0);
-    private static final int COUNTS = Odds.of(0, 701);
-    private static final int GAPS = Odds.of(0, 702);
 
+    private final Forecast forecast = new Forecast();
     private final Fields fields;
     private final Memory memory;
 
@@ -27,8 +26,8 @@ final class Splits {
         this.memory = memory;
     }
 
-    List<Split> code(boolean isOpen, List<Split> splits) {
-        return fields.list(fields.number(Field.SPLITS, isOpen ? 1 : 0, splits.size()), splits, NO_SPLIT, split -> {
+    List<Split> code(List<Split> splits) {
+        return fields.list(fields.number(Field.SPLITS, 0, splits.size()), splits, NO_SPLIT, split -> {
             Range range = range(split.range());
             return new Split(range, pieces(range, split.pieces()));
         });
@@ -55,7 +54,7 @@ final class Splits {
         int name = group.length == 0 ? Keys.ABSENT : names.find(group, 0, group.length);
         if (fields.flag(Field.RANGE, 2, name != Keys.ABSENT)) {
             var key = new Key();
-            names.appendTo(key, (int) fields.coder().uniform(names.size(), name));
+            names.snapshot().appendTo(key, (int) fields.coder().uniform(names.size(), name));
             fields.coder().spend(key.length());
             return key.toArray();
         }
@@ -98,7 +97,7 @@ final class Splits {
             int done = result.size();
             float evenGap = Math.max(0, places - next - (size - done)) / (size - done + 1f);
             long place = (piece.low() - range.low()) / width;
-            next += Forecast.fromZero(coder, memory.odds, GAPS, GAPS + 1, evenGap, 0, place - next);
+            next += forecast.code(coder, evenGap, evenGap * (1 + evenGap), 0, place - next);
             long low = coder.witness(range.low() + next++ * width);
             long count = coder.witness(count(done, total, piece.count()));
             total += Math.max(0, count);
@@ -112,7 +111,6 @@ final class Splits {
             return fields.number(Field.PIECES, 3, count);
         }
         float mean = total / done;
-        float deviation = Forecast.root(mean + mean / done);
-        return Forecast.code(fields.coder(), memory.odds, COUNTS, COUNTS + 1, mean, deviation, done < 4 ? 1 : 0, count);
+        return forecast.code(fields.coder(), mean, mean + mean / done, 1, count);
     }
 }

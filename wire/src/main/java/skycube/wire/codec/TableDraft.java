@@ -15,10 +15,13 @@ import skycube.cube.Keys;
  *
  * @param names those that are new to the chain, ascending
  * @param keys those that are new to the lane, ascending by the numbers of their names
+ * @param rows by cell, its row in the table that the encoder was given
  */
-record TableDraft(List<byte[]> names, List<int[]> keys, CellListing listing) {
+record TableDraft(List<byte[]> names, List<int[]> keys, CellListing listing, int[] rows) {
+    private static final int[] NO_ROWS = {};
+
     static TableDraft blank(int width) {
-        return new TableDraft(List.of(), List.of(), new CellListing(width, 0));
+        return new TableDraft(List.of(), List.of(), new CellListing(width), NO_ROWS);
     }
 
     /** @param slots the lane's keys so far, by slot. The new ones are added. */
@@ -43,7 +46,9 @@ record TableDraft(List<byte[]> names, List<int[]> keys, CellListing listing) {
         for (Stranger stranger : strangers) {
             slotsAndRows[known++] = (long) slots.add(cells.keys(), stranger.row) << 32 | stranger.row;
         }
-        return new TableDraft(names, strangers.stream().map(Stranger::names).toList(), list(cells, slotsAndRows));
+        int[] rows = new int[slotsAndRows.length];
+        Arrays.setAll(rows, cell -> (int) slotsAndRows[cell]);
+        return new TableDraft(names, strangers.stream().map(Stranger::names).toList(), list(cells, slotsAndRows), rows);
     }
 
     private record Stranger(int row, int[] names) {}
@@ -94,11 +99,13 @@ record TableDraft(List<byte[]> names, List<int[]> keys, CellListing listing) {
     }
 
     private static CellListing list(Cells cells, long[] slotsAndRows) {
-        var listing = new CellListing(cells.width(), cells.size());
+        var listing = new CellListing(cells.width());
+        listing.reserve(cells.size());
+        listing.size = cells.size();
         for (int cell = 0; cell < slotsAndRows.length; cell++) {
-            listing.place(cell, (int) (slotsAndRows[cell] >>> 32));
+            listing.slots[cell] = (int) (slotsAndRows[cell] >>> 32);
             for (int measure = 0; measure < cells.width(); measure++) {
-                listing.set(cell, measure, cells.get((int) slotsAndRows[cell], measure));
+                listing.column(measure)[cell] = cells.get((int) slotsAndRows[cell], measure);
             }
         }
         return listing;

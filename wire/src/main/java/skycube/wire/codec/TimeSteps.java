@@ -2,6 +2,7 @@ package skycube.wire.codec;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,6 +13,8 @@ import skycube.cube.Key;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Sums;
+import skycube.wire.KeyNumbers;
+import skycube.wire.NumberedCells;
 
 /**
  * A block that is cut into one block for each step of a time key, without that key. With the time in it, every key would
@@ -30,43 +33,53 @@ record TimeSteps(Shape shape, int column, SortedMap<Long, Partial> steps, Partia
 
     private static final int NOWHERE = -1;
 
-    /** For a decoder, which adds the steps. */
-    TimeSteps(Shape shape, int column, Partial rest) {
-        this(shape, column, new TreeMap<>(), rest);
+    /** The keys of a step's table, each with the time in its place again. */
+    private record Restored(KeyNumbers ofStep, Shape shape, int column, long time) implements KeyNumbers {
+        @Override
+        public Object lineage() {
+            return List.of(ofStep.lineage(), time);
+        }
+
+        @Override
+        public int size() {
+            return ofStep.size();
+        }
+
+        @Override
+        public Key key(int number, Key buffer) {
+            byte[] key = ofStep.key(number, buffer).toArray();
+            int at = startOfTime(shape, column, key);
+            Coder.require(at != NOWHERE, "a key with too few columns");
+            return buffer.clear().encoded(key, 0, at).integer(time).encoded(key, at, key.length);
+        }
     }
 
     /** Empty if the block has no time key, or no step that is worth a block. */
     static Optional<TimeSteps> of(Shape shape, Partial totals) {
         return IntStream.range(0, totals.groups().size() == 0 ? 0 : shape.keys().size())
                 .filter(column -> shape.keys().get(column) == Column.Type.INTEGER)
-                .mapToObj(column -> new TimeSteps(shape, column, Partial.empty(shape)))
+                .mapToObj(column -> new TimeSteps(shape, column, new TreeMap<>(), Partial.empty(shape)))
                 .filter(cut -> cut.timeOf(totals.groups().keys().get(0)) > Column.MAX_INTEGER)
                 .filter(cut -> cut.take(totals))
                 .findFirst();
     }
 
-    Shape shapeOfSteps() {
+    static Shape shapeOfSteps(Shape shape, int column) {
         var keys = new ArrayList<>(shape.keys());
         keys.remove(column);
         return new Shape(keys, shape.folds(), shape.distributions());
     }
 
-    /** Puts the cells of a step back among the rest. */
-    void restore(long time, Partial step) {
-        var whole = new Key();
-        for (int table = 0; table <= shape.distributions(); table++) {
-            Cells from = table(step, table);
-            for (int row = 0; row < from.size(); row++) {
-                byte[] key = from.keys().get(row);
-                int at = startOfTime(key);
-                Coder.require(at != NOWHERE, "a key with too few columns");
-                copy(
-                        from,
-                        row,
-                        table(rest, table),
-                        whole.clear().encoded(key, 0, at).integer(time).encoded(key, at, key.length));
-            }
-        }
+    /** Gives the keys of a step's table their time again. */
+    static NumberedCells restore(NumberedCells step, Shape shape, int column, long time) {
+        return new NumberedCells(
+                new Restored(step.keys(), shape, column, time),
+                step.size(),
+                step.numbers(),
+                step.columns(),
+                step.firstNew(),
+                step.keyBytes() + (long) Long.BYTES * step.size(),
+                step.largeSums());
     }
 
     /** Shares out the cells, unless no step is worth it. */
@@ -78,7 +91,7 @@ record TimeSteps(Shape shape, int column, SortedMap<Long, Partial> steps, Partia
             for (int row = 0; row < from.size(); row++) {
                 byte[] key = from.keys().get(row);
                 if (steps.get(timeOf(key)) instanceof Partial step) {
-                    int at = startOfTime(key);
+                    int at = startOfTime(shape, column, key);
                     shorter.clear().encoded(key, 0, at).encoded(key, at + 1 + key[at], key.length);
                     copy(from, row, table(step, table), shorter);
                 } else {
@@ -96,19 +109,19 @@ record TimeSteps(Shape shape, int column, SortedMap<Long, Partial> steps, Partia
         }
         cellsByTime.forEach((time, cells) -> {
             if (time != NOWHERE && cells >= LEAST_SHARE * groups.size()) {
-                steps.put(time, Partial.empty(shapeOfSteps()));
+                steps.put(time, Partial.empty(shapeOfSteps(shape, column)));
             }
         });
     }
 
     /** {@link #NOWHERE} unless the key has a time that {@link Key#integer} would write in the same bytes. */
     private long timeOf(byte[] key) {
-        int at = startOfTime(key);
+        int at = startOfTime(shape, column, key);
         boolean isTime = at != NOWHERE && at + 6 < key.length && key[at] == 6 && key[at + 1] != 0;
         return isTime ? Key.integerAt(key, at) : NOWHERE;
     }
 
-    private int startOfTime(byte[] key) {
+    private static int startOfTime(Shape shape, int column, byte[] key) {
         int at = 0;
         for (int before = 0; before < column && at <= key.length; before++) {
             if (shape.keys().get(before) == Column.Type.INTEGER && at < key.length) {

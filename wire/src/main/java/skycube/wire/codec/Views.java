@@ -1,5 +1,6 @@
 package skycube.wire.codec;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import skycube.cube.Column;
 import skycube.cube.Fold;
 import skycube.cube.Series;
 import skycube.cube.Shape;
+import skycube.cube.Span;
 import skycube.wire.Report;
 import skycube.wire.codec.Fields.Field;
 
@@ -28,12 +30,30 @@ final class Views {
         final Regimes regimes = new Regimes();
 
         private int place;
-        private int follower;
+        final boolean hasIntegerKey;
+        boolean hadSteps;
+        /** What its last {@link Outline} was like. */
+        int lastTraits;
+        /** That of its latest report. */
+        long position;
+
+        @Nullable
+        Lane lastLane;
+
+        long lastLaneSweeps;
+
+        /** That of the refresh before its latest. */
+        private long earlierPosition;
+        /** The places of the views that last came after a top-up of this one, and after a refresh. */
+        private int afterTopUp;
+
+        private int afterRefresh;
 
         private Known(long id, Shape shape, int number) {
             this.id = id;
             this.shape = shape;
             this.number = number;
+            hasIntegerKey = shape.keys().contains(Column.Type.INTEGER);
         }
     }
 
@@ -43,12 +63,22 @@ final class Views {
     private static final int MAX_WEIGHT = 1 << 19;
 
     private static final int MAX_DISTRIBUTIONS = 1 << 16;
+    private static final int MAX_SHARED = 256;
     private static final Series NO_SERIES = new Series(0, 0, 0);
 
     private final Fields fields;
     private final List<Known> known = new ArrayList<>();
     private final Map<Signature, Known> bySignature = new HashMap<>();
     private @Nullable Known previous;
+    private boolean wasRefresh;
+    /** Thousands of views have a few shapes and lists of series between them, which then stay in the processor's cache. */
+    private final Map<Shape, Shape> shapes = new HashMap<>();
+
+    private final Map<List<Series>, List<Series>> seriesLists = new HashMap<>();
+    /** Those of the latest position. */
+    private final Int2ObjectOpenHashMap<PeerExposure> peers = new Int2ObjectOpenHashMap<>();
+
+    private long position;
     private long weight;
     private int numbers;
     private long lastFirst;
@@ -57,43 +87,80 @@ final class Views {
         this.fields = fields;
     }
 
-    Known code(Report report) {
+    /** Codes the report's view, series and position. */
+    Known code(Report report, boolean isFirstOfFrame) {
         if (weight > MAX_WEIGHT) {
             known.clear();
             bySignature.clear();
+            shapes.clear();
+            seriesLists.clear();
             previous = null;
             weight = 0;
         }
-        Known wanted = bySignature.get(new Signature(report.view(), report.shape()));
+        Known wanted = fields.coder() instanceof RangeEncoder
+                ? bySignature.get(new Signature(report.view(), report.shape()))
+                : null;
         int place = place(wanted == null ? known.size() : wanted.place);
         Known view = place < known.size() ? known.get(place) : introduce(report);
-        if (previous != null) {
-            previous.follower = place;
-        }
         previous = view;
-        fields.enter(fields.coder(), view.number);
-        if (!fields.flag(Field.SERIES_STAY, 0, view.series.equals(report.series()))) {
+        if (!fields.flag(Field.SERIES_STAY, view.series.isEmpty() ? 1 : 0, view.series.equals(report.series()))) {
             changeSeries(view, report.series());
         }
+        moveTo(view, position + fields.signed(Field.POSITION, isFirstOfFrame ? 0 : 1, report.position() - position));
         return view;
+    }
+
+    /** Blocks of one window cover the same records if their views were refreshed at the same two positions. */
+    PeerExposure peersOf(Known view, Span window, long period) {
+        if (peers.size() > MAX_SHARED) {
+            peers.clear();
+        }
+        return peers.computeIfAbsent(
+                Odds.of(Odds.of(Odds.of(0, view.earlierPosition), window.length()), period), _ -> new PeerExposure());
+    }
+
+    private void moveTo(Known view, long next) {
+        if (next != position) {
+            peers.clear();
+        }
+        position = next;
+        wasRefresh = next != view.position;
+        view.earlierPosition = wasRefresh ? view.position : view.earlierPosition;
+        view.position = next;
     }
 
     /** The view that followed the previous one last time, or else how many places further on it is. */
     private int place(int wanted) {
-        int from = previous == null ? 0 : previous.place;
-        if (previous != null && fields.flag(Field.VIEW_FOLLOWS, 0, wanted == previous.follower)) {
-            return previous.follower;
+        if (previous == null) {
+            return 0;
+        }
+        int usual = wasRefresh ? previous.afterRefresh : previous.afterTopUp;
+        if (fields.flag(Field.VIEW_FOLLOWS, wasRefresh ? 1 : 0, wanted == usual)) {
+            return usual;
         }
         int places = known.size() + 1;
-        return (from + fields.below(Field.VIEW, 0, places, Math.floorMod(wanted - from, places))) % places;
+        int place = (previous.place
+                        + fields.below(
+                                Field.VIEW, wasRefresh ? 1 : 0, places, Math.floorMod(wanted - previous.place, places)))
+                % places;
+        previous.afterRefresh = wasRefresh ? place : previous.afterRefresh;
+        previous.afterTopUp = wasRefresh ? previous.afterTopUp : place;
+        return place;
+    }
+
+    private static <T> T shared(Map<T, T> known, T value) {
+        if (known.size() > MAX_SHARED) {
+            known.clear();
+        }
+        return known.computeIfAbsent(value, _ -> value);
     }
 
     private Known introduce(Report report) {
         Coder coder = fields.coder();
-        fields.enter(coder, 0);
-        var view = new Known(coder.bits(64, report.view()), shape(report.shape()), ++numbers);
+        var view = new Known(coder.bits(64, report.view()), shared(shapes, shape(report.shape())), ++numbers);
         view.place = known.size();
-        view.follower = view.place + 1;
+        view.afterRefresh = view.place + 1;
+        view.afterTopUp = view.place + 1;
         known.add(view);
         bySignature.put(new Signature(view.id, view.shape), view);
         weight += 32L + view.shape.keys().size() + view.shape.width();
@@ -126,6 +193,7 @@ final class Views {
                     view.calendar = Odds.of(Odds.of(view.calendar, length), slide);
                     return new Series(length, slide, lastFirst);
                 }));
+        view.series = shared(seriesLists, view.series);
         weight += 8L * view.series.size();
     }
 }

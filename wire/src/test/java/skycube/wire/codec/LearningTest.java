@@ -68,8 +68,12 @@ final class LearningTest {
         for (int block = 0; block < 600; block++) {
             var cells = new Cells(Tables.COUNTS.folds());
             flood(cells, block % 50 == 0 ? 9_000 : 1);
-            memory.lane(coder, new Lane.Id(block, 0, Lane.GROUPS), Tables.COUNTS.keys(), Tables.COUNTS.folds())
-                    .code(coder, cells, new Occasion(true, 0, block));
+            memory.lane(
+                            coder,
+                            new Lane.Id(block, 0, Lane.WHOLE_KEYS, Lane.GROUPS),
+                            Tables.COUNTS.keys(),
+                            Tables.COUNTS.folds())
+                    .code(coder, cells, new Occasion(true, 0, block, new PeerExposure()));
             assertThat(memory.bytes()).isLessThanOrEqualTo(200_000);
         }
     }

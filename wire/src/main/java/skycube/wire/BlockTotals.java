@@ -1,0 +1,72 @@
+package skycube.wire;
+
+import java.util.List;
+import java.util.stream.Stream;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+
+/** The totals of a {@link Report.Block}. A site has them by name, and a hub's decoder hands them over by number. */
+public sealed interface BlockTotals {
+    Partial byName();
+
+    /** A table of groups, and then one for each histogram. Several such runs may follow one another, each with other groups. */
+    List<NumberedCells> byNumber();
+
+    /** How many cells it has, of all kinds. */
+    long cells();
+
+    long heapBytes();
+
+    record Named(Partial byName) implements BlockTotals {
+        @Override
+        public List<NumberedCells> byNumber() {
+            return Stream.concat(Stream.of(byName.groups()), byName.histograms().stream())
+                    .map(NumberedCells::of)
+                    .toList();
+        }
+
+        @Override
+        public long cells() {
+            return byName.size();
+        }
+
+        @Override
+        public long heapBytes() {
+            return byName.heapBytes();
+        }
+    }
+
+    record Numbered(Shape shape, List<NumberedCells> byNumber) implements BlockTotals {
+        @Override
+        public Partial byName() {
+            Partial totals = Partial.empty(shape);
+            for (int table = 0; table < byNumber.size(); table++) {
+                int histogram = table % (1 + shape.distributions()) - 1;
+                byNumber.get(table)
+                        .copyTo(
+                                histogram < 0
+                                        ? totals.groups()
+                                        : totals.histograms().get(histogram));
+            }
+            return totals;
+        }
+
+        @Override
+        public long cells() {
+            long cells = 0;
+            for (NumberedCells table : byNumber) {
+                cells += table.size();
+            }
+            return cells;
+        }
+
+        @Override
+        public long heapBytes() {
+            long bytes = 0;
+            for (NumberedCells table : byNumber) {
+                bytes += table.heapBytes();
+            }
+            return bytes;
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package skycube.wire.codec;
+
+/**
+ * A few hundred values on their way through the coder. A model first says what it expects of them all, then they are coded, and then
+ * it learns from them all. Each of those loops is short and has few branches, so the processor works on many values at once.
+ */
+final class ValueBatch {
+    static final int CAPACITY = 256;
+
+    final int[] slots = new int[CAPACITY];
+    final float[] means = new float[CAPACITY];
+    final float[] variances = new float[CAPACITY];
+
+    /** Each is below eight, and stands for whatever else may shape the odds of a small value. */
+    final int[] hints = new int[CAPACITY];
+
+    /** An encoder fills these in, and a decoder reads them. */
+    final long[] values = new long[CAPACITY];
+
+    /** The places of the values that are large enough to be echoes, and the cue of each. */
+    final int[] loud = new int[CAPACITY];
+
+    final int[] cues = new int[CAPACITY];
+
+    void expect(int at, int slot, float mean, float variance, int hint) {
+        slots[at] = slot;
+        means[at] = mean;
+        variances[at] = variance;
+        hints[at] = hint;
+    }
+}

@@ -1,0 +1,99 @@
+package skycube.wire.codec;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Codes the values of one measure in one lane. Views repeat one another: they count the same records of the same key. So a larger value
+ * first says whether it is the one that this key last had in any lane at this position. If not, a {@link Forecast} codes it.
+ */
+final class ValueCoder {
+    static final int ECHO_CONTEXTS = 16;
+
+    /** Smaller values cost little anyway, and repeat by chance. */
+    private static final int LEAST_ECHO = Forecast.grade(1);
+
+    /** In large lanes, histograms and lanes of one key, looking for every value would take more time than it saves bytes. */
+    private static final int LEAST_RARE_ECHO = Forecast.grade(32);
+
+    private final Memory memory;
+    private final Roster roster;
+    private final Kind kind;
+    private Forecast forecast;
+    private int leastEcho;
+    private int tableCue;
+    /** A set bit, and then one for each of the last three echoes that is set if it was right. */
+    private int history = 1;
+
+    ValueCoder(Memory memory, Roster roster, Kind kind) {
+        this.memory = memory;
+        this.roster = roster;
+        this.kind = kind;
+        forecast = memory.forecast(kind, roster);
+    }
+
+    void beginTable(Occasion occasion) {
+        forecast = memory.forecast(kind, roster);
+        leastEcho = kind == Kind.BUCKET || roster.size() == 1 || roster.isLarge() ? LEAST_RARE_ECHO : LEAST_ECHO;
+        tableCue = Odds.of(kind.echoes().ordinal(), occasion.position());
+    }
+
+    /**
+     * Codes the first values of the chain's batch.
+     *
+     * @param records those of their cells, from {@code firstCell} on; null if the values are the counts of records themselves
+     */
+    void code(Coder coder, int size, long @Nullable [] records, int firstCell) {
+        ValueBatch batch = memory.batch;
+        int loud = findLoud(batch, size, records, firstCell);
+        boolean usesEchoes = coder instanceof RangeEncoder && areMostlyEchoes(batch, loud);
+        int uncoded = 0;
+        for (int index = 0; index < loud; index++) {
+            int at = batch.loud[index];
+            int cue = batch.cues[index];
+            if (memory.echoes.has(cue) && isEcho(coder, usesEchoes && batch.values[at] == memory.echoes.get(cue))) {
+                forecast.code(coder, batch, uncoded, at);
+                batch.values[at] = memory.echoes.get(cue);
+                uncoded = at + 1;
+            }
+        }
+        forecast.code(coder, batch, uncoded, size);
+        for (int index = 0; index < loud; index++) {
+            memory.echoes.put(batch.cues[index], batch.values[batch.loud[index]]);
+        }
+        coder.witness(batch.values, size);
+    }
+
+    /** Notes in the batch the values that are large enough to be echoes, and returns how many they are. */
+    private int findLoud(ValueBatch batch, int size, long @Nullable [] records, int firstCell) {
+        int loud = 0;
+        for (int at = 0; at < size; at++) {
+            batch.loud[loud] = at;
+            loud += (leastEcho - 1 - Forecast.grade(batch.means[at])) >>> 31;
+        }
+        for (int index = 0; index < loud; index++) {
+            int at = batch.loud[index];
+            batch.cues[index] =
+                    Odds.of(roster.hash(batch.slots[at], tableCue), records == null ? 0 : records[firstCell + at]);
+        }
+        return loud;
+    }
+
+    /** To point out the values that repeat by chance would cost more than it saves. */
+    private boolean areMostlyEchoes(ValueBatch batch, int loud) {
+        int lead = 0;
+        for (int index = 0; index < loud; index++) {
+            if (memory.echoes.has(batch.cues[index])) {
+                long value = batch.values[batch.loud[index]];
+                lead += value == memory.echoes.get(batch.cues[index]) ? (64 - Long.numberOfLeadingZeros(value)) : -4;
+            }
+        }
+        return lead > 0;
+    }
+
+    private boolean isEcho(Coder coder, boolean wanted) {
+        boolean isEcho = memory.echoChances.bit(coder, kind.ordinal() * ECHO_CONTEXTS + history, wanted);
+        int longer = history << 1 | (isEcho ? 1 : 0);
+        history = longer < ECHO_CONTEXTS ? longer : 8 | (longer & 7);
+        return isEcho;
+    }
+}
