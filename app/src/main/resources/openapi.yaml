@@ -287,6 +287,8 @@ paths:
                   no_room: {type: [string, "null"], description: "Why the catalog would refuse it as a new query, if it would."}
                   columns: {$ref: "#/components/schemas/Names"}
                   group_columns: {$ref: "#/components/schemas/Names"}
+                  where: {type: [string, "null"], description: "The condition on the records, if the query reads them once."}
+                  dimensions: {type: object, additionalProperties: {type: string}, description: "By group column, the dimension that it shows."}
                   sites: {$ref: "#/components/schemas/Names"}
                   shared_with: {$ref: "#/components/schemas/Names"}
                   column_types: {$ref: "#/components/schemas/Names"}
@@ -643,6 +645,8 @@ components:
               failure: {type: [string, "null"], description: What went wrong with the latest request to it.}
               backlog: {type: integer, description: Alerts that it has yet to be told of.}
         table: {type: string}
+        dimensions: {type: object, additionalProperties: {type: string}, description: "By name, text or integer. Levels, site and region count."}
+        measures: {$ref: "#/components/schemas/Names"}
         columns: {$ref: "#/components/schemas/Names"}
         sites: {type: array, items: {$ref: "#/components/schemas/SiteStatus"}}
     DataLosses: {type: array, items: {type: object, properties: {from: {type: integer}, to: {type: integer}}}}

@@ -16,6 +16,25 @@ export function readAddress() {
  */
 export function writeAddress({query, sort, descending, search}) {
   const link = new URLSearchParams({query, ...sort && {sort, order: descending ? 'desc' : 'asc'}, ...search && {search}});
-  const isStep = (readAddress()?.query ?? query) !== query;
+  const isStep = readInvestigation() || (readAddress()?.query ?? query) !== query;
   history[isStep ? 'pushState' : 'replaceState'](null, '', `#${link}`);
+}
+
+/** @returns {Partial<import('./investigation.js').Investigation> | undefined} */
+export function readInvestigation() {
+  try {
+    return JSON.parse(new URLSearchParams(location.hash.slice(1)).get('records') ?? '');
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * Each choice is a step that Back undoes.
+ *
+ * @param {import('./investigation.js').Investigation} chosen
+ */
+export function writeInvestigation(chosen) {
+  const records = JSON.stringify(chosen);
+  if (records !== JSON.stringify(readInvestigation())) history.pushState(null, '', `#${new URLSearchParams({records})}`);
 }

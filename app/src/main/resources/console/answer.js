@@ -3,8 +3,9 @@
 import {writeAddress} from './address.js';
 import {call, pause, queryPath, stream} from './api.js';
 import {drawChart} from './chart.js';
-import {byId, html, show} from './dom.js';
+import {byId, html, show, showCard} from './dom.js';
 import {bytes, counted, isNumber, millisOf, moment, plain} from './format.js';
+import {filtersOf, investigate} from './records.js';
 import {firstSelection, pageParameters, sortedBy} from './selection.js';
 import {drawAnswer, largestFirst} from './table.js';
 
@@ -19,7 +20,7 @@ let view;
 let redrawing;
 let searching;
 
-export const shownQuery = () => view?.query;
+export const shownQuery = () => byId('answer').hidden ? undefined : view?.query;
 
 export const costOf = query => Object.values(query.bytes_per_minute).reduce((sum, each) => sum + each, 0);
 
@@ -50,7 +51,15 @@ export function updateCost(query) {
   }
 }
 
+/** Ends the stream, for a view that is hidden. */
+export function leaveAnswer() {
+  view?.ending.abort();
+  clearTimeout(searching);
+  view &&= {...view};
+}
+
 function begin(name, sql, facts) {
+  showCard('answer');
   view?.ending.abort();
   clearTimeout(searching);
   view = {sql, ...facts, keyOf: row => JSON.stringify(view.keys.map(key => plain(row[key])))};
@@ -158,6 +167,7 @@ function redraw() {
 }
 
 function draw() {
+  if (byId('answer').hidden) return;
   const windows = windowsOf(view);
   // A window that has only just begun has no rows yet, and the one before it says more.
   const shown = view.answers.get(view.pinned) ?? windows.slice(-2).findLast(answer => answer.row_count > 0) ?? windows.at(-1);
@@ -168,6 +178,7 @@ function draw() {
   byId('newest').hidden = !view.answers.has(view.pinned);
   byId('history').hidden = !view.query || values.length === 0;
   byId('search').hidden = Boolean(view.isRemoved);
+  byId('trace').hidden = !view.plan;
   byId('remove').hidden = !view.query || view.isRemoved;
   if (!byId('history').hidden) {
     drawChart({windows: windows.slice(-WINDOWS), shown, series, keyOf: view.keyOf, column: byId('charted').value, slide: millisOf(view.query.slide),
@@ -188,12 +199,17 @@ function leadingSeries(answer, values) {
   return (view.selection?.sort ? rows : largestFirst(rows, values[0])).slice(0, SERIES).map(view.keyOf);
 }
 
+byId('trace').onclick = () => {
+  const pinned = view.answers.get(view.pinned)?.window;
+  leaveAnswer();
+  investigate({where: view.plan.where ?? '', filters: filtersOf(view.chosen?.group ?? {}, view.plan.dimensions), ...pinned && {from: pinned.start, to: pinned.end}});
+};
 byId('charted').onchange = draw;
 byId('newest').onclick = () => choose({pinned: undefined, offset: 0});
 byId('search').oninput = () => {
   clearTimeout(searching);
   const search = byId('search').value;
-  view.chosen = {...view.chosen, search};
+  view.chosen = {...view.chosen, search, group: undefined};
   searching = setTimeout(() => select(view.selection && {...view.selection, search}), SEARCH_AFTER_MILLIS);
 };
 byId('remove').onclick = () => {

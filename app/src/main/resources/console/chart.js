@@ -2,7 +2,7 @@
 // or a window is not known nothing is drawn: a gap can never be read as a zero, or as a slope between its neighbours.
 
 import {byId, classes, html, show, svg} from './dom.js';
-import {clock, compact, day, isNumber, value as text} from './format.js';
+import {clock, compact, day, isNumber, range, value as text} from './format.js';
 import {stateOf} from './table.js';
 
 const HEIGHT = 230;
@@ -11,8 +11,9 @@ const MIN_SLOTS = 8;
 const LABEL_WIDTH = 90;
 const STRIP_HEIGHT = 4;
 
-export function drawChart({windows, shown, series, keyOf, column, slide, onWindow}) {
-  const width = byId('chart').clientWidth;
+/** @param {any} chart its `prefix` begins the ids of its elements. It has `onWindow` for a press on one window, or `onSpan` for a drag over some */
+export function drawChart({prefix = '', windows, shown, series, keyOf, column, slide, onWindow, onSpan}) {
+  const width = byId(`${prefix}chart`).clientWidth;
   const first = windows[0].window.start;
   const slots = Math.max(MIN_SLOTS, (windows.at(-1).window.start - first) / slide + 1);
   const slotWidth = (width - LEFT - RIGHT) / slots;
@@ -23,15 +24,29 @@ export function drawChart({windows, shown, series, keyOf, column, slide, onWindo
   const labelled = Array.from({length: Math.floor(slots / labelEvery) + 1}, (_, i) => first + i * labelEvery * slide);
   const mayHideRows = answer =>
     answer.rows.length < answer.row_count && points.filter(point => point.answer === answer).length < series.length;
-  show('gaps', windows.some(mayHideRows)
+  const listeners = onSpan ? dragging(slide, onSpan) : start => ({mousedown: () => onWindow(start)});
+  show(`${prefix}gaps`, windows.some(mayHideRows)
     && 'A gap is not a zero: the row may lie beyond the first page of that window. Search for it to see it in every window.');
-  show('series', series.map((key, index) => html('span', {}, html('i', {class: `series-${index}`}), nameOf(key))));
-  show('chart', svg('svg', {width, height: HEIGHT, role: 'img', 'aria-label': `${column} by window`},
+  show(`${prefix}series`, series.map((key, index) => html('span', {}, html('i', {class: `series-${index}`}), nameOf(key))));
+  show(`${prefix}chart`, svg('svg', {width, height: HEIGHT, role: 'img', 'aria-label': `${column} by window`},
     scale.ticks.map(tick => gridLine(tick, scale.y(tick), width)),
     labelled.map(start => svg('text', {x: x(start), y: HEIGHT - 6, 'text-anchor': 'middle'}, slide < 864e5 ? clock(start) : day(start))),
-    windows.map(answer => slot(answer, x(answer.window.start), slotWidth, answer === shown, onWindow)),
+    windows.map(answer => slot(answer, x(answer.window.start), slotWidth, answer === shown, listeners(answer.window.start),
+      points.filter(point => point.answer === answer).map(point => readout(point, series)))),
     points.map(point => step(point, x(point.answer.window.start) + 1, slotWidth - 2, scale.y))));
 }
+
+function dragging(slide, onSpan) {
+  let pressed;
+  return start => ({
+    mousedown: () => pressed = start,
+    mouseup: () => pressed !== undefined && onSpan(Math.min(pressed, start), Math.max(pressed, start) + slide),
+  });
+}
+
+const finite = end => Number.isFinite(end) ? end : null;
+
+const readout = ({index, value, low, high}, series) => `\n${nameOf(series[index])}: ${low < high ? range([finite(low), finite(high)]) : text(value)}`;
 
 /** A series is known by the JSON of its group columns' values. */
 const nameOf = key => text([JSON.parse(key)].flat().join(' ')) || 'all records';
@@ -64,11 +79,11 @@ const gridLine = (tick, y, width) => [
   svg('text', {x: LEFT - 6, y: y + 4, 'text-anchor': 'end'}, compact(tick)),
 ];
 
-function slot(answer, x, width, isShown, onWindow) {
+function slot(answer, x, width, isShown, listeners, readouts) {
   const about = `${clock(answer.window.start)}: ${stateOf(answer)} ${answer.missing.join(', ')}`;
   return [
     svg('rect', {class: classes('window', stateOf(answer), isShown && 'shown'), x, width, y: TOP, height: HEIGHT - BOTTOM - TOP,
-      mousedown: () => onWindow(answer.window.start)}, svg('title', {}, about)),
+      ...listeners}, svg('title', {}, about, readouts)),
     svg('rect', {class: `strip ${stateOf(answer)}`, x: x + 1, width: Math.max(1, width - 2), y: HEIGHT - BOTTOM + 3, height: STRIP_HEIGHT}),
   ];
 }

@@ -15,6 +15,11 @@ export function show(id, ...children) {
   if (focused && document.activeElement?.id !== focused) byId(focused)?.focus({preventScroll: true});
 }
 
+/** @param {'answer' | 'records'} id the card that is to fill the page */
+export function showCard(id) {
+  ['answer', 'records'].forEach(card => byId(card).hidden = card !== id);
+}
+
 /** Listeners for an element that is redrawn often. A redraw between press and release would swallow a click. */
 export const pressed = action => ({
   mousedown: action,

@@ -47,6 +47,16 @@ export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
   });
 }
 
+/**
+ * @param {string} name
+ * @param {string} sql
+ */
+export function editSql(name, sql) {
+  [byId('name').value, byId('sql').value] = [name, sql];
+  onEdit();
+  byId('name').focus();
+}
+
 function onEdit() {
   show('sql-marks', `${text()}\n`);
   clearTimeout(checking);

@@ -1,18 +1,20 @@
 // Signs in, and keeps the hub's status and its list of queries up to date.
 
-import {readAddress} from './address.js';
+import {readAddress, readInvestigation} from './address.js';
 import {showAlerts} from './alerts.js';
 import {call, pause} from './api.js';
 import {byId, html, show} from './dom.js';
 import {openEditor} from './editor.js';
 import {bytes, counted} from './format.js';
-import {costOf, followQuery, showLookBack, showNoSuchQuery, shownQuery, updateCost} from './answer.js';
+import {costOf, followQuery, leaveAnswer, showLookBack, showNoSuchQuery, shownQuery, updateCost} from './answer.js';
+import {investigate, prepareRecords} from './records.js';
 import {showSites} from './sites.js';
 
 const STATUS_EVERY_MILLIS = 1_000;
 /** A hub gives its status within a second, whatever else it is doing. */
 const STATUS_PATIENCE_MILLIS = 4_000;
 const QUERIES_EVERY_MILLIS = 5_000;
+const QUERIES_LISTED = 100;
 
 let queries = [];
 let hubAhead = 0;
@@ -49,7 +51,9 @@ async function refreshStatus() {
     warn(`What is shown is stale: ${trouble.message}`);
     throw trouble;
   });
+  if (!status.sites) return signIn('', 'The console needs a token without a condition.');
   hubAhead = status.time - Date.now();
+  prepareRecords(status, hubTime);
   warn(status.waiting_for ? `This hub is catching up: ${status.waiting_for}`
     : status.peer && !status.peer_reachable ? `Hub ${status.peer} is out of reach` : '');
   show('hub', `hub ${status.hub} · ${counted(status.queries, 'query', 'queries')} on ${counted(status.views, 'view')} · times are UTC`);
@@ -57,6 +61,8 @@ async function refreshStatus() {
   if (byId('main').hidden) {
     byId('main').hidden = false;
     openEditor(status, {hubTime, onAdded, onLookBack});
+    const linked = readInvestigation();
+    if (linked) investigate(linked);
   }
   await Promise.all([showSites(status.sites), showAlerts(status, openAlert)]);
 }
@@ -72,7 +78,7 @@ async function openAlert({alertname, ...labels}) {
   if (!query) return;
   const group = Object.entries(labels).filter(([name]) => !Object.hasOwn(query.alert?.labels ?? {}, name));
   // A long value was cut, and ends in a digest.
-  select(query, {search: group.map(([, text]) => text.replace(/…[0-9a-f]{16}$/, '')).toSorted((a, b) => b.length - a.length)[0]});
+  select(query, {group: Object.fromEntries(group), search: group.map(([, text]) => text.replace(/…[0-9a-f]{16}$/, '')).toSorted((a, b) => b.length - a.length)[0]});
 }
 
 function warn(text) {
@@ -83,7 +89,7 @@ function warn(text) {
 async function refreshQueries() {
   ({queries} = await call('GET', '/v1/queries'));
   queries.forEach(updateCost);
-  if (!byId('answer-sql').textContent) {
+  if (!byId('answer-sql').textContent && !readInvestigation()) {
     const address = readAddress();
     const first = address ? queries.find(query => query.name === address.query) : queries[0];
     if (first) select(first, address);
@@ -94,8 +100,9 @@ async function refreshQueries() {
 
 function listQueries() {
   const matching = queries.filter(query => query.name.toLowerCase().includes(byId('query-filter').value.toLowerCase()));
-  show('queries', matching.map(query => html('button', {id: `query-${query.id}`, 'aria-current': query.id === shownQuery()?.id, click: () => select(query)},
-    html('span', {}, query.name), html('span', {class: 'quiet'}, `${bytes(costOf(query))}/min`))));
+  show('queries', matching.slice(0, QUERIES_LISTED).map(query => html('button', {id: `query-${query.id}`, 'aria-current': query.id === shownQuery()?.id, click: () => select(query)},
+    html('span', {}, query.name), html('span', {class: 'quiet'}, `${bytes(costOf(query))}/min`))),
+  matching.length > QUERIES_LISTED && html('p', {class: 'quiet'}, `${counted(matching.length - QUERIES_LISTED, 'more query', 'more queries')}; type to find one.`));
 }
 
 function select(query, chosen) {
@@ -115,6 +122,10 @@ function onLookBack(question, plan) {
 
 takeLink();
 byId('sign-out').onclick = () => signIn('');
+byId('all-records').onclick = () => {
+  leaveAnswer();
+  investigate({});
+};
 byId('query-filter').oninput = listQueries;
 byId('sign-in').onsubmit = event => {
   event.preventDefault();

@@ -27,7 +27,7 @@ export function drawAnswer(answer, {keys, keyOf, series, selection, offset = 0, 
 
 const badge = (tone, text) => html('span', {class: `badge ${tone}`}, text);
 
-function coverage(answer) {
+export function coverage(answer) {
   const {start, end} = answer.window;
   const sites = Object.entries(answer.sites);
   const degraded = sites.filter(([, site]) => site.degraded_by).map(([name, site]) => `${name} (${degradations(site.degraded_by)})`);
@@ -86,11 +86,12 @@ function pageButtons({row_count: count}, offset, onOffset) {
  * @typedef {object} TableOptions
  * @property {import('./selection.js').Selection} [selection]
  * @property {(column: string) => void} [onColumn]
- * @property {(row: object) => object} [rowAttributes]
+ * @property {(row: any) => object} [rowAttributes]
+ * @property {(row: any) => Element[]} [actions] the buttons at the end of each row
  * @property {number} [firstRank] of the first row; without it, the table has no ranks
  */
 
-function table(columns, rows, isKey, /** @type {TableOptions} */ {selection, onColumn, rowAttributes = () => ({}), firstRank = 0}) {
+export function table(columns, rows, isKey, /** @type {TableOptions} */ {selection, onColumn, actions, rowAttributes = () => ({}), firstRank = 0}) {
   const heading = column => {
     const order = selection && column === selection.sort && (selection.descending ? 'descending' : 'ascending');
     return html('th', {class: classes(!isKey(column) && 'number'), 'data-column': column, ...order && {'aria-sort': order},
@@ -102,7 +103,8 @@ function table(columns, rows, isKey, /** @type {TableOptions} */ {selection, onC
     const text = bounds ? range(bounds) : isKey(column) ? value(plain(row[column])) : value(row[column]);
     return html('td', {class: classes(!isKey(column) && 'number', bounds && 'bounded'), title: text}, text);
   };
-  return html('table', {class: classes(firstRank && 'ranked')}, html('thead', {}, html('tr', {}, columns.map(heading))),
+  return html('table', {class: classes(firstRank && 'ranked')}, html('thead', {}, html('tr', {}, columns.map(heading), actions && html('th', {}))),
     html('tbody', {}, rows.map((row, place) =>
-      html('tr', {...rowAttributes(row), ...firstRank > 0 && {'data-rank': value(firstRank + place)}}, columns.map(column => cell(row, column))))));
+      html('tr', {...rowAttributes(row), ...firstRank > 0 && {'data-rank': value(firstRank + place)}}, columns.map(column => cell(row, column)),
+        actions && html('td', {class: 'actions'}, actions(row))))));
 }

@@ -2,6 +2,7 @@ package skycube.sql;
 
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -75,6 +76,17 @@ record CompiledPlan(
                 .filter(output -> output.value() instanceof Expression.KeyColumn)
                 .map(Output::name)
                 .toList();
+    }
+
+    @Override
+    public Map<String, Column> keyColumns() {
+        var columns = new LinkedHashMap<String, Column>();
+        for (Output output : select) {
+            if (output.value() instanceof Expression.KeyColumn(Column column)) {
+                columns.put(output.name(), column);
+            }
+        }
+        return columns;
     }
 
     @Override

@@ -3,6 +3,7 @@ package skycube.sql;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import skycube.cube.Column;
 import skycube.cube.Place;
@@ -128,6 +129,9 @@ public interface Plan {
 
     /** Those of the {@link #outputs} that are group columns, and so say which group a row is. */
     List<String> keyOutputs();
+
+    /** By each of the {@link #keyOutputs}, the column that it shows. */
+    Map<String, Column> keyColumns();
 
     /** Whether its rows are log lines rather than totals. Each is then a group of its own. */
     default boolean listsRecords() {

@@ -1,5 +1,6 @@
 package skycube.sql;
 
+import java.util.Optional;
 import org.antlr.v4.runtime.CharStream;
 import org.antlr.v4.runtime.misc.Interval;
 import skycube.cube.Schema;
@@ -24,10 +25,14 @@ public final class RecordCondition {
         if (!query.keys.isEmpty() || query.having != null || !query.sort().isEmpty() || query.limit != null) {
             throw new SqlException("give only what would follow WHERE", 1, 1);
         }
-        String text = query.start
-                .getInputStream()
-                .getText(Interval.of(query.where.start.getStartIndex(), query.where.stop.getStopIndex()));
-        return new RecordCondition(text, Plan.compile(schema, sql));
+        return new RecordCondition(whereOf(sql).orElseThrow(), Plan.compile(schema, sql));
+    }
+
+    /** What follows WHERE in a text of the sites' dialect. */
+    public static Optional<String> whereOf(String sql) {
+        return Optional.ofNullable(StrictParser.query(sql).where)
+                .map(where -> between(
+                        where.start.getInputStream(), where.start.getStartIndex(), where.stop.getStopIndex() + 1));
     }
 
     /** The plan that counts the matching records. */

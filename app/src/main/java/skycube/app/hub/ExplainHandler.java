@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
@@ -16,10 +18,13 @@ import skycube.app.topology.Setting;
 import skycube.hub.Hub;
 import skycube.hub.model.Explanation;
 import skycube.hub.model.QueryRequest;
+import skycube.outer.Dialect;
 import skycube.outer.Question;
 import skycube.outer.Scope;
 import skycube.outer.cut.Cut;
 import skycube.outer.hub.StandingSql;
+import skycube.sql.Plan;
+import skycube.sql.RecordCondition;
 
 /** {@code POST /v1/explain}: what would run where, and what it would cost. Nothing is added or asked. */
 record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
@@ -50,6 +55,7 @@ record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
                 hubCaller.ask((hub, _) -> cut.parts().stream().map(hub::explain).toList());
         List<OptionalLong> costs = hubCaller.ask(
                 (hub, _) -> parts.stream().map(part -> costOf(part, hub)).toList());
+        Optional<Plan> only = onlyPartOf(cut);
         ObjectNode reply = Json.object()
                 .put("view", parts.stream().map(Explanation::view).collect(joining("; ")))
                 .put(
@@ -80,6 +86,10 @@ record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
                                         .map(scope::includes)
                                         .orElse(!scope.isLimited()))
                                 .toList()))
+                .put(
+                        "where",
+                        only.map(Plan::sql).flatMap(RecordCondition::whereOf).orElse(null))
+                .putPOJO("dimensions", only.map(part -> dimensionsOf(cut, part)).orElse(Map.of()))
                 .put("at_hub", cut.hasOuter() ? cut.outer() : null)
                 .putPOJO("warnings", cut.warnings());
         ArrayNode atSites = reply.putArray("at_sites");
@@ -91,6 +101,23 @@ record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
                     .putPOJO("sites", parts.get(part).sites());
         }
         return reply;
+    }
+
+    /** Empty unless the query reads the records once, in words that a user could write into another query. */
+    private Optional<Plan> onlyPartOf(Cut cut) {
+        return cut.parts().size() == 1
+                ? Dialect.planOf(
+                        hubCaller.ask((hub, _) -> hub.fleet().schema()),
+                        cut.parts().getFirst())
+                : Optional.empty();
+    }
+
+    /** Outer SQL may give a part's key any name, so there a column is taken to show the dimension of its own name. */
+    private static Map<String, String> dimensionsOf(Cut cut, Plan part) {
+        var dimensions = new TreeMap<String, String>();
+        part.keyColumns()
+                .forEach((name, column) -> dimensions.put(cut.hasOuter() ? column.name() : name, column.name()));
+        return dimensions;
     }
 
     /** A view's cost is known only if a query uses it already. */

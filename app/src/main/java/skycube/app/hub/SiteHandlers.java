@@ -1,9 +1,11 @@
 package skycube.app.hub;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
 import skycube.app.Main;
@@ -49,6 +51,7 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
                 .put("views", status.views())
                 .put("table", schema.table())
                 .putPOJO("columns", schema.columns().stream().map(Column::name).toList());
+        describeColumns(schema, reply.putObject("dimensions"), reply.putArray("measures"));
         alerts.addTo(reply);
         reply.putArray("sites").addAll(status.sites().stream().map(this::json).toList());
         call.reply(200, reply);
@@ -87,6 +90,16 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
         requireMade(hubCaller.await((hub, now) -> hub.acceptLoss(site, now)));
         FleetSite member = hubCaller.hub().fleet().site(site).orElseThrow();
         call.reply(200, Json.object().put("site", site).putPOJO("data_losses", lossesOf(member)));
+    }
+
+    private static void describeColumns(Schema schema, ObjectNode dimensions, ArrayNode measures) {
+        for (Column column : schema.columns()) {
+            if (column instanceof Column.Field field && field.isMeasure()) {
+                measures.add(column.name());
+            } else {
+                dimensions.put(column.name(), column.type().name().toLowerCase(Locale.ROOT));
+            }
+        }
     }
 
     private String siteToChange(Call call) {

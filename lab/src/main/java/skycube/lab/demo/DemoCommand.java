@@ -89,6 +89,12 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
                         .map(query ->
                                 query.withWindow(WINDOW_SECONDS, WINDOW_SECONDS).withRefresh(2))
                         .toList());
+        String rule =
+                "SELECT parent_domain, count(*) AS errors FROM requests WHERE status >= 500 GROUP BY parent_domain HAVING errors > "
+                        + rate / 5;
+        clients.hubs()
+                .getFirst()
+                .put("/v1/queries/failing", Map.of("sql", rule, "window", WINDOW_SECONDS + "s", "alert", Map.of()));
         long startMillis = Wait.next(1_000);
         long endMillis = startMillis + 1000L * seconds;
         var loads = new TreeMap<String, Load>();

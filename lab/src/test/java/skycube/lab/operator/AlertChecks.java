@@ -127,8 +127,34 @@ abstract class AlertChecks {
         browser.click("#alerts button");
         browser.await("#rest", "1 row with");
         browser.picture("alert");
+        traceToLogLines(browser);
         assertThat(browser.texts("main img")).isEmpty();
         assertThat(browser.complaints()).isEmpty();
+    }
+
+    /** With the click on the alert, that takes five clicks. */
+    private static void traceToLogLines(Browser browser) throws IOException, InterruptedException {
+        browser.click("#trace");
+        browser.await("#filters .chip", "domain = " + Stage.MARKUP);
+        browser.driver().executeScript("""
+                document.getElementById('to').valueAsNumber = Math.ceil(Date.now() / 5000) * 5000;
+                document.getElementById('span').requestSubmit();""");
+        browser.click("#by-site");
+        browser.await("#breakdown td", "s1");
+        browser.await("#trend-chart .value", "");
+        browser.click("#breakdown tr:has([title=s1]) .only");
+        browser.click("#lines-failing");
+        browser.await("#lines td", "599");
+        browser.picture("lines");
+
+        browser.driver().navigate().refresh();
+        browser.await("#lines td", Stage.MARKUP);
+        browser.await("#filters .chip", "site = s1");
+        browser.await("#lines-sql", "status >= 500");
+        browser.driver().navigate().back();
+        browser.await("#lines-failing[aria-current=false]", "");
+        browser.click("#keep");
+        browser.await("#sql-marks", "\"site\" = 's1'");
     }
 
     private void awaitAtBothHubs(String what, String metric) throws IOException, InterruptedException {

@@ -1,0 +1,100 @@
+// What an operator has chosen in the view of the records, and the SQL that asks for it. Nothing here touches the page.
+
+/** @typedef {string | number | null} Value */
+/** @typedef {{column: string, value: Value, excludes?: boolean}} Filter */
+/** @typedef {{table: string, dimensions: Record<string, 'text' | 'integer'>, measures: string[]}} Schema as `/v1/status` gives it */
+/** @typedef {{name: string, label: string, sql: string}} Metric */
+
+/**
+ * @typedef {object} Investigation
+ * @property {number} from
+ * @property {number} to
+ * @property {string} where a condition in SQL, such as that of the rule whose alert led here, or ''
+ * @property {Filter[]} filters
+ * @property {string} metric a {@link Metric}'s name
+ * @property {string} by the dimension of the breakdown
+ * @property {'' | 'all' | 'failing'} lines which log lines are listed
+ */
+
+export const SLICE_MILLIS = 5_000;
+export const LISTED = 100;
+export const CHARTED = 5;
+
+const MOST_STEPS = 60;
+const STEP_SECONDS = [5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10800, 21600, 43200, 86400];
+const FAILING = 'status >= 500';
+
+/** Names are always quoted, since a column may be called like a keyword. */
+const named = (/** @type {string} */ name) => `"${name.replaceAll('"', '""')}"`;
+
+/** @param {Filter} filter */
+export function conditionOf({column, value, excludes}) {
+  if (value === null) return `${named(column)} IS ${excludes ? 'NOT ' : ''}NULL`;
+  return `${named(column)} ${excludes ? '<>' : '='} ${typeof value === 'string' ? `'${value.replaceAll("'", "''")}'` : Number(value)}`;
+}
+
+export const hasFailures = (/** @type {Schema} */ schema) => schema.dimensions.status === 'integer';
+
+/**
+ * @param {Schema} schema
+ * @returns {Metric[]}
+ */
+export const metricsOf = schema => [
+  {name: 'records', label: 'Records', sql: 'count(*)'},
+  ...hasFailures(schema) ? [{name: 'failures', label: 'Failures (status 500 and up)', sql: `count(*) FILTER (WHERE ${FAILING})`}] : [],
+  ...schema.measures.flatMap(measure => [
+    {name: `total_${measure}`, label: `Total ${measure}`, sql: `sum(${named(measure)})`},
+    {name: `mean_${measure}`, label: `Mean ${measure}`, sql: `avg(${named(measure)})`},
+    {name: `p99_${measure}`, label: `99th percentile of ${measure}`, sql: `percentile_disc(0.99) WITHIN GROUP (ORDER BY ${named(measure)})`},
+  ]),
+];
+
+/** @param {{from: number, to: number}} span */
+export const stepMillis = ({from, to}) => 1e3 * (STEP_SECONDS.find(seconds => (to - from) / seconds <= MOST_STEPS * 1e3) ?? 86400);
+
+/**
+ * The chart's first and last steps must be whole, or they would look like dips.
+ *
+ * @param {number} to
+ * @param {number} millis
+ */
+export function spanBefore(to, millis) {
+  const step = stepMillis({from: to - millis, to});
+  const end = Math.floor(to / step) * step;
+  return {from: end - Math.ceil(millis / step) * step, to: end};
+}
+
+/**
+ * @param {Investigation} chosen
+ * @param {Schema} schema
+ * @param {string[]} more further conditions
+ */
+function recordsOf({where, filters}, schema, ...more) {
+  const conditions = [...where ? [`(${where})`] : [], ...filters.map(conditionOf), ...more];
+  return `FROM ${named(schema.table)}${conditions.length > 0 ? `\nWHERE ${conditions.join(' AND ')}` : ''}`;
+}
+
+/** @type {(chosen: Investigation, schema: Schema) => Metric} */
+export const metricOf = (chosen, schema) => metricsOf(schema).find(metric => metric.name === chosen.metric) ?? metricsOf(schema)[0];
+
+/** @type {(chosen: Investigation, schema: Schema) => string} */
+export function breakdownSql(chosen, schema) {
+  const {name, sql} = metricOf(chosen, schema);
+  return `SELECT ${named(chosen.by)}, ${sql} AS ${named(name)}\n${recordsOf(chosen, schema)}\nGROUP BY 1\nORDER BY 2 DESC\nLIMIT ${LISTED}`;
+}
+
+/**
+ * Only the charted groups are asked for, so a flood of other keys costs the links nothing.
+ *
+ * @type {(chosen: Investigation, schema: Schema, groups: Value[]) => string}
+ */
+export function chartSql(chosen, schema, groups) {
+  const {name, sql} = metricOf(chosen, schema);
+  const isCharted = `(${groups.map(value => conditionOf({column: chosen.by, value})).join(' OR ')})`;
+  const step = `time_bucket(INTERVAL ${stepMillis(chosen) / 1e3} SECOND, ts)`;
+  return `SELECT ${step} AS _step, ${named(chosen.by)}, ${sql} AS ${named(name)}\n${recordsOf(chosen, schema, isCharted)}\nGROUP BY 1, 2`;
+}
+
+/** @type {(chosen: Investigation, schema: Schema) => string} */
+export const linesSql = (chosen, schema) =>
+  `SELECT *\n${recordsOf(chosen, schema, ...chosen.lines === 'failing' ? [FAILING] : [])}\nORDER BY ts DESC\nLIMIT ${LISTED}`;
