@@ -49,6 +49,32 @@ final class CatalogTest {
     }
 
     @Test
+    void theChangesSinceAnEarlierCatalogAreJustTheDifferenceHoweverLongAgoThatWas() {
+        var random = new SplittableRandom(2);
+        var versions = new ArrayList<>(List.of(Catalog.EMPTY));
+        for (int id = 0; id < 6_000; id++) {
+            Definition old = definition(random.nextInt(id + 1), "sql");
+            Catalog.Entry deletion =
+                    random.nextBoolean() ? old.tombstone(old.name(), id) : new DeletedIds(old.id(), old.id() + 1);
+            versions.add(versions.getLast().with(SignedEntry.unsigned(List.of(definition(id, "sql"), deletion))));
+        }
+        Catalog last = versions.getLast();
+        for (int back : List.of(0, 1, 7, 300, 5_000)) {
+            Catalog earlier = versions.reversed().get(back);
+            assertThat(last.addedSince(earlier).toList())
+                    .isEqualTo(last.withoutFleet()
+                            .filter(one -> !earlier.lists(one))
+                            .toList());
+            assertThat(last.removedSince(earlier).toList())
+                    .isEqualTo(earlier.withoutFleet()
+                            .filter(one -> !last.lists(one))
+                            .toList());
+        }
+        assertThat(last.digest())
+                .isEqualTo(last.withoutFleet().mapToLong(SignedEntry::digest).sum());
+    }
+
+    @Test
     void aSiteKeepsEachRangeWithItsProofUntilAHubHasSignedTheJoinedOne() {
         List<SignedEntry> parts = List.of(
                 signed(new DeletedIds(1, 4), 7), signed(new DeletedIds(3, 6), 7), signed(new DeletedIds(7, 7), 7));

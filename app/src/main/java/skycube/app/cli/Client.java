@@ -53,7 +53,7 @@ final class Client {
     private final String token;
     private final @Nullable SSLSocketFactory tls;
     private final @Nullable String site;
-    private int current;
+    private volatile int current;
 
     Client(List<URI> nodes, String token, @Nullable SSLSocketFactory tls) {
         this(nodes, token, tls, null);
@@ -110,12 +110,13 @@ final class Client {
     /** @param silenceMillis how long the node may send nothing, before or during its reply */
     Reply send(String method, String path, @Nullable JsonNode body, int silenceMillis) {
         var troubles = new ArrayList<String>();
-        for (int tried = 0; tried < nodes.size(); tried++) {
+        for (int first = current, tried = 0; tried < nodes.size(); tried++) {
+            int node = (first + tried) % nodes.size();
             try {
-                return attempt(nodes.get(current), method, path, body, silenceMillis);
+                return attempt(nodes.get(node), method, path, body, silenceMillis);
             } catch (IOException e) {
-                troubles.add(nodes.get(current) + ": " + e.getMessage());
-                current = (current + 1) % nodes.size();
+                troubles.add(nodes.get(node) + ": " + e.getMessage());
+                current = (node + 1) % nodes.size();
             }
         }
         throw new Failure(Failure.UNAVAILABLE, String.join("; ", troubles));

@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import skycube.app.Failure;
 import skycube.app.http.Json;
 import skycube.app.topology.Setting;
@@ -18,6 +20,18 @@ import skycube.app.topology.YamlFile;
 record QueryFolder(Client hubs, Terminal terminal) {
     private static final String SUFFIX = ".yaml";
 
+    /** Each PUT waits for a second machine, so a large folder has several under way: one for this many files. */
+    private static final int FILES_PER_REQUEST = 50;
+
+    private static final int MOST_AT_ONCE = 128;
+
+    /** @param rival the other query that has the name, if there is one */
+    private record Put(
+            String name,
+            JsonNode definition,
+            boolean isNew,
+            @Nullable JsonNode rival) {}
+
     /**
      * Returns the exit code. Nothing is changed unless every file is valid, and the hub would take each of them on its own.
      * Files that fit one by one may not fit together, which only adding them shows.
@@ -26,11 +40,14 @@ record QueryFolder(Client hubs, Terminal terminal) {
         SortedMap<String, JsonNode> wanted = read(folder);
         requireAcceptable(wanted, replace);
         var differing = new HashSet<String>();
-        wanted.forEach((name, definition) -> {
-            if (!put(name, definition, replace)) {
-                differing.add(name);
-            }
-        });
+        int atOnce = Math.clamp(wanted.size() / FILES_PER_REQUEST, 1, MOST_AT_ONCE);
+        wanted.entrySet().stream()
+                .gather(Gatherers.mapConcurrent(atOnce, file -> put(file.getKey(), file.getValue())))
+                .forEach(put -> {
+                    if (!finish(put, replace)) {
+                        differing.add(put.name);
+                    }
+                });
         if (prune) {
             prune(wanted.keySet(), differing);
         }
@@ -96,23 +113,31 @@ record QueryFolder(Client hubs, Terminal terminal) {
         }
     }
 
-    private boolean put(String name, JsonNode definition, boolean replace) {
-        JsonNode existing;
+    private Put put(String name, JsonNode definition) {
         try {
-            report(name, hubs.send("PUT", Client.queryPath(name), definition).status() == 201 ? "added" : "unchanged");
-            return true;
+            Client.Reply reply = hubs.send("PUT", Client.queryPath(name), definition);
+            var _ = reply.json(); // A connection is used again only once its reply has been read.
+            return new Put(name, definition, reply.status() == 201, null);
         } catch (Client.Refusal refusal) {
             if (refusal.status != 409) {
                 throw new Failure(Failure.REFUSED, name + " was not added: " + refusal.getMessage());
             }
-            existing = refusal.problem.get("existing");
+            return new Put(name, definition, false, refusal.problem.get("existing"));
+        }
+    }
+
+    /** Returns whether the name then stands for the file's query. */
+    private boolean finish(Put put, boolean replace) {
+        if (put.rival == null) {
+            report(put.name, put.isNew ? "added" : "unchanged");
+            return true;
         }
         if (replace) {
-            requireRoomBesideOld(name, definition);
-            hubs.deleteQuery(existing);
-            putAfterDeletion(name, definition);
+            requireRoomBesideOld(put.name, put.definition);
+            hubs.deleteQuery(put.rival);
+            putAfterDeletion(put.name, put.definition);
         }
-        report(name, replace ? "replaced" : "differs");
+        report(put.name, replace ? "replaced" : "differs");
         return replace;
     }
 

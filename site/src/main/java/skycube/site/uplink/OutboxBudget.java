@@ -2,6 +2,7 @@ package skycube.site.uplink;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -13,6 +14,9 @@ import java.util.function.ToLongFunction;
  */
 public final class OutboxBudget {
     public static final OutboxBudget UNLIMITED = new OutboxBudget(Long.MAX_VALUE, () -> Long.MAX_VALUE);
+
+    /** An outbox without groups takes less, unless its tables were once large. */
+    private static final long EMPTY_OUTBOX_BYTES = 16 << 10;
 
     private final long heapBytes;
     private final LongSupplier spillBytes;
@@ -37,15 +41,27 @@ public final class OutboxBudget {
                 <= roomBytes() / 2;
     }
 
-    void enforce(Collection<Channel> channels) {
+    void enforce(Collection<Channel> all) {
+        // Most of thousands of views pass every increment on, and so have nothing to give up.
+        List<Channel> channels =
+                all.stream().filter(OutboxBudget::holdsAnything).toList();
         long room = roomBytes();
         long overlapRoom = Math.min(heapBytes, room / 2);
         boolean isDiskShort = isDiskShort();
-        channels.forEach(channel -> channel.windows().outboxes().limitLoads(isDiskShort, overlapRoom));
+        all.forEach(channel -> channel.windows().outboxes().limitLoads(isDiskShort, overlapRoom));
         shed(channels, Channel::heldBytes, overlapRoom, outboxes -> outboxes.summarize(outboxes.held()));
         shed(channels, Channel::overlapBytes, overlapRoom, outboxes -> outboxes.summarize(outboxes.overlapping()));
         shed(channels, channel -> channel.windows().outboxes().queuedBytes(), room / 2, Outboxes::forgetQueued);
         shed(channels, Channel::openBytes, room, outboxes -> outboxes.summarize(outboxes.open()));
+    }
+
+    private static boolean holdsAnything(Channel channel) {
+        for (Outbox outbox : channel.windows().outboxes().all()) {
+            if (outbox.withheldGroups() > 0 || outbox.memoryBytes() > EMPTY_OUTBOX_BYTES) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A table that doubles takes three times its size for a moment. */
