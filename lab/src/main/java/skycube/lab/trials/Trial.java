@@ -41,22 +41,40 @@ final class Trial implements Seams {
     private final UnaryOperator<FrameCodec> firstSitesCodec;
     private final Map<String, Plan> plans = new HashMap<>();
 
+    private final ByteAccount account;
     private final World world;
     private final Timeline timeline;
     private final Watch watch;
     private final Map<String, Hub> followed = new HashMap<>();
 
     Trial(Setup setup, Findings findings) {
-        this(setup, findings, UnaryOperator.identity());
+        this(setup, findings, UnaryOperator.identity(), false);
     }
 
-    Trial(Setup setup, Findings findings, UnaryOperator<FrameCodec> firstSitesCodec) {
-        this.firstSitesCodec = firstSitesCodec;
+    Trial(Setup setup, Findings findings, UnaryOperator<FrameCodec> firstSitesCodec, boolean keepsAccount) {
+ account = new ByteAccount(setup.layout().sites().getFirst().name(), setup.measured(), this::now);
+        this.firstSitesCodec = keepsAccount ? codec -> account.metering(firstSitesCodec.apply(codec)) : firstSitesCodec;
         this.setup = setup;
         this.findings = findings;
         world = new World(setup.layout(), HUB_MEMORY_BYTES, new SplittableRandom(setup.seed()), this);
         timeline = world.timeline();
         watch = new Watch(setup, timeline, findings);
+        if (keepsAccount) {
+            world.network().addTap(account);
+        }
+    }
+
+    /** Names each view after the first of its queries. */
+    String describeAccount() {
+        return account.describe(view -> setup.queries().stream()
+                .filter(query -> plan(query).view().id() == view)
+                .map(Query::name)
+                .findFirst()
+                .orElse(Long.toHexString(view)));
+    }
+
+    private long now() {
+        return timeline.now();
     }
 
     Score run() {

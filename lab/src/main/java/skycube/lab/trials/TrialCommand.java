@@ -56,7 +56,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
             names = "--queries",
             split = ",",
             description = "A size of the operator mix, `bounded` for the headline queries"
-                    + " with live=bounded, or `domains` or `paths` for one top 100. Default: 3.")
+                    + " with live=bounded, `domains` or `paths` for one top 100, or a file like those in lab/queries. Default: 3.")
     private List<String> querySets = List.of("3");
 
     @Option(
@@ -83,6 +83,9 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--skew", description = "Default: ${DEFAULT-VALUE}.")
     private double skew = Profile.DEFAULT.skew();
 
+    @Option(names = "--domains", description = "Default: ${DEFAULT-VALUE}.")
+    private int domains = Profile.DEFAULT.domains();
+
     @Option(names = "--minutes", description = "Of traffic. Default: ${DEFAULT-VALUE}.")
     private int minutes = 3;
 
@@ -97,6 +100,9 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
             names = "--forecasts",
             description = "Also prints what the status foretold of the backfill after the last fault.")
     private boolean showsForecasts;
+
+    @Option(names = "--account", description = "Also prints where the first site's bytes go, by message and by view.")
+    private boolean showsAccount;
 
     @Option(names = "--at-once", description = "How many trials run side by side. Default: ${DEFAULT-VALUE}.")
     private int atOnce = 1;
@@ -117,7 +123,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
         System.out.println(Score.HEADER);
         setups.stream()
                 .gather(Gatherers.mapConcurrent(
-                        atOnce, setup -> report(setup, new Trial(setup, findings, this::recorded).run())))
+                        atOnce, setup -> runAndReport(setup, findings)))
                 .forEachOrdered(System.out::print);
         return findings.print(System.out);
     }
@@ -126,7 +132,9 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
         return recording == null ? codec : new Recording(codec, recording);
     }
 
-    private String report(Setup setup, Score score) {
+    private String runAndReport(Setup setup, Findings findings) {
+ var trial = new Trial(setup, findings, this::recorded, showsAccount);
+ Score score = trial.run();
         if (out != null) {
             try {
                 score.writeSeconds(
@@ -135,11 +143,11 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
                 throw new UncheckedIOException(e);
             }
         }
-        return score.row() + "\n" + (showsForecasts ? describe(score.forecasts()) : "");
+        return score.row() + "\n" + (showsForecasts ? describe(score.forecasts()) : "") + (showsAccount ? trial.describeAccount() : "");
     }
 
     private List<Setup> setups() {
-        Profile profile = Profile.DEFAULT.withSeed(seed).withSkew(skew);
+        Profile profile = Profile.DEFAULT.withSeed(seed).withSkew(skew).withDomains(domains);
         Layout layout = Setup.layout(sites);
         List<Reel> reels = IntStream.range(0, reelCount)
                 .mapToObj(reel -> new Reel(profile, "reel-" + reel, rate))
@@ -184,7 +192,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
                         Integer.parseInt(size),
                         profile,
                         layout.sites().stream().map(Layout.Site::place).toList());
-            default -> throw new Failure("there is no set of queries named " + set + "; see --help");
+            default -> QueryFile.read(Path.of(set));
         };
     }
 

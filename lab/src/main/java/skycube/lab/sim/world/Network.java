@@ -15,6 +15,9 @@ import skycube.wire.Layout;
 
 /** The wide area: one bottleneck each way for a site, whichever hub it talks to, and one each way between the hubs. */
 public final class Network {
+    /** Each message is charged this much for its length and its TLS record. */
+    public static final int OVERHEAD_BYTES = 26;
+
     private static final long DIAL_TIMEOUT_MILLIS = 10_000;
     private static final long REDIAL_MILLIS = 1_000;
 

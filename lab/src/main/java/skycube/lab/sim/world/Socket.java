@@ -9,9 +9,6 @@ import skycube.wire.Connection;
 
 /** One end of a TCP connection. While its way is cut, what it sends waits; nothing is lost unless it closes. */
 final class Socket implements Connection {
-    /** A length and a TLS record's own bytes. */
-    private static final int OVERHEAD_BYTES = 26;
-
     private final Network network;
     private final Machine owner;
     private final int life;
@@ -111,7 +108,7 @@ final class Socket implements Connection {
     }
 
     int bytesLeftOfMessage() {
-        return queue.element().length + OVERHEAD_BYTES - sentOfMessage;
+        return queue.element().length + Network.OVERHEAD_BYTES - sentOfMessage;
     }
 
     /** Takes that many bytes off the queue, and returns their arrival. */
