@@ -26,4 +26,7 @@ public interface Result extends Rows {
      * rows.
      */
     boolean excludes(Groups.Bounds group);
+
+    /** Whether a group within those bounds, whatever its key, surely passes HAVING. */
+    boolean admits(Groups.Bounds group);
 }

@@ -1,4 +1,6 @@
 package skycube.wire;
+import java.util.List;
+import java.util.ArrayList;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
@@ -63,7 +65,9 @@ public final class Plain {
             write(withheld.caps(), out);
             write(withheld.totals(), out);
             Coarse coarse = withheld.coarse();
-            out.flag(withheld.pressed()).flag(coarse != null);
+            out.varint(2L * withheld.relativeCaps().size() + (withheld.pressed() ? 1 : 0));
+            withheld.relativeCaps().forEach(cap -> cap.proportion().write(out.varint(cap.measure()).varint(cap.beyond().ordinal())));
+            out.flag(coarse != null);
             if (coarse != null) {
                 write(coarse.cells(), out);
                 write(coarse.caps(), out);
@@ -174,11 +178,17 @@ public final class Plain {
     }
 
     private static Withheld readWithheld(Shape shape, ByteReader in) {
-        return new Withheld(
-                readTotals(shape, in),
-                readTotals(shape, in),
-                in.flag(),
-                in.flag() ? new Coarse(readInto(new Cells(shape.folds()), in), readTotals(shape, in)) : null);
+        long[] caps = readTotals(shape, in);
+        long[] totals = readTotals(shape, in);
+        int marks = in.below(2 * (RelativeCap.MAX_COUNT + 1));
+        var relativeCaps = new ArrayList<RelativeCap>();
+        while (relativeCaps.size() < marks / 2) {
+            int measure = in.below(Integer.MAX_VALUE);
+            RelativeCap.Beyond beyond = RelativeCap.Beyond.values()[in.below(RelativeCap.Beyond.values().length)];
+            relativeCaps.add(new RelativeCap(measure, Proportion.read(in), beyond));
+        }
+        Coarse coarse = in.flag() ? new Coarse(readInto(new Cells(shape.folds()), in), readTotals(shape, in)) : null;
+        return new Withheld(caps, totals, marks % 2 == 1, coarse, List.copyOf(relativeCaps));
     }
 
     private static Split.Piece readPiece(ByteReader in) {

@@ -1,4 +1,5 @@
 package skycube.wire;
+import java.util.stream.IntStream;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,10 @@ public record Report(
             this(window, fresh, sealedAt, late, 0, withheld, splits);
         }
 
+        public Status with(Withheld other) {
+            return new Status(window, fresh, sealedAt, late, silentProducers, other, splits);
+        }
+
         /** About what its splits and coarse groups take. */
         public long detailBytes() {
             return (splits.isEmpty()
@@ -102,12 +107,36 @@ public record Report(
      * @param totals for each measure, all groups' withheld records together
      * @param pressed whether the link, rather than the hub's wish, set the limit
      * @param coarse the withheld records by the coarser levels of their keys, if that is worth its bytes
+     * @param relativeCaps one for each relative {@link SendThreshold}
      */
     public record Withheld(
-            long[] caps,
-            long[] totals,
-            boolean pressed,
-            @Nullable Coarse coarse) {}
+            long[] caps, long[] totals, boolean pressed, @Nullable Coarse coarse, List<RelativeCap> relativeCaps) {
+        public Withheld(long[] caps, long[] totals, boolean pressed, @Nullable Coarse coarse) {
+            this(caps, totals, pressed, coarse, List.of());
+        }
+
+        public Withheld with(List<RelativeCap> others) {
+            return new Withheld(caps, totals, pressed, coarse, others);
+        }
+
+        /** Returns the cap on a group of which this chain has delivered that much. */
+        public long capOf(int measure, long delivered) {
+            long cap = caps[measure];
+            for (RelativeCap relative : relativeCaps) {
+                if (relative.measure() == measure && relative.limitsGrowth() && relative.beyond() == RelativeCap.Beyond.CHAIN) {
+                    cap = Math.min(cap, (long) (relative.proportion().of(delivered) * (1 + RelativeCap.SLACK)));
+                }
+            }
+            return cap;
+        }
+
+        /** Returns the caps on a group that has never crossed. If there is one, it has a record. */
+        public long[] capsOfUnnamed() {
+            return relativeCaps.isEmpty()
+                    ? caps
+                    : IntStream.range(0, caps.length).mapToLong(measure -> measure == 0 ? Math.max(1, capOf(0, 0)) : capOf(measure, 0)).toArray();
+        }
+    }
 
     /** The largest coarse groups of the withheld records, and the caps on any other. */
     public record Coarse(Cells cells, long[] caps) {}

@@ -1,14 +1,29 @@
 package skycube.wire;
 
 /**
- * Lets a group through once what it withholds of one measure exceeds both a floor and a share of the window's total.
- * A share grows with the window by itself, so the hub need not speak again each time the totals do.
+ * Lets a group through once what it withholds of one measure exceeds a floor, a share of the window's total, and a proportion of
+ * its own size. The last two grow by themselves, so the hub need not speak again each time the totals do. For each proportion,
+ * the site reports a {@link RelativeCap}.
  */
-public record SendThreshold(int measure, long floor, float share) {
+public record SendThreshold(int measure, long floor, float share, Proportion proportion) {
     /** Lets every group through. */
     public static final SendThreshold OPEN = new SendThreshold(0, 0, 0);
 
+    public SendThreshold(int measure, long floor, float share) {
+        this(measure, floor, share, Proportion.NONE);
+    }
+
+    /** Returns the part of the threshold that is the same for all groups. */
     public long threshold(long total) {
         return Math.max(floor, (long) (share * (double) total));
+    }
+
+    public boolean isRelative() {
+        return !proportion.equals(Proportion.NONE);
+    }
+
+    /** Whether it only spaces out the reports of groups that the final answer needs. It ends when the window is sealed. */
+    public boolean limitsGrowth() {
+        return isRelative() && proportion.per() == measure;
     }
 }

@@ -1,4 +1,6 @@
 package skycube.hub.asks;
+import skycube.hub.evidence.Exclusion;
+import skycube.wire.Proportion;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -21,8 +23,9 @@ import skycube.sql.Result;
  * @param watch rows worth keeping exact while the window is open
  * @param blur of the rows that readers will look at
  * @param limit if the caps on one measure add up to no more than this, no unnamed group can be in the answer
+ * @param isCrowded whether so many groups pass a floor that most should cross only as they grow
  */
-public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> limit) {
+public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> limit, boolean isCrowded) {
     /** A listing promises every group with this share of the records. */
     static final double LISTED_SHARE = 0.0002;
     /**
@@ -31,19 +34,22 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
     private static final double WATCHED_SHARE = LISTED_SHARE / 2;
 
     static final float WITHHELD_SHARE = (float) (0.9 * WATCHED_SHARE);
-    private static final double PROMISED_WIDTH = 0.02;
+    static final double PROMISED_WIDTH = 0.02;
 
     /**
      * A ranking looks at this many rows for each that it shows. Where totals fall off slowly, as among a flood's requests, each
      * candidate that is spared costs many groups under a lower cap. See journal/flood-widens-top-list.md.
      */
-    private static final int DEPTH = 4;
+    static final int DEPTH = 4;
 
     private static final int MOST_WATCHED = 4_000;
+    /** Up to this many rows of a query with HAVING are kept exact in an open window. It is as many as a rule has alerts. */
+    private static final int CROWD = 1_000;
+
     /** The most that the names in one answer's orders or asks may take of the heap. Strangers choose how long they are. */
     public static final int MOST_NAME_BYTES = 4 << 20;
 
-    public static final Focus NONE = new Focus(new int[0], new int[0], Blur.NONE, Optional.empty());
+    public static final Focus NONE = new Focus(new int[0], new int[0], Blur.NONE, Optional.empty(), false);
 
     public enum Blur {
         NONE,
@@ -53,14 +59,12 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
         WIDE
     }
 
-    /** @param narrow if they add up to no more than this, any group that enters the answer is narrow without a reply */
-    public record Limit(int measure, long total, long narrow) {}
-
     /** Takes time in proportion to the groups; any thread may call it. */
-    public static Focus of(Plan plan, Groups groups, Result result, long records) {
+    public static Focus of(Plan plan, Groups groups, Result result, long[] totals) {
         if (plan.listsRecords()) {
             return NONE; // The sites send all their lines unasked.
         }
+        long records = totals[0];
         long[] counts = groups.low()[0];
         long[] mostCounts = groups.high()[0];
         if (plan.listsAll()) {
@@ -79,13 +83,20 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
                     candidates,
                     withinNameBytes(groups, large),
                     blurred ? Blur.WIDE : Blur.NONE,
-                    Optional.of(new Limit(0, withheld, withheld)));
+                    Optional.of(new Limit(0, withheld, withheld, withheld, Proportion.NONE)), false);
         }
         int shown = Math.min(plan.limit().orElse(MOST_WATCHED), MOST_WATCHED);
         int[] leaders = result.leaders(DEPTH * shown);
         int[] candidates = result.exact() ? new int[0] : result.undecided();
-        Optional<Limit> limit = limitOf(plan, groups, result, leaders);
-        long[] promise = groups.high()[limit.map(Limit::measure).orElse(0)];
+        var exclusion = new Exclusion(plan, result);
+        Optional<Limit> limit = new LimitSearch(plan, exclusion, totals).best(groups, leaders);
+        if (plan.limit().isEmpty()
+                && leaders.length > CROWD
+                && limit.filter(floor -> !floor.isRelative() && exclusion.isIn(floor.measure(), floor.most() + floor.most() / 64 + 1)).isPresent()) {
+            int[] large = IntStream.range(0, counts.length).filter(row -> counts[row] > Math.max(1, records / CROWD)).toArray();
+            return new Focus(candidates, withinNameBytes(groups, large), Blur.NONE, limit, true);
+        }
+        long[] promise = groups.high()[limit.map(Limit::sizeMeasure).orElse(0)];
         IntArrays.unstableSort(candidates, (a, b) -> Long.compare(promise[b], promise[a]));
         boolean areFew = candidates.length <= (long) DEPTH * shown + 32;
         int[] watch = IntStream.concat(
@@ -100,7 +111,7 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
         Blur blur = plan.limit().isEmpty()
                 ? Blur.NONE
                 : blurOf(plan, groups, Arrays.copyOf(leaders, Math.min(shown, leaders.length)), candidates, areFew);
-        return new Focus(candidates, withinNameBytes(groups, watch), blur, limit);
+        return new Focus(candidates, withinNameBytes(groups, watch), blur, limit, false);
     }
 
     /** The others will be ruled out as the caps fall. Asking for them batch after batch would keep the caps from crossing. */
@@ -135,54 +146,5 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
         return IntStream.range(0, measures.size())
                 .filter(slot -> measures.get(slot).fold().isAdditive())
                 .anyMatch(slot -> groups.most(slot, row) > (1 + PROMISED_WIDTH) * groups.least(slot, row));
-    }
-
-    /**
-     * Of the measures that can rule a group out by themselves, the one that lets the most groups be withheld. Caps
-     * right at the limit would make every known group a candidate, so they are kept to the gap between the last row
-     * shown and the one {@link #DEPTH} times as far down, which leaves no more candidates than are watched.
-     */
-    private static Optional<Limit> limitOf(Plan plan, Groups groups, Result result, int[] leaders) {
-        Limit best = null;
-        long fewestAbove = Long.MAX_VALUE;
-        for (int measure = 0; measure < plan.view().measures().size(); measure++) {
-            long most = mostExcluded(plan, result, measure);
-            long above = Arrays.stream(groups.low()[measure])
-                    .filter(total -> total > most)
-                    .count();
-            if (most >= 0 && above < fewestAbove) {
-                long runnerUp = leaders.length == (long) DEPTH * plan.limit().orElse(0) && leaders.length > 0
-                        ? groups.low()[measure][leaders[leaders.length - 1]]
-                        : 0;
-                best = new Limit(
-                        measure, Math.clamp(most - runnerUp, most / 16, most / 2), (long) (PROMISED_WIDTH * most));
-                fewestAbove = above;
-            }
-        }
-        return Optional.ofNullable(best);
-    }
-
-    /** The greatest total of that measure that keeps a group out, whatever its other totals; -1 if there is none. */
-    private static long mostExcluded(Plan plan, Result result, int measure) {
-        List<Fold> folds = plan.view().shape().folds();
-        long[] caps = folds.stream()
-                .mapToLong(fold -> fold == Fold.MIN ? 0 : Fold.UNBOUNDED)
-                .toArray();
-        LongPredicate excludes = cap -> {
-            caps[measure] = cap;
-            return result.excludes(BoundsMerger.within(plan, caps));
-        };
-        long most = measure == 0 ? 1 : 0;
-        if (folds.get(measure) == Fold.MIN || !excludes.test(most)) {
-            return -1;
-        }
-        long step = 1;
-        for (; step < 1L << 60 && excludes.test(most + step); step *= 2) {
-            most += step;
-        }
-        for (step /= 2; step > most / 64; step /= 2) {
-            most += excludes.test(most + step) ? step : 0;
-        }
-        return most;
     }
 }

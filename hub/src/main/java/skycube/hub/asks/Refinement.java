@@ -1,4 +1,8 @@
 package skycube.hub.asks;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Arrays;
 
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +35,9 @@ public final class Refinement {
     /** Beyond this many, lowering the caps is cheaper than naming the candidates. */
     private static final int MOST_NAMES = 4_000;
 
+    /** A name and its reply cost about as much as this many groups that cross unasked. No group has less than a record. */
+    private static final int RECORDS_PER_NAME = 3;
+
     private static final int MOST_RANGES = 20_000;
 
     private final Plan plan;
@@ -51,16 +58,13 @@ public final class Refinement {
     public static Map<String, Ask> of(WindowId id, Plan plan, BoundsMerger evidence, Result result, Focus focus) {
         var refinement = new Refinement(plan, evidence, focus);
         Groups.Bounds unseen = evidence.groups().unseen();
-        boolean few =
-                focus.candidates().length <= MOST_NAMES + 4L * plan.limit().orElse(0);
-        if (unseen != null && (plan.listsAll() || !few || !result.excludes(unseen))) {
-            evidence.panels().forEach(panel -> refinement.lowerCaps(panel, result.count(), !few));
-        }
-        if (few && !plan.listsAll() && (unseen == null || result.excludes(unseen))) {
-            refinement.name(focus.candidates(), false);
-        }
         if (plan.listsAll()) {
+            refinement.askOfEach(_ -> SendThreshold.OPEN);
             refinement.name(focus.watch(), true);
+        } else if (unseen != null && !result.excludes(unseen)) {
+            refinement.ruleOutUnnamed(result.count());
+        } else {
+            refinement.settleCandidates();
         }
         refinement.split();
         return refinement.asks(id);
@@ -98,44 +102,66 @@ public final class Refinement {
         return asks;
     }
 
-    private void lowerCaps(List<SiteContribution> panel, int rows, boolean tooManyCandidates) {
-        for (SiteContribution contribution : panel) {
-            long[] caps = contribution.caps();
-            if (caps == null || !contribution.isComplete()) {
-                continue;
-            }
-            SendThreshold sendThreshold = SendThreshold.OPEN;
-            if (!plan.listsAll() && focus.limit().isPresent()) {
-                Focus.Limit limit = focus.limit().get();
-                long cap = caps[limit.measure()];
-                long floor = Math.min(shareOf(contribution, panel, limit), tooManyCandidates ? cap / 2 : cap);
-                if (floor == cap && !(tooManyCandidates && isSpent(panel, limit))) {
-                    continue;
-                }
-                sendThreshold = floor < cap ? new SendThreshold(limit.measure(), floor, 0) : sendThreshold;
-            } else if (rows < plan.limit().orElse(0) && !plan.hasHaving()) {
-                sendThreshold = new SendThreshold(0, caps[0] / 4, 0);
-            }
-            draft(contribution).sieves.add(sendThreshold);
+    private void ruleOutUnnamed(int rows) {
+        if (focus.limit().isEmpty()) {
+            boolean lacksRows = rows < plan.limit().orElse(0) && !plan.hasHaving();
+            askOfEach(site -> new SendThreshold(0, lacksRows ? site.cap(0) / 4 : 0, 0));
+            return;
+        }
+        lowerCaps(focus.limit().get(), 1);
+        boolean canAllReply = evidence.panels().stream().flatMap(List::stream).allMatch(site -> site.isComplete() || site.caps() == null);
+        if (drafts.isEmpty() && canAllReply) {
+            lowerCaps(focus.limit().get(), 0.5);
+        }
+        if (drafts.isEmpty() && canAllReply) {
+            askOfEach(_ -> SendThreshold.OPEN);
         }
     }
 
-    /** A site's part of the limit follows its part of the total. */
-    private long shareOf(SiteContribution contribution, List<SiteContribution> panel, Focus.Limit limit) {
-        if (!plan.view().measures().get(limit.measure()).fold().isAdditive()) {
-            return limit.total();
+    /** Lower caps rule out many candidates at once. The rest are named, unless all that a site withholds costs less than the names. */
+    private void settleCandidates() {
+        boolean areMany = focus.candidates().length > MOST_NAMES + 4L * plan.limit().orElse(0);
+        if (areMany) {
+            focus.limit().ifPresent(limit -> lowerCaps(limit, 0.5));
         }
-        double all = panel.stream()
-                .mapToDouble(one -> Steering.totalOf(one, limit.measure()))
-                .sum();
-        return (long) ((double) limit.total() * Steering.totalOf(contribution, limit.measure()) / Math.max(1, all));
+        if (drafts.isEmpty()) {
+            Map<String, Long> lacking = Arrays.stream(focus.candidates())
+                    .boxed()
+                    .flatMap(this::sitesLacking)
+                    .collect(Collectors.groupingBy(SiteContribution::site, Collectors.counting()));
+            withholding(evidence.panels().stream().flatMap(List::stream))
+                    .filter(site -> site.records() <= RECORDS_PER_NAME * lacking.getOrDefault(site.name(), 0L))
+                    .forEach(site -> draft(site.contribution()).sieves.add(SendThreshold.OPEN));
+            name(focus.candidates(), false);
+        }
     }
 
-    private static boolean isSpent(List<SiteContribution> panel, Focus.Limit limit) {
-        return panel.stream()
-                .filter(SiteContribution::isComplete)
-                .map(SiteContribution::caps)
-                .allMatch(caps -> caps == null || caps[limit.measure()] <= 0);
+    /** Brings each site's cap down to its part of the limit, and to that fraction of what it is. A site's part follows its traffic. */
+    private void lowerCaps(Limit limit, double fraction) {
+        int by = limit.sizeMeasure();
+        for (List<SiteContribution> panel : evidence.panels()) {
+            double all = Math.max(1, panel.stream().mapToDouble(one -> Steering.totalOf(one, by)).sum());
+            withholding(panel.stream()).forEach(site -> {
+                double part = limit.isShared(plan) ? Steering.totalOf(site.contribution(), by) / all : 1;
+                site.lowered(limit, part, fraction).ifPresent(threshold -> draft(site.contribution()).sieves.add(threshold));
+            });
+        }
+    }
+
+    private void askOfEach(Function<SealedSite, SendThreshold> threshold) {
+        withholding(evidence.panels().stream().flatMap(List::stream))
+                .forEach(site -> draft(site.contribution()).sieves.add(threshold.apply(site)));
+    }
+
+    private Stream<SealedSite> withholding(Stream<SiteContribution> sites) {
+        return sites.filter(site -> site.isComplete() && site.caps() != null).map(site -> new SealedSite(site, plan.view().shape()));
+    }
+
+    /** Returns the sites that could make that row exact, and have not been asked for all. */
+    private Stream<SiteContribution> sitesLacking(int row) {
+        return evidence.contributions(row).stream()
+                .filter(site -> site.isComplete() && !requireNonNull(site.siteTotals()).isExact(evidence.windowRow(row)))
+                .filter(site -> plan.listsAll() || !(drafts.get(site.site()) instanceof Draft draft && draft.sieves.contains(SendThreshold.OPEN)));
     }
 
     /**
@@ -144,11 +170,7 @@ public final class Refinement {
     private void name(int[] rows, boolean ifPressed) {
         for (int i = 0; i < rows.length && hasRoomForNames(); i++) {
             int row = rows[i];
-            List<SiteContribution> lacking = evidence.contributions(row).stream()
-                    .filter(contribution -> contribution.isComplete()
-                            && (!ifPressed || contribution.isPressed())
-                            && !requireNonNull(contribution.siteTotals()).isExact(evidence.windowRow(row)))
-                    .toList();
+            List<SiteContribution> lacking = sitesLacking(row).filter(site -> !ifPressed || site.isPressed()).toList();
             if (!lacking.isEmpty()) {
                 Name name = nameOf(row);
                 lacking.forEach(contribution -> draft(contribution).groups.add(name));

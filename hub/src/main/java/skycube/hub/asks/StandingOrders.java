@@ -24,6 +24,9 @@ final class StandingOrders {
      */
     private static final long WATCH_MILLIS = 25_000;
 
+    /** A group that is out only while it is exact would be named again in the same window, so a watch lasts a window, up to this. */
+    private static final long LONGEST_WATCH_MILLIS = 120_000;
+
     private static final long SIEVE_MILLIS = 600_000;
     /** Orders can be lost on the way, so now and then they are all given anew. */
     private static final long RENEW_MILLIS = 600_000;
@@ -68,6 +71,7 @@ final class StandingOrders {
         Basis basis = byPlan.get(wish.plan());
         // A site that withholds nothing needs no orders, unless that is only because this plan once wanted everything.
         if (!wish.withholds()
+                && wish.sieves().stream().noneMatch(SendThreshold::isRelative)
                 && (basis == null
                         || !basis.sieves.contains(SendThreshold.OPEN)
                         || wish.sieves().contains(SendThreshold.OPEN))) {
@@ -109,7 +113,7 @@ final class StandingOrders {
         watched.keySet().retainAll(byPlan.keySet());
         List<SendThreshold> sieves = finestSieves();
         boolean anew = now.since(renewedAt) > RENEW_MILLIS;
-        boolean sievesHold = isCloseTo(sieves, toldSieves);
+        boolean sievesHold = SendThresholds.areClose(sieves, toldSieves);
         waitingAt.values().removeIf(at -> now.since(at) > Steer.AWAITED_MILLIS);
         boolean awaited = !waitingAt.isEmpty();
         if (!anew && sievesHold && untold.isEmpty() && awaited == toldAwaited) {
@@ -117,7 +121,7 @@ final class StandingOrders {
         }
         toldAwaited = awaited;
         List<Name> stale = wantedAt.entrySet().stream()
-                .filter(entry -> now.since(entry.getValue()) > WATCH_MILLIS)
+                .filter(entry -> now.since(entry.getValue()) > Math.clamp(length * Integer.getInteger("wl", 100) / 100, WATCH_MILLIS, LONGEST_WATCH_MILLIS))
                 .map(Map.Entry::getKey)
                 .toList();
         stale.forEach(wantedAt::remove);
@@ -143,27 +147,7 @@ final class StandingOrders {
                 awaited));
     }
 
-    /** For each measure, the lowest floor and the lowest share that any plan wants. */
     private List<SendThreshold> finestSieves() {
-        var finest = new TreeMap<Integer, SendThreshold>();
-        Stream.concat(byPlan.values().stream(), ahead.values().stream())
-                .flatMap(basis -> basis.sieves.stream())
-                .forEach(sendThreshold -> finest.merge(
-                        2 * sendThreshold.measure() + (sendThreshold.share() > 0 ? 1 : 0),
-                        sendThreshold,
-                        (a, b) -> fineness(a) <= fineness(b) ? a : b));
-        return List.copyOf(finest.values());
-    }
-
-    private static boolean isCloseTo(List<SendThreshold> wanted, List<SendThreshold> told) {
-        return wanted.size() == told.size()
-                && IntStream.range(0, wanted.size())
-                        .allMatch(i -> wanted.get(i).measure() == told.get(i).measure()
-                                && fineness(wanted.get(i)) >= 0.75 * fineness(told.get(i))
-                                && fineness(wanted.get(i)) <= 1.5 * fineness(told.get(i)));
-    }
-
-    private static double fineness(SendThreshold sendThreshold) {
-        return sendThreshold.floor() + (double) sendThreshold.share();
+        return SendThresholds.finest(Stream.concat(byPlan.values().stream(), ahead.values().stream()).flatMap(basis -> basis.sieves.stream()));
     }
 }

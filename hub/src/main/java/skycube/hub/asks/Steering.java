@@ -1,4 +1,5 @@
 package skycube.hub.asks;
+import java.util.stream.IntStream;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,7 +70,7 @@ public final class Steering {
                 case NONE, MAKE_WAY -> List.of();
                 case SEND_AHEAD ->
                     focus.limit().stream()
-                            .map(limit -> shareOf(plan, panel, limit.measure(), limit.narrow()))
+                            .filter(limit -> !limit.isRelative()).map(limit -> shareOf(plan, panel, limit.measure(), limit.narrow()))
                             .toList();
                 case LOWER_CAPS -> sieves.isEmpty() ? List.of(SendThreshold.OPEN) : sieves;
             };
@@ -93,6 +94,13 @@ public final class Steering {
                                     ahead)));
         }
         return wishes;
+    }
+
+    /** Returns, by measure, the totals of all the sites' records, sent or not. */
+    public static long[] totalsOf(Plan plan, List<SiteContribution> contributions) {
+        return IntStream.range(0, plan.view().measures().size())
+                .mapToLong(measure -> contributions.stream().mapToLong(one -> totalOf(one, measure)).reduce(0, Fold::add))
+                .toArray();
     }
 
     public static long totalOf(SiteContribution contribution, int measure) {
@@ -127,11 +135,12 @@ public final class Steering {
                     ? List.of()
                     : List.of(SendThreshold.OPEN);
         }
-        Focus.Limit limit = focus.limit().get();
-        Fold fold = plan.view().measures().get(limit.measure()).fold();
-        if (plan.hasHaving() && plan.limit().isEmpty()) {
-            return List.of(
-                    new SendThreshold(limit.measure(), limit.total() / (fold.isAdditive() ? panel.size() : 1), 0));
+        Limit limit = focus.limit().get();
+        if (limit.isRelative() || (plan.hasHaving() && plan.limit().isEmpty())) {
+            boolean isShared = limit.isShared(plan);
+            return List.of(focus.isCrowded() && isShared
+                    ? limit.growthThresholdFor(panel.size())
+                    : limit.thresholdAt(limit.amountFor(isShared ? 1.0 / panel.size() : 1)));
         }
         if (plan.listsAll()) {
             return List.of(new SendThreshold(0, 0, Focus.WITHHELD_SHARE));

@@ -1,4 +1,5 @@
 package skycube.hub.evidence;
+import skycube.sql.Result;
 
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -38,6 +39,8 @@ public final class BoundsMerger {
     private final Keys windowKeys;
     private final List<List<SiteContribution>> panels;
     private final Joined joined;
+    private final RatioPruning pruning;
+    private Groups groups;
 
     /** Reads the window's totals, which must not change meanwhile. Afterwards {@link #groups} no longer depends on it. */
     public BoundsMerger(Plan plan, Keys windowKeys, List<SiteContribution> contributions) {
@@ -54,10 +57,22 @@ public final class BoundsMerger {
                                 .map(panel -> merge(panel.getFirst().place(), panel))
                                 .toList(),
                 unseen());
+        groups = joined.groups();
+        pruning = new RatioPruning(plan, panels, this.windowKeys.size());
+    }
+
+    /** Returns the plan's result. The {@link #groups} then lack those that a relative cap keeps out of it. */
+    public Result evaluate() {
+        Result result = plan.evaluate(groups);
+        if (result.exact() || pruning.isEmpty()) {
+            return result;
+        }
+        groups = pruning.prune(joined, result);
+        return plan.evaluate(groups);
     }
 
     public Groups groups() {
-        return joined.groups();
+        return groups;
     }
 
     /** A row of the groups, as the window's keys number it. */

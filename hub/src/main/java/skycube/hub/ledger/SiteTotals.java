@@ -1,4 +1,6 @@
 package skycube.hub.ledger;
+import skycube.wire.RelativeCap.Beyond;
+import skycube.wire.RelativeCap;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -104,7 +106,8 @@ public final class SiteTotals {
         if (caps == null || withheld == null || current.get(row)) {
             return groups.known(row, measure);
         }
-        long bound = shape.folds().get(measure).merge(groups.own().get(row, measure), withheld.caps()[measure]);
+        long own = groups.own(row, measure);
+        long bound = shape.folds().get(measure).merge(own, withheld.capOf(measure, own));
         return ceilings == null || row >= ceilings.size() ? bound : nearer(measure, bound, ceilings.get(row, measure));
     }
 
@@ -234,14 +237,27 @@ public final class SiteTotals {
             histograms.forEach(Tally::startOver);
             delivered = shape.identities();
         }
-        long[] newCaps = news.withheld() == null ? null : news.withheld().caps();
+        Withheld withheld = news.withheld() != null && !replacesCaps && withheld() instanceof Withheld earlier
+                ? news.withheld().with(relativeCapsAfter(earlier, news.withheld(), news.fresh()))
+                : news.withheld();
+        long[] newCaps = withheld == null ? null : withheld.capsOfUnnamed();
         if (replacesCaps) {
             current.clear();
         }
         caps = replacesCaps ? newCaps : tighter(caps, newCaps);
         news.splits().forEach(this::addSplit);
         status = new Status(
-                news.window(), false, news.sealedAt(), news.late(), news.silentProducers(), news.withheld(), List.of());
+                news.window(), false, news.sealedAt(), news.late(), news.silentProducers(), withheld, List.of());
+    }
+
+    /** At equal coverage the earlier caps still hold, and an answer that they have made exact must stay so. */
+    private List<RelativeCap> relativeCapsAfter(Withheld earlier, Withheld news, boolean startsOver) {
+        boolean knowsMore = startsOver && (groups.owesToInheritance() || histograms.stream().anyMatch(Tally::owesToInheritance));
+        Beyond scope = knowsMore ? Beyond.SOME_KNOWN : startsOver ? Beyond.KNOWN : Beyond.CHAIN;
+        return Stream.concat(earlier.relativeCaps().stream().map(cap -> cap.moved(Beyond.CHAIN, scope)), news.relativeCaps().stream())
+                .distinct()
+                .limit(RelativeCap.MAX_COUNT)
+                .toList();
     }
 
     void addGroup(int group, ByteReader totals) {
@@ -288,6 +304,9 @@ public final class SiteTotals {
             narrowTo(other, rows, bounds);
         }
         ceilings = bounds;
+        if (withheld() instanceof Withheld withheld) {
+            status = status.with(withheld.with(withheld.relativeCaps().stream().map(cap -> cap.moved(Beyond.KNOWN, Beyond.SOME_KNOWN)).toList()));
+        }
         other.sources.forEach(this::addSource);
     }
 

@@ -45,6 +45,11 @@ public final class Tally {
                 : folds.get(measure).furthest(total, inherited.get(row, measure));
     }
 
+    /** Returns the part of what is {@link #known} that the present chain has delivered. */
+    public long own(int row, int measure) {
+        return own().get(row, measure);
+    }
+
     /** As {@link #known(int, int)}, but of a sum in full. */
     BigInteger knownSum(int row, int measure) {
         BigInteger sum = own.sum(row, measure);

@@ -1,4 +1,5 @@
 package skycube.site.uplink;
+import skycube.wire.ValuesAbove;
 
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -90,6 +91,18 @@ final class IndexedPartial {
                 }
             });
         }
+    }
+
+    long count(int group, ValuesAbove values) {
+        Cells histogram = partial.histograms().get(values.distribution());
+        int keyLength = groups().keys().length(group);
+        long[] count = {0};
+        listsOf(values.distribution()).forEachBucketOf(group, row -> {
+            if (histogram.get(row, 0) > 0 && Key.integerAt(histogram.keys().get(row), keyLength) > values.bucket()) {
+                count[0] += histogram.get(row, 0);
+            }
+        });
+        return count[0];
     }
 
     private BucketLists listsOf(int distribution) {

@@ -1,4 +1,6 @@
 package skycube.site.uplink;
+import skycube.wire.RelativeCap;
+import skycube.wire.SendThreshold;
 
 import static java.util.Objects.requireNonNull;
 
@@ -27,6 +29,7 @@ final class Withholding {
     private final Shape shape;
     private final Coarsener coarsener;
     private IndexedPartial unsent;
+    private GroupSizes sizes;
     private DeferredGroups deferred;
     private @Nullable WithheldBounds survey;
     /** The rows that have been added to since the last {@link #bounds}. */
@@ -40,12 +43,33 @@ final class Withholding {
         this.shape = shape;
         this.coarsener = coarsener;
         this.unsent = new IndexedPartial(Partial.empty(shape), shape);
+        this.sizes = new GroupSizes(shape, unsent);
         this.deferred = new DeferredGroups(shape);
     }
 
     /** For reading. A row that counts no records withholds nothing, unless it {@link #hasDeferred}. */
     Cells cells() {
         return unsent.groups();
+    }
+
+    GroupSizes sizes() {
+        return sizes;
+    }
+
+    /** Adds to its bounds a cap for each of those thresholds that is relative. */
+    @Nullable
+    Withheld withRelativeCaps(@Nullable Withheld bounds, List<SendThreshold> thresholds) {
+        if (bounds == null || isSummarized() || thresholds.stream().noneMatch(SendThreshold::isRelative)) {
+            return bounds;
+        }
+        var unmerged = new WithheldSummary(shape);
+        deferred.addBoundsTo(unmerged);
+        long[] beyond = unmerged.bounds() instanceof Withheld more ? more.caps() : shape.identities();
+        return bounds.with(thresholds.stream()
+                .flatMap(threshold -> sizes.capLike(threshold, beyond).stream())
+                .distinct()
+                .limit(RelativeCap.MAX_COUNT)
+                .toList());
     }
 
     /** For reading. */
@@ -76,7 +100,7 @@ final class Withholding {
     }
 
     long memoryBytes() {
-        return isSummarized() ? 0 : unsent.memoryBytes() + deferred.memoryBytes();
+        return isSummarized() ? 0 : unsent.memoryBytes() + sizes.memoryBytes() + deferred.memoryBytes();
     }
 
     boolean isSummarized() {
@@ -132,6 +156,7 @@ final class Withholding {
         }
         IndexedPartial earlier = unsent;
         unsent = new IndexedPartial(loaded, shape);
+        sizes = new GroupSizes(shape, unsent);
         groups = loaded.groups().size();
         survey = null;
         grown.set(0, groups);
@@ -146,7 +171,7 @@ final class Withholding {
             named.forEach(name -> deferred.takeGroup(name.bytes(), this::merge));
         }
         Partial taken = Partial.empty(shape);
-        Arrays.stream(rows).filter(row -> cells().get(row, 0) > 0).forEach(row -> move(row, taken));
+        Arrays.stream(rows).forEach(row -> move(row, taken));
         for (Name name : groups() == 0 ? List.<Name>of() : named) {
             int row = cells().keys().find(name.bytes());
             if (row == Keys.ABSENT) {
@@ -205,6 +230,7 @@ final class Withholding {
         cells().merge(row, added, from);
         unsent.mergeBuckets(row, more, from);
         grown.set(row);
+        sizes.onGrown();
         if (survey != null) {
             survey.add(added, from);
         }
@@ -241,6 +267,7 @@ final class Withholding {
 
     private void clear() {
         unsent = new IndexedPartial(Partial.empty(shape), shape);
+        sizes = new GroupSizes(shape, unsent);
         deferred = new DeferredGroups(shape);
         survey = null;
         grown.clear();
@@ -255,6 +282,7 @@ final class Withholding {
             if (survey != null) {
                 survey.subtract(row);
             }
+            sizes.onSending(row);
             cells().clear(row);
             groups--;
         }

@@ -37,7 +37,8 @@ final class Fields {
         RANGE,
         PIECES,
         TIME_STEPS,
-        SILENT_PRODUCERS
+        SILENT_PRODUCERS,
+        RELATIVE_CAP
     }
 
     private final Odds odds = new Odds(2);

@@ -1,4 +1,6 @@
 package skycube.wire.codec;
+import skycube.wire.Proportion;
+import skycube.wire.RelativeCap;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +57,26 @@ final class Statuses {
                 totals(Field.CAP, shape, Odds.of(cue, 1), withheld.caps()),
                 totals(Field.TOTAL, shape, Odds.of(cue, 2), withheld.totals()),
                 fields.flag(Field.PRESSED, 0, withheld.pressed()),
-                fields.flag(Field.COARSE, 0, withheld.coarse() != null) ? coarse(view, cue, withheld.coarse()) : null);
+                fields.flag(Field.COARSE, 0, withheld.coarse() != null) ? coarse(view, cue, withheld.coarse()) : null,
+                relativeCaps(view, withheld.relativeCaps()));
+    }
+
+    /** A view's caps seldom change in anything but their offsets. */
+    private List<RelativeCap> relativeCaps(Views.Known view, List<RelativeCap> given) {
+        var caps = new RelativeCap[fields.below(Field.RELATIVE_CAP, 0, RelativeCap.MAX_COUNT + 1, given.size())];
+        for (int i = 0; i < caps.length; i++) {
+            RelativeCap cap = i < given.size() ? given.get(i) : new RelativeCap(0, Proportion.NONE);
+            int cue = Odds.of(view.number, i);
+            int measure = (int) echoed(cue, 1, cap.measure());
+            int per = (int) echoed(cue, 2, cap.proportion().per());
+            float factor = Float.intBitsToFloat((int) echoed(cue, 3, Float.floatToIntBits(cap.proportion().factor())));
+            caps[i] = new RelativeCap(measure, new Proportion(per, factor, echoed(cue, 4, cap.proportion().offset())));
+        }
+        return List.of(caps);
+    }
+
+    private long echoed(int cue, int part, long value) {
+        return fields.echo(Field.RELATIVE_CAP, Odds.of(cue, part), value, number -> fields.number(Field.RELATIVE_CAP, part, number));
     }
 
     private Coarse coarse(Views.Known view, int cue, @Nullable Coarse given) {

@@ -1,0 +1,131 @@
+package skycube.site.uplink;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntToLongFunction;
+import skycube.cube.Cells;
+import skycube.cube.Fold;
+import skycube.cube.Shape;
+import skycube.cube.Totals;
+import skycube.wire.Proportion;
+import skycube.wire.RelativeCap;
+import skycube.wire.SendThreshold;
+import skycube.wire.ValuesAbove;
+
+/**
+ * Sets what each of a window's groups withholds against its size, as a {@link Proportion} defines that. A group that was sent without
+ * ever being withheld counts as smaller than it is. That makes it cross sooner, and keeps the caps true.
+ */
+final class GroupSizes {
+    private final Shape shape;
+    private final IndexedPartial unsent;
+    /** By the rows of {@link #unsent}, up to the last that has been sent. */
+    private final Totals sent;
+    /** Taking groups out keeps these offsets true, so they last until the next records come. */
+    private final Map<SendThreshold, Double> offsets = new HashMap<>();
+
+    /** Nothing is noted until a threshold on growth is applied, since most windows never meet one. */
+    private boolean isInUse;
+
+    GroupSizes(Shape shape, IndexedPartial unsent) {
+        this.shape = shape;
+        this.unsent = unsent;
+        sent = new Totals(shape.folds());
+    }
+
+    long memoryBytes() {
+        return isInUse ? sent.memoryBytes() : 0;
+    }
+
+    void onGrown() {
+        offsets.clear();
+    }
+
+    /** Comes before the row is cleared. */
+    void onSending(int row) {
+        if (isInUse) {
+            while (sent.size() <= row) {
+                sent.ensure(sent.size());
+            }
+            sent.merge(row, unsent.groups(), row);
+        }
+    }
+
+    /**
+     * Returns those of the rows that the threshold lets through.
+     *
+     * @param totals of the window, by measure
+     */
+    BitSet passing(SendThreshold threshold, long[] totals, boolean isSealed, BitSet among) {
+        var rows = new BitSet();
+        int measure = threshold.measure();
+        Proportion proportion = threshold.proportion();
+        boolean isRelative = threshold.isRelative();
+        if (isRelative ? !proportion.canLimit(measure, shape) : measure >= shape.width()) {
+            return rows;
+        }
+        isInUse |= threshold.limitsGrowth();
+        boolean completes = isSealed && threshold.limitsGrowth();
+        long least = threshold.threshold(measure < shape.width() ? totals[measure] : 0);
+        IntToLongFunction withheld = withheldOf(measure);
+        for (int row = among.nextSetBit(0); row >= 0; row = among.nextSetBit(row + 1)) {
+            long amount = withheld.applyAsLong(row);
+            if (completes
+                    ? amount > least || sentOf(row, 0) > 0
+                    : amount > least && (!isRelative || amount > proportion.of(sizeOf(row, threshold)))) {
+                rows.set(row);
+            }
+        }
+        return rows;
+    }
+
+    /**
+     * Returns the tightest cap with that threshold's factor, unless its numbers are too large to be exact.
+     *
+     * @param beyond by measure, the most that a group withholds outside this table
+     */
+    Optional<RelativeCap> capLike(SendThreshold threshold, long[] beyond) {
+        Proportion proportion = threshold.proportion();
+        int measure = threshold.measure();
+        if (!proportion.canLimit(measure, shape)) {
+            return Optional.empty();
+        }
+        double more = beyond[measure < shape.width() ? measure : 0] / (double) proportion.factor();
+        double offset = Math.ceil(offsets.computeIfAbsent(threshold, this::leastOffset) + more);
+        return Optional.of(new Proportion(proportion.per(), proportion.factor(), (long) offset))
+                .filter(cap -> cap.canLimit(measure, shape))
+                .map(cap -> new RelativeCap(measure, cap));
+    }
+
+    private double leastOffset(SendThreshold threshold) {
+        IntToLongFunction withheld = withheldOf(threshold.measure());
+        double offset = 0;
+        for (int row = 0; row < unsent.groups().size(); row++) {
+            long amount = withheld.applyAsLong(row);
+            if (amount == Fold.UNBOUNDED) {
+                return Double.POSITIVE_INFINITY;
+            }
+            Proportion proportion = threshold.proportion();
+            offset = Math.max(offset, amount / (double) proportion.factor() - sizeOf(row, threshold));
+        }
+        return offset;
+    }
+
+    private IntToLongFunction withheldOf(int measure) {
+        Cells cells = unsent.groups();
+        return ValuesAbove.of(measure, shape)
+                .<IntToLongFunction>map(values -> row -> unsent.count(row, values))
+                .orElse(row -> cells.get(row, measure));
+    }
+
+    private long sizeOf(int row, SendThreshold threshold) {
+        int per = threshold.proportion().per();
+        return threshold.limitsGrowth() ? sentOf(row, per) : unsent.groups().get(row, per);
+    }
+
+    private long sentOf(int row, int measure) {
+        return row < sent.size() ? sent.get(row, measure) : 0;
+    }
+}
