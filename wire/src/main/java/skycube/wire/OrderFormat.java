@@ -55,14 +55,19 @@ final class OrderFormat {
     /** A share keeps its exponent and six bits, which rounds it down by under 2%. */
     private static void writeSieves(List<SendThreshold> sieves, ByteWriter out) {
         out.list(sieves, threshold -> {
-            out.varint(threshold.measure()).varint(threshold.floor()).varint(Float.floatToIntBits(threshold.share()) >>> 17);
+            out.varint(threshold.measure())
+                    .varint(threshold.floor())
+                    .varint(Float.floatToIntBits(threshold.share()) >>> 17);
             threshold.proportion().write(out);
         });
     }
 
     private static List<SendThreshold> readSieves(ByteReader in) {
         return in.list(() -> new SendThreshold(
-                in.below(Integer.MAX_VALUE), in.varint(), Float.intBitsToFloat(in.below(1 << 14) << 17), Proportion.read(in)));
+                in.below(Integer.MAX_VALUE),
+                in.varint(),
+                Float.intBitsToFloat(in.below(1 << 14) << 17),
+                Proportion.read(in)));
     }
 
     private static List<Name> readNames(ByteReader in) {

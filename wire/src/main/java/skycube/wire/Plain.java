@@ -1,10 +1,10 @@
 package skycube.wire;
-import java.util.List;
-import java.util.ArrayList;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -66,7 +66,9 @@ public final class Plain {
             write(withheld.totals(), out);
             Coarse coarse = withheld.coarse();
             out.varint(2L * withheld.relativeCaps().size() + (withheld.pressed() ? 1 : 0));
-            withheld.relativeCaps().forEach(cap -> cap.proportion().write(out.varint(cap.measure()).varint(cap.beyond().ordinal())));
+            withheld.relativeCaps()
+                    .forEach(cap -> cap.proportion()
+                            .write(out.varint(cap.measure()).varint(cap.beyond().ordinal())));
             out.flag(coarse != null);
             if (coarse != null) {
                 write(coarse.cells(), out);

@@ -49,6 +49,8 @@ public record Proportion(int per, float factor, long offset) {
     }
 
     private static boolean isAdditive(int measure, Shape shape) {
-        return measure >= 0 && measure < shape.width() && shape.folds().get(measure).isAdditive();
+        return measure >= 0
+                && measure < shape.width()
+                && shape.folds().get(measure).isAdditive();
     }
 }

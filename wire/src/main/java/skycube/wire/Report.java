@@ -1,7 +1,7 @@
 package skycube.wire;
-import java.util.stream.IntStream;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
 import skycube.cube.Partial;
@@ -110,7 +110,11 @@ public record Report(
      * @param relativeCaps one for each relative {@link SendThreshold}
      */
     public record Withheld(
-            long[] caps, long[] totals, boolean pressed, @Nullable Coarse coarse, List<RelativeCap> relativeCaps) {
+            long[] caps,
+            long[] totals,
+            boolean pressed,
+            @Nullable Coarse coarse,
+            List<RelativeCap> relativeCaps) {
         public Withheld(long[] caps, long[] totals, boolean pressed, @Nullable Coarse coarse) {
             this(caps, totals, pressed, coarse, List.of());
         }
@@ -123,7 +127,9 @@ public record Report(
         public long capOf(int measure, long delivered) {
             long cap = caps[measure];
             for (RelativeCap relative : relativeCaps) {
-                if (relative.measure() == measure && relative.limitsGrowth() && relative.beyond() == RelativeCap.Beyond.CHAIN) {
+                if (relative.measure() == measure
+                        && relative.limitsGrowth()
+                        && relative.beyond() == RelativeCap.Beyond.CHAIN) {
                     cap = Math.min(cap, (long) (relative.proportion().of(delivered) * (1 + RelativeCap.SLACK)));
                 }
             }
@@ -134,7 +140,9 @@ public record Report(
         public long[] capsOfUnnamed() {
             return relativeCaps.isEmpty()
                     ? caps
-                    : IntStream.range(0, caps.length).mapToLong(measure -> measure == 0 ? Math.max(1, capOf(0, 0)) : capOf(measure, 0)).toArray();
+                    : IntStream.range(0, caps.length)
+                            .mapToLong(measure -> measure == 0 ? Math.max(1, capOf(0, 0)) : capOf(measure, 0))
+                            .toArray();
         }
     }
 

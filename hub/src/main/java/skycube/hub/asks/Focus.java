@@ -1,20 +1,17 @@
 package skycube.hub.asks;
-import skycube.hub.evidence.Exclusion;
-import skycube.wire.Proportion;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import skycube.cube.Fold;
 import skycube.cube.View;
-import skycube.hub.evidence.BoundsMerger;
+import skycube.hub.evidence.Exclusion;
 import skycube.sql.Groups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
+import skycube.wire.Proportion;
 
 /**
  * Which groups an answer turns on, and how little the sites must withhold of all others for those not to matter.
@@ -83,7 +80,8 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
                     candidates,
                     withinNameBytes(groups, large),
                     blurred ? Blur.WIDE : Blur.NONE,
-                    Optional.of(new Limit(0, withheld, withheld, withheld, Proportion.NONE)), false);
+                    Optional.of(new Limit(0, withheld, withheld, withheld, Proportion.NONE)),
+                    false);
         }
         int shown = Math.min(plan.limit().orElse(MOST_WATCHED), MOST_WATCHED);
         int[] leaders = result.leaders(DEPTH * shown);
@@ -92,8 +90,12 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
         Optional<Limit> limit = new LimitSearch(plan, exclusion, totals).best(groups, leaders);
         if (plan.limit().isEmpty()
                 && leaders.length > CROWD
-                && limit.filter(floor -> !floor.isRelative() && exclusion.isIn(floor.measure(), floor.most() + floor.most() / 64 + 1)).isPresent()) {
-            int[] large = IntStream.range(0, counts.length).filter(row -> counts[row] > Math.max(1, records / CROWD)).toArray();
+                && limit.filter(floor -> !floor.isRelative()
+                                && exclusion.isIn(floor.measure(), floor.most() + floor.most() / 64 + 1))
+                        .isPresent()) {
+            int[] large = IntStream.range(0, counts.length)
+                    .filter(row -> counts[row] > Math.max(1, records / CROWD))
+                    .toArray();
             return new Focus(candidates, withinNameBytes(groups, large), Blur.NONE, limit, true);
         }
         long[] promise = groups.high()[limit.map(Limit::sizeMeasure).orElse(0)];

@@ -1,6 +1,6 @@
 package skycube.hub.asks;
-import skycube.sql.Plan;
 
+import skycube.sql.Plan;
 import skycube.wire.Proportion;
 import skycube.wire.SendThreshold;
 
@@ -33,7 +33,9 @@ public record Limit(int measure, long total, long most, long narrow, Proportion 
     }
 
     SendThreshold thresholdAt(double amount) {
-        return isRelative() ? new SendThreshold(measure, 0, 0, proportion.startingAt(amount)) : new SendThreshold(measure, (long) amount, 0);
+        return isRelative()
+                ? new SendThreshold(measure, 0, 0, proportion.startingAt(amount))
+                : new SendThreshold(measure, (long) amount, 0);
     }
 
     /**
@@ -41,7 +43,7 @@ public record Limit(int measure, long total, long most, long narrow, Proportion 
      * then withholds no more than that again, so one that passes by a factor of two is still known to pass.
      */
     SendThreshold growthThresholdFor(int sites) {
-        long floor = (long) atLeastOne(most / (double) Integer.getInteger("gd", 8) / sites, 0.5 / sites);
+        long floor = (long) atLeastOne(most / 8.0 / sites, 0.5 / sites);
         double growth = 1 - (double) sites * floor / Math.max(1, most);
         return new SendThreshold(measure, floor, 0, new Proportion(measure, (float) growth, 0));
     }

@@ -21,7 +21,7 @@ final class LimitSearch {
     private static final long LARGE_SIZE = 1L << 32;
 
     /** A site's factor lies this far along the way from the usual ratio to the threshold. journal/relative-caps.md compares others. */
-    private final double FACTOR_PLACE = Integer.getInteger("fp", 125) / 1000.0;
+    private static final double FACTOR_PLACE = 0.125;
 
     /** @param usual of all the window's records */
     private record RatioThreshold(int measure, int per, double threshold, double usual) {
@@ -68,12 +68,14 @@ final class LimitSearch {
      * {@link Focus#DEPTH} times as far down, which leaves no more candidates than are watched.
      */
     private Optional<Limit> plainLimit(Groups groups, int[] leaders) {
-        boolean hasRunnerUp = leaders.length > 0 && leaders.length == (long) Focus.DEPTH * plan.limit().orElse(0);
+        boolean hasRunnerUp = leaders.length > 0
+                && leaders.length == (long) Focus.DEPTH * plan.limit().orElse(0);
         return IntStream.range(0, shape.width())
                 .filter(measure -> mostExcluded[measure] >= 0)
                 .boxed()
-                .min(Comparator.comparingLong(measure ->
-                        Arrays.stream(groups.low()[measure]).filter(total -> total > mostExcluded[measure]).count()))
+                .min(Comparator.comparingLong(measure -> Arrays.stream(groups.low()[measure])
+                        .filter(total -> total > mostExcluded[measure])
+                        .count()))
                 .map(measure -> {
                     long most = mostExcluded[measure];
                     long runnerUp = hasRunnerUp ? groups.low()[measure][leaders[leaders.length - 1]] : 0;
@@ -90,7 +92,12 @@ final class LimitSearch {
         long floor = ratio.measure < shape.width() ? mostExcluded[ratio.measure] + 1 : 0;
         double leastMeasure = Math.max(ratio.threshold * (mostExcluded[ratio.per] + 1), floor);
         long most = (long) (lead * leastMeasure);
-        return new Limit(ratio.measure, most * Integer.getInteger("hp", 50) / 100, most, most / 2, new Proportion(ratio.per, (float) (ratio.threshold * (1 - lead)), 0));
+        return new Limit(
+                ratio.measure,
+                most / 2,
+                most,
+                most / 2,
+                new Proportion(ratio.per, (float) (ratio.threshold * (1 - lead)), 0));
     }
 
     private Stream<RatioThreshold> ratiosOfMeasures() {
@@ -98,15 +105,18 @@ final class LimitSearch {
                 .filter(per -> shape.folds().get(per) == Fold.COUNT && totals[per] > 0)
                 .boxed()
                 .flatMap(per -> IntStream.range(0, shape.width())
-                        .filter(measure -> measure != per && shape.folds().get(measure).isAdditive())
-                        .mapToObj(measure -> new RatioThreshold(measure, per, thresholdOf(measure, per), (double) totals[measure] / totals[per])));
+                        .filter(measure ->
+                                measure != per && shape.folds().get(measure).isAdditive())
+                        .mapToObj(measure -> new RatioThreshold(
+                                measure, per, thresholdOf(measure, per), (double) totals[measure] / totals[per])));
     }
 
     /** The hub does not know how many of the withheld values are high, and takes them to be a quarter of what would pass. */
     private Stream<RatioThreshold> ratiosOfPercentiles() {
         return IntStream.range(0, plan.percentiles().size()).boxed().flatMap(index -> {
             Plan.Percentile percentile = plan.percentiles().get(index);
-            long bucket = greatest(0, top -> top < Buckets.COUNT && exclusion.isOut(shape.width() + index, Buckets.high((int) top)));
+            long bucket = greatest(
+                    0, top -> top < Buckets.COUNT && exclusion.isOut(shape.width() + index, Buckets.high((int) top)));
             if (bucket < 0) {
                 return Stream.empty();
             }

@@ -1,17 +1,17 @@
 package skycube.hub.asks;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Arrays;
 
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.cube.Buckets;
 import skycube.cube.Name;
 import skycube.cube.Range;
@@ -109,7 +109,9 @@ public final class Refinement {
             return;
         }
         lowerCaps(focus.limit().get(), 1);
-        boolean canAllReply = evidence.panels().stream().flatMap(List::stream).allMatch(site -> site.isComplete() || site.caps() == null);
+        boolean canAllReply = evidence.panels().stream()
+                .flatMap(List::stream)
+                .allMatch(site -> site.isComplete() || site.caps() == null);
         if (drafts.isEmpty() && canAllReply) {
             lowerCaps(focus.limit().get(), 0.5);
         }
@@ -120,7 +122,8 @@ public final class Refinement {
 
     /** Lower caps rule out many candidates at once. The rest are named, unless all that a site withholds costs less than the names. */
     private void settleCandidates() {
-        boolean areMany = focus.candidates().length > MOST_NAMES + 4L * plan.limit().orElse(0);
+        boolean areMany =
+                focus.candidates().length > MOST_NAMES + 4L * plan.limit().orElse(0);
         if (areMany) {
             focus.limit().ifPresent(limit -> lowerCaps(limit, 0.5));
         }
@@ -140,10 +143,14 @@ public final class Refinement {
     private void lowerCaps(Limit limit, double fraction) {
         int by = limit.sizeMeasure();
         for (List<SiteContribution> panel : evidence.panels()) {
-            double all = Math.max(1, panel.stream().mapToDouble(one -> Steering.totalOf(one, by)).sum());
+            double all = Math.max(
+                    1,
+                    panel.stream().mapToDouble(one -> Steering.totalOf(one, by)).sum());
             withholding(panel.stream()).forEach(site -> {
                 double part = limit.isShared(plan) ? Steering.totalOf(site.contribution(), by) / all : 1;
-                site.lowered(limit, part, fraction).ifPresent(threshold -> draft(site.contribution()).sieves.add(threshold));
+                site.lowered(limit, part, fraction)
+                        .ifPresent(
+                                threshold -> draft(site.contribution()).sieves.add(threshold));
             });
         }
     }
@@ -154,14 +161,18 @@ public final class Refinement {
     }
 
     private Stream<SealedSite> withholding(Stream<SiteContribution> sites) {
-        return sites.filter(site -> site.isComplete() && site.caps() != null).map(site -> new SealedSite(site, plan.view().shape()));
+        return sites.filter(site -> site.isComplete() && site.caps() != null)
+                .map(site -> new SealedSite(site, plan.view().shape()));
     }
 
     /** Returns the sites that could make that row exact, and have not been asked for all. */
     private Stream<SiteContribution> sitesLacking(int row) {
         return evidence.contributions(row).stream()
-                .filter(site -> site.isComplete() && !requireNonNull(site.siteTotals()).isExact(evidence.windowRow(row)))
-                .filter(site -> plan.listsAll() || !(drafts.get(site.site()) instanceof Draft draft && draft.sieves.contains(SendThreshold.OPEN)));
+                .filter(site ->
+                        site.isComplete() && !requireNonNull(site.siteTotals()).isExact(evidence.windowRow(row)))
+                .filter(site -> plan.listsAll()
+                        || !(drafts.get(site.site()) instanceof Draft draft
+                                && draft.sieves.contains(SendThreshold.OPEN)));
     }
 
     /**
@@ -170,7 +181,9 @@ public final class Refinement {
     private void name(int[] rows, boolean ifPressed) {
         for (int i = 0; i < rows.length && hasRoomForNames(); i++) {
             int row = rows[i];
-            List<SiteContribution> lacking = sitesLacking(row).filter(site -> !ifPressed || site.isPressed()).toList();
+            List<SiteContribution> lacking = sitesLacking(row)
+                    .filter(site -> !ifPressed || site.isPressed())
+                    .toList();
             if (!lacking.isEmpty()) {
                 Name name = nameOf(row);
                 lacking.forEach(contribution -> draft(contribution).groups.add(name));

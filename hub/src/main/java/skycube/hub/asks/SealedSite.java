@@ -31,10 +31,12 @@ record SealedSite(SiteContribution contribution, Shape shape) {
      * fraction stops above a single record, since a flood's keys would all cross below that.
      */
     Optional<SendThreshold> lowered(Limit limit, double part, double fraction) {
-        double cap = limit.isRelative() ? relativeCap(limit) : (double) withheld().caps()[limit.measure()];
+        double cap =
+                limit.isRelative() ? relativeCap(limit) : (double) withheld().caps()[limit.measure()];
         double amount = Math.min(limit.amountFor(part), Math.max(fraction * cap, oneRecord(limit.measure())));
         SendThreshold threshold = limit.thresholdAt(amount);
-        return Optional.of(threshold).filter(_ -> Math.max(threshold.floor(), threshold.proportion().of(0)) < cap);
+        return Optional.of(threshold)
+                .filter(_ -> Math.max(threshold.floor(), threshold.proportion().of(0)) < cap);
     }
 
     private double relativeCap(Limit limit) {

@@ -12,7 +12,8 @@ import skycube.wire.SendThreshold;
 final class SendThresholds {
     private static final Comparator<SendThreshold> BY_KIND = Comparator.comparingInt(SendThreshold::measure)
             .thenComparing(threshold -> threshold.share() > 0)
-            .thenComparingInt(threshold -> threshold.isRelative() ? threshold.proportion().per() : -1);
+            .thenComparingInt(
+                    threshold -> threshold.isRelative() ? threshold.proportion().per() : -1);
 
     private SendThresholds() {}
 
@@ -25,14 +26,18 @@ final class SendThresholds {
 
     /** Whether the difference is too small to be worth an order. */
     static boolean areClose(List<SendThreshold> wanted, List<SendThreshold> told) {
-        return wanted.size() == told.size() && IntStream.range(0, wanted.size()).allMatch(i -> areClose(wanted.get(i), told.get(i)));
+        return wanted.size() == told.size()
+                && IntStream.range(0, wanted.size()).allMatch(i -> areClose(wanted.get(i), told.get(i)));
     }
 
     private static SendThreshold finer(SendThreshold a, SendThreshold b) {
         Proportion flatter = a.proportion().factor() <= b.proportion().factor() ? a.proportion() : b.proportion();
         double start = Math.min(a.proportion().of(0), b.proportion().of(0));
         return new SendThreshold(
-                a.measure(), Math.min(a.floor(), b.floor()), Math.min(a.share(), b.share()), a.isRelative() ? flatter.startingAt(start) : flatter);
+                a.measure(),
+                Math.min(a.floor(), b.floor()),
+                Math.min(a.share(), b.share()),
+                a.isRelative() ? flatter.startingAt(start) : flatter);
     }
 
     private static boolean areClose(SendThreshold wanted, SendThreshold told) {

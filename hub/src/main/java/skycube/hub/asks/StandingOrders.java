@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.Name;
 import skycube.cube.Now;
@@ -121,7 +120,8 @@ final class StandingOrders {
         }
         toldAwaited = awaited;
         List<Name> stale = wantedAt.entrySet().stream()
-                .filter(entry -> now.since(entry.getValue()) > Math.clamp(length * Integer.getInteger("wl", 100) / 100, WATCH_MILLIS, LONGEST_WATCH_MILLIS))
+                .filter(entry -> now.since(entry.getValue())
+                        > Math.clamp(length, WATCH_MILLIS, LONGEST_WATCH_MILLIS))
                 .map(Map.Entry::getKey)
                 .toList();
         stale.forEach(wantedAt::remove);
@@ -148,6 +148,7 @@ final class StandingOrders {
     }
 
     private List<SendThreshold> finestSieves() {
-        return SendThresholds.finest(Stream.concat(byPlan.values().stream(), ahead.values().stream()).flatMap(basis -> basis.sieves.stream()));
+        return SendThresholds.finest(Stream.concat(byPlan.values().stream(), ahead.values().stream())
+                .flatMap(basis -> basis.sieves.stream()));
     }
 }

@@ -1,5 +1,4 @@
 package skycube.hub.asks;
-import java.util.stream.IntStream;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import skycube.cube.Fold;
 import skycube.cube.Name;
 import skycube.hub.evidence.BoundsMerger;
@@ -70,7 +70,8 @@ public final class Steering {
                 case NONE, MAKE_WAY -> List.of();
                 case SEND_AHEAD ->
                     focus.limit().stream()
-                            .filter(limit -> !limit.isRelative()).map(limit -> shareOf(plan, panel, limit.measure(), limit.narrow()))
+                            .filter(limit -> !limit.isRelative())
+                            .map(limit -> shareOf(plan, panel, limit.measure(), limit.narrow()))
                             .toList();
                 case LOWER_CAPS -> sieves.isEmpty() ? List.of(SendThreshold.OPEN) : sieves;
             };
@@ -99,7 +100,9 @@ public final class Steering {
     /** Returns, by measure, the totals of all the sites' records, sent or not. */
     public static long[] totalsOf(Plan plan, List<SiteContribution> contributions) {
         return IntStream.range(0, plan.view().measures().size())
-                .mapToLong(measure -> contributions.stream().mapToLong(one -> totalOf(one, measure)).reduce(0, Fold::add))
+                .mapToLong(measure -> contributions.stream()
+                        .mapToLong(one -> totalOf(one, measure))
+                        .reduce(0, Fold::add))
                 .toArray();
     }
 
@@ -138,9 +141,10 @@ public final class Steering {
         Limit limit = focus.limit().get();
         if (limit.isRelative() || (plan.hasHaving() && plan.limit().isEmpty())) {
             boolean isShared = limit.isShared(plan);
-            return List.of(focus.isCrowded() && isShared
-                    ? limit.growthThresholdFor(panel.size())
-                    : limit.thresholdAt(limit.amountFor(isShared ? 1.0 / panel.size() : 1)));
+            return List.of(
+                    focus.isCrowded() && isShared
+                            ? limit.growthThresholdFor(panel.size())
+                            : limit.thresholdAt(limit.amountFor(isShared ? 1.0 / panel.size() : 1)));
         }
         if (plan.listsAll()) {
             return List.of(new SendThreshold(0, 0, Focus.WITHHELD_SHARE));

@@ -1,5 +1,4 @@
 package skycube.hub.evidence;
-import skycube.sql.Result;
 
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -24,6 +23,7 @@ import skycube.hub.ledger.Tally;
 import skycube.sql.Groups;
 import skycube.sql.LargeSums;
 import skycube.sql.Plan;
+import skycube.sql.Result;
 
 /**
  * One plan's groups in one window. A site knows nothing of GROUP BY site or region, so sites are merged in

@@ -24,7 +24,10 @@ public final class Exclusion {
         this.result = result;
         shape = plan.view().shape();
         anyGroup = BoundsMerger.within(
-                plan, shape.folds().stream().mapToLong(fold -> fold == Fold.MIN ? 0 : Fold.UNBOUNDED).toArray());
+                plan,
+                shape.folds().stream()
+                        .mapToLong(fold -> fold == Fold.MIN ? 0 : Fold.UNBOUNDED)
+                        .toArray());
     }
 
     /** Whether a group is out if that slot of {@link Groups} is at most so much. */

@@ -1,5 +1,4 @@
 package skycube.hub.evidence;
-import skycube.wire.RelativeCap.Beyond;
 
 import java.util.List;
 import skycube.cube.Fold;
@@ -7,6 +6,7 @@ import skycube.cube.Shape;
 import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.Tally;
 import skycube.wire.RelativeCap;
+import skycube.wire.RelativeCap.Beyond;
 import skycube.wire.Report.Withheld;
 import skycube.wire.ValuesAbove;
 
@@ -18,7 +18,8 @@ final class RatioBound {
     /** The part of the bound that all groups share. */
     record Ratio(int measure, int per, float factor) {
         static Ratio of(RelativeCap cap) {
-            return new Ratio(cap.measure(), cap.proportion().per(), cap.proportion().factor());
+            return new Ratio(
+                    cap.measure(), cap.proportion().per(), cap.proportion().factor());
         }
     }
 
@@ -64,7 +65,9 @@ final class RatioBound {
         long total = site.total(isOwnMeasure() ? ratio.measure : 0);
         unnamed += cap;
         mostSize = Fold.add(mostSize, site.total(ratio.per));
-        magnitude += total == Fold.UNBOUNDED ? Double.POSITIVE_INFINITY : cap + total + ratio.factor * (double) site.total(ratio.per);
+        magnitude += total == Fold.UNBOUNDED
+                ? Double.POSITIVE_INFINITY
+                : cap + total + ratio.factor * (double) site.total(ratio.per);
         Tally groups = site.groups();
         Delivered delivered = deliveredBy(site);
         for (int row = 0; row < groups.size(); row++) {
@@ -73,7 +76,9 @@ final class RatioBound {
             double own = delivered.own[row] - ratio.factor * (double) groups.own(row, ratio.per);
             int plain = isOwnMeasure() ? ratio.measure : 0;
             double withheld = (double) (site.furthest(row, plain) - groups.known(row, plain));
-            double excess = Math.min(known + Math.min(withheld, beyondKnown), Math.min(own + beyondChain, delivered.known[row] + beyondSome));
+            double excess = Math.min(
+                    known + Math.min(withheld, beyondKnown),
+                    Math.min(own + beyondChain, delivered.known[row] + beyondSome));
             differences[group] += excess - cap;
         }
     }

@@ -27,10 +27,17 @@ final class RatioPruning {
             return;
         }
         List<List<SiteTotals>> totals = panels.stream()
-                .map(panel -> panel.stream().map(SiteContribution::siteTotals).filter(Objects::nonNull).toList())
+                .map(panel -> panel.stream()
+                        .map(SiteContribution::siteTotals)
+                        .filter(Objects::nonNull)
+                        .toList())
                 .toList();
         for (Ratio ratio : ratiosIn(totals)) {
-            bounds.put(ratio, totals.stream().map(panel -> new RatioBound(ratio, plan.view().shape(), panel, windowRows)).toList());
+            bounds.put(
+                    ratio,
+                    totals.stream()
+                            .map(panel -> new RatioBound(ratio, plan.view().shape(), panel, windowRows))
+                            .toList());
         }
     }
 
@@ -47,7 +54,8 @@ final class RatioPruning {
         int[] undecided = result.undecided();
         for (Map.Entry<Ratio, List<RatioBound>> entry : bounds.entrySet()) {
             List<RatioBound> byPanel = entry.getValue();
-            long mostSize = byPanel.stream().mapToLong(RatioBound::mostSize).max().orElseThrow();
+            long mostSize =
+                    byPanel.stream().mapToLong(RatioBound::mostSize).max().orElseThrow();
             var exclusion = new RatioExclusion(entry.getKey(), new Exclusion(plan, result), mostSize);
             long[] sizes = groups.low()[entry.getKey().per()];
             for (int row : undecided) {

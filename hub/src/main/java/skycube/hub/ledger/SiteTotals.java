@@ -1,6 +1,4 @@
 package skycube.hub.ledger;
-import skycube.wire.RelativeCap.Beyond;
-import skycube.wire.RelativeCap;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -26,6 +24,8 @@ import skycube.cube.Sums;
 import skycube.cube.Totals;
 import skycube.wire.Chain;
 import skycube.wire.Plain;
+import skycube.wire.RelativeCap;
+import skycube.wire.RelativeCap.Beyond;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
@@ -252,9 +252,12 @@ public final class SiteTotals {
 
     /** At equal coverage the earlier caps still hold, and an answer that they have made exact must stay so. */
     private List<RelativeCap> relativeCapsAfter(Withheld earlier, Withheld news, boolean startsOver) {
-        boolean knowsMore = startsOver && (groups.owesToInheritance() || histograms.stream().anyMatch(Tally::owesToInheritance));
+        boolean knowsMore =
+                startsOver && (groups.owesToInheritance() || histograms.stream().anyMatch(Tally::owesToInheritance));
         Beyond scope = knowsMore ? Beyond.SOME_KNOWN : startsOver ? Beyond.KNOWN : Beyond.CHAIN;
-        return Stream.concat(earlier.relativeCaps().stream().map(cap -> cap.moved(Beyond.CHAIN, scope)), news.relativeCaps().stream())
+        return Stream.concat(
+                        earlier.relativeCaps().stream().map(cap -> cap.moved(Beyond.CHAIN, scope)),
+                        news.relativeCaps().stream())
                 .distinct()
                 .limit(RelativeCap.MAX_COUNT)
                 .toList();
@@ -305,7 +308,9 @@ public final class SiteTotals {
         }
         ceilings = bounds;
         if (withheld() instanceof Withheld withheld) {
-            status = status.with(withheld.with(withheld.relativeCaps().stream().map(cap -> cap.moved(Beyond.KNOWN, Beyond.SOME_KNOWN)).toList()));
+            status = status.with(withheld.with(withheld.relativeCaps().stream()
+                    .map(cap -> cap.moved(Beyond.KNOWN, Beyond.SOME_KNOWN))
+                    .toList()));
         }
         other.sources.forEach(this::addSource);
     }

@@ -145,7 +145,10 @@ final class FrameValidator {
         if (withheld != null) {
             require(withheld.caps()[0] > 0 && arePossible(withheld.caps(), shape), "a cap");
             require(arePossible(withheld.totals(), shape), "a total");
-            require(withheld.relativeCaps().stream().allMatch(cap -> cap.proportion().canLimit(cap.measure(), shape)), "a cap");
+            require(
+                    withheld.relativeCaps().stream()
+                            .allMatch(cap -> cap.proportion().canLimit(cap.measure(), shape)),
+                    "a cap");
             if (withheld.coarse() != null) {
                 require(arePossible(withheld.coarse().caps(), shape), "a cap");
                 check(NumberedCells.of(withheld.coarse().cells()), shape, false, new Key());

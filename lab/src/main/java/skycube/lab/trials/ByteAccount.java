@@ -53,8 +53,12 @@ final class ByteAccount implements Network.Tap {
             count((from.equals(site) ? "up, " : "down, ") + message.getClass().getSimpleName(), bytes.length);
             count("TLS and lengths", Network.OVERHEAD_BYTES);
             if (message instanceof Orders orders) {
-                orders.steers().forEach(steer -> costOf(steer.view()).orderedNames += steer.watch().size());
-                orders.asks().forEach(ask -> costOf(ask.view()).orderedNames += ask.groups().size());
+                orders.steers()
+                        .forEach(steer -> costOf(steer.view()).orderedNames +=
+                                steer.watch().size());
+                orders.asks()
+                        .forEach(ask ->
+                                costOf(ask.view()).orderedNames += ask.groups().size());
             }
         }
     }
@@ -87,7 +91,14 @@ final class ByteAccount implements Network.Tap {
     }
 
     private String rowOf(String name, ViewCost cost) {
-        return row(name, cost.bytes / 1e3, cost.bytesWithoutCells / 1e3, cost.reports, cost.cells, cost.newKeys, cost.orderedNames);
+        return row(
+                name,
+                cost.bytes / 1e3,
+                cost.bytesWithoutCells / 1e3,
+                cost.reports,
+                cost.cells,
+                cost.newKeys,
+                cost.orderedNames);
     }
 
     private String row(String name, Number... totals) {
@@ -132,7 +143,13 @@ final class ByteAccount implements Network.Tap {
             cost.newKeys += keys.size();
             cost.reports++;
             cost.bytesWithoutCells += withoutCells.add(new Report(
-                    report.view(), report.shape(), report.position(), report.series(), report.slowed(), List.of(), report.statuses()));
+                    report.view(),
+                    report.shape(),
+                    report.position(),
+                    report.series(),
+                    report.slowed(),
+                    List.of(),
+                    report.statuses()));
             int bytes = whole.add(report);
             cost.bytes += bytes;
             return bytes;

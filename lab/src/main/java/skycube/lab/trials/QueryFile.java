@@ -22,7 +22,8 @@ final class QueryFile {
                     .map(QueryFile::parse)
                     .toList();
         } catch (IOException e) {
-            throw new Failure("there is no set of queries named " + file + ", and no such file can be read; see --help");
+            throw new Failure(
+                    "there is no set of queries named " + file + ", and no such file can be read; see --help");
         }
     }
 

@@ -52,7 +52,7 @@ final class Trial implements Seams {
     }
 
     Trial(Setup setup, Findings findings, UnaryOperator<FrameCodec> firstSitesCodec, boolean keepsAccount) {
- account = new ByteAccount(setup.layout().sites().getFirst().name(), setup.measured(), this::now);
+        account = new ByteAccount(setup.layout().sites().getFirst().name(), setup.measured(), this::now);
         this.firstSitesCodec = keepsAccount ? codec -> account.metering(firstSitesCodec.apply(codec)) : firstSitesCodec;
         this.setup = setup;
         this.findings = findings;

@@ -55,8 +55,9 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     @Option(
             names = "--queries",
             split = ",",
-            description = "A size of the operator mix, `bounded` for the headline queries"
-                    + " with live=bounded, `domains` or `paths` for one top 100, or a file like those in lab/queries. Default: 3.")
+            description =
+                    "A size of the operator mix, `bounded` for the headline queries"
+                            + " with live=bounded, `domains` or `paths` for one top 100, or a file like those in lab/queries. Default: 3.")
     private List<String> querySets = List.of("3");
 
     @Option(
@@ -122,8 +123,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
         List<Setup> setups = setups();
         System.out.println(Score.HEADER);
         setups.stream()
-                .gather(Gatherers.mapConcurrent(
-                        atOnce, setup -> runAndReport(setup, findings)))
+                .gather(Gatherers.mapConcurrent(atOnce, setup -> runAndReport(setup, findings)))
                 .forEachOrdered(System.out::print);
         return findings.print(System.out);
     }
@@ -133,8 +133,8 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     }
 
     private String runAndReport(Setup setup, Findings findings) {
- var trial = new Trial(setup, findings, this::recorded, showsAccount);
- Score score = trial.run();
+        var trial = new Trial(setup, findings, this::recorded, showsAccount);
+        Score score = trial.run();
         if (out != null) {
             try {
                 score.writeSeconds(
@@ -143,7 +143,8 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
                 throw new UncheckedIOException(e);
             }
         }
-        return score.row() + "\n" + (showsForecasts ? describe(score.forecasts()) : "") + (showsAccount ? trial.describeAccount() : "");
+        return score.row() + "\n" + (showsForecasts ? describe(score.forecasts()) : "")
+                + (showsAccount ? trial.describeAccount() : "");
     }
 
     private List<Setup> setups() {

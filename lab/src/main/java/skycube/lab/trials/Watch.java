@@ -53,7 +53,8 @@ final class Watch {
         this.timeline = timeline;
         this.findings = findings;
         for (Query query : setup.queries()) {
-            var series = new Series(1_000L * query.windowSeconds(), 1_000L * query.slideSeconds(), 0).startingFrom(Setup.START);
+            var series = new Series(1_000L * query.windowSeconds(), 1_000L * query.slideSeconds(), 0)
+                    .startingFrom(Setup.START);
             series.begunBy(setup.traffic().end() - series.length())
                     .forEach(window ->
                             setup.layout().hubs().forEach(hub -> owed.add(new Reading(hub, query.name(), window))));

@@ -1,5 +1,4 @@
 package skycube.site.uplink;
-import skycube.wire.ValuesAbove;
 
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -10,6 +9,7 @@ import skycube.cube.Key;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Totals;
+import skycube.wire.ValuesAbove;
 
 /**
  * A partial whose groups can be merged or moved one by one, each with its histograms' buckets. A flood has millions of buckets,

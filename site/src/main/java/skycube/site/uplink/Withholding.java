@@ -1,6 +1,4 @@
 package skycube.site.uplink;
-import skycube.wire.RelativeCap;
-import skycube.wire.SendThreshold;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,7 +14,9 @@ import skycube.cube.Keys;
 import skycube.cube.Name;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
+import skycube.wire.RelativeCap;
 import skycube.wire.Report.Withheld;
+import skycube.wire.SendThreshold;
 
 /** The totals of one window that the hub has not been sent. Taking a group out leaves it with none. */
 final class Withholding {

@@ -1,12 +1,13 @@
 package skycube.wire.codec;
-import skycube.wire.Proportion;
-import skycube.wire.RelativeCap;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
 import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.wire.Proportion;
+import skycube.wire.RelativeCap;
 import skycube.wire.Report.Coarse;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
@@ -69,14 +70,21 @@ final class Statuses {
             int cue = Odds.of(view.number, i);
             int measure = (int) echoed(cue, 1, cap.measure());
             int per = (int) echoed(cue, 2, cap.proportion().per());
-            float factor = Float.intBitsToFloat((int) echoed(cue, 3, Float.floatToIntBits(cap.proportion().factor())));
-            caps[i] = new RelativeCap(measure, new Proportion(per, factor, echoed(cue, 4, cap.proportion().offset())));
+            float factor = Float.intBitsToFloat(
+                    (int) echoed(cue, 3, Float.floatToIntBits(cap.proportion().factor())));
+            caps[i] = new RelativeCap(
+                    measure,
+                    new Proportion(per, factor, echoed(cue, 4, cap.proportion().offset())));
         }
         return List.of(caps);
     }
 
     private long echoed(int cue, int part, long value) {
-        return fields.echo(Field.RELATIVE_CAP, Odds.of(cue, part), value, number -> fields.number(Field.RELATIVE_CAP, part, number));
+        return fields.echo(
+                Field.RELATIVE_CAP,
+                Odds.of(cue, part),
+                value,
+                number -> fields.number(Field.RELATIVE_CAP, part, number));
     }
 
     private Coarse coarse(Views.Known view, int cue, @Nullable Coarse given) {
