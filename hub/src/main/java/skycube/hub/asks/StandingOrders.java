@@ -120,8 +120,7 @@ final class StandingOrders {
         }
         toldAwaited = awaited;
         List<Name> stale = wantedAt.entrySet().stream()
-                .filter(entry -> now.since(entry.getValue())
-                        > Math.clamp(length, WATCH_MILLIS, LONGEST_WATCH_MILLIS))
+                .filter(entry -> now.since(entry.getValue()) > Math.clamp(length, WATCH_MILLIS, LONGEST_WATCH_MILLIS))
                 .map(Map.Entry::getKey)
                 .toList();
         stale.forEach(wantedAt::remove);

@@ -9,6 +9,8 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Cells;
 import skycube.cube.Schema;
 import skycube.cube.Span;
@@ -35,6 +37,34 @@ class TrialTest {
         Score whole = run(setup(Design.WHOLE, List.of(Queries.TOP), USUAL_LINK, 2));
 
         assertThat(asked.siteKilobytes()).isLessThan(whole.siteKilobytes() / 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "count(*) FILTER (WHERE status >= 500) / count(*) > 0.2",
+                "100 * count(*) FILTER (WHERE status >= 500) > 20 * count(*)",
+                "count(*) FILTER (WHERE status < 500) / count(*) < 0.8",
+                "avg(latency_us) > 500000",
+                "percentile_disc(0.9) WITHIN GROUP (ORDER BY latency_us) > 2000000"
+            })
+    void aRuleOnARatioCostsAFractionOfSendingItsViewWhole(String condition) {
+        List<Query> rule = having("count(*) >= 20 AND " + condition);
+
+        Score asked = run(setup(Design.BUILT, rule, USUAL_LINK, 2));
+        Score whole = run(setup(Design.WHOLE, rule, USUAL_LINK, 2));
+
+        assertThat(asked.siteKilobytes()).isLessThan(whole.siteKilobytes() / 2);
+    }
+
+    @Test
+    void aFloodStaysUnderAFloorThatMostOtherGroupsPass() {
+        List<Query> floor = having("count(*) >= 10");
+
+        Score flooded = run(setup(Design.BUILT, floor, USUAL_LINK, 3, "sites:flood=0.2@60+120"));
+        Score calmListing = run(setup(Design.WHOLE, floor, USUAL_LINK, 3));
+
+        assertThat(flooded.siteKilobytes()).isLessThan(1.5 * calmListing.siteKilobytes());
     }
 
     @Test
@@ -112,6 +142,11 @@ class TrialTest {
 
         assertThat(objection.apply(through - 1)).isEmpty();
         assertThat(objection.apply(through)).isPresent();
+    }
+
+    private static List<Query> having(String condition) {
+        return List.of(new Query(
+                "rule", "SELECT domain, count(*) AS n FROM requests GROUP BY domain HAVING " + condition, 60));
     }
 
     private static Setup setup(Design design, List<Query> queries, long link, int minutes, String... faults) {

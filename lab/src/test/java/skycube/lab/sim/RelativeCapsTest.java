@@ -1,0 +1,49 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+
+/**
+ * Each seed has the faults of that {@link Scenario}, under queries that make the sites withhold in proportion. The groups are so
+ * small that many hover at a threshold, or lie exactly on it. {@code -Dcaps.from=100 -Dcaps.to=200} runs other seeds.
+ */
+class RelativeCapsTest {
+    private static final List<Question> QUESTIONS = List.of(
+            Question.by("domain", Value.ERROR_RATE, Value.HITS).havingAtLeast(0.5),
+            Question.by("domain", Value.ERROR_RATE, Value.HITS).havingAtLeast(0.4),
+            Question.by("domain", Value.MEAN).havingAtLeast(12_000),
+            Question.by("region parent_domain", Value.MEAN).first(5, Question.Order.DESC),
+            Question.by("domain", Value.P50).havingAtLeast(9_000),
+            Question.by("site", Value.P99).havingAtLeast(45_000),
+            Question.by("domain path", Value.TOTAL_BYTES, Value.HITS).havingAtLeast(4_000));
+
+    @Test
+    void everyPromiseHoldsThroughRandomFaults() {
+        Stream<Outcome> outcomes = LongStream.rangeClosed(Long.getLong("caps.from", 1), Long.getLong("caps.to", 8))
+                .parallel()
+                .mapToObj(seed -> Simulation.run(scenario(seed)));
+
+        assertThat(outcomes.flatMap(outcome -> outcome.report().stream()).toList())
+                .isEmpty();
+    }
+
+    private static Scenario scenario(long seed) {
+        Scenario usual = Scenario.of(seed);
+        return new Scenario(
+                seed,
+                usual.sites(),
+                new Load(25, 300, 0.9, false, usual.load().floodNameBytes()),
+                usual.memoryBytes(),
+                QUESTIONS.stream()
+                        .map(question -> StandingQuery.of(question, 30))
+                        .toList(),
+                List.of(),
+                usual.faults());
+    }
+}
