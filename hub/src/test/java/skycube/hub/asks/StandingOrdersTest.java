@@ -24,13 +24,13 @@ final class StandingOrdersTest {
     void aGroupIsNamedAtOnceAndStaysWatchedForAsLongAsItIsWanted() {
         assertThat(wish(0, "old", "steady").watch()).containsExactly(name("old"), name("steady"));
 
-        for (int second = 1; second < 26; second++) {
+        for (int second = 1; second < 61; second++) {
             Steer steer = wish(second, "steady", "new" + second);
             assertThat(steer.watch()).containsExactly(name("new" + second));
             assertThat(steer.unwatch()).isEmpty();
         }
 
-        assertThat(wish(26, "steady", "last").unwatch()).containsExactly(Steer.tagOf(name("old")));
+        assertThat(wish(61, "steady", "last").unwatch()).containsExactly(Steer.tagOf(name("old")));
     }
 
     @Test
