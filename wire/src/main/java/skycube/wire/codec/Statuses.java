@@ -5,7 +5,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
 import skycube.cube.Shape;
-import skycube.cube.Span;
 import skycube.wire.Proportion;
 import skycube.wire.RelativeCap;
 import skycube.wire.Report.Coarse;
