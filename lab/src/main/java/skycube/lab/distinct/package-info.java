@@ -1,0 +1,2 @@
+/** Compares ways to count distinct clients across sites, on the link's real codec (journal/distinct-counts.md). */
+package skycube.lab.distinct;

@@ -1,0 +1,21 @@
+package skycube.lab.distinct;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Playing a minute checks each bound, and the final count. */
+class OnlyStraysTest {
+    @Test
+    void itIsRightWhereverClientsGoAndSavesMostBytesIfTheyKeepToOneSite() {
+        assertThat(secondMinute(new OnlyStrays(3), 0.03)).isLessThan(secondMinute(new EveryValue(3, true), 0.03) / 3);
+        assertThat(secondMinute(new OnlyStrays(3), 1)).isGreaterThan(3 * secondMinute(new OnlyStrays(3), 0.03));
+    }
+
+    private static long secondMinute(Design design, double strayShare) {
+        var visitors = new Visitors(3, 10_000, 40, strayShare, new SplittableRandom(1));
+        DistinctCommand.play(design, visitors);
+        return DistinctCommand.play(design, visitors).bytes();
+    }
+}
