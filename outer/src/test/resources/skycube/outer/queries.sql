@@ -163,3 +163,7 @@ SELECT DATE '2027-01-01' + length(path)::INTEGER AS day, make_timestamp(length(d
 SELECT site || left(path, 2) AS place, regexp_matches(domain, '(?i)^b') AS is_b, count(*) AS n FROM requests GROUP BY ALL ORDER BY n DESC, place, is_b LIMIT 5
 SELECT upper(domain) || owner AS label, sum(length(path) * price), count(DISTINCT lower(path)), countif(path ILIKE '/A%' OR price > 1) FROM requests JOIN owners USING (domain) GROUP BY label
 SELECT len(list_filter(string_split(path, '/'), domain -> length(domain) > 1)) AS n, count(*) FROM requests GROUP BY ROLLUP (n)
+SELECT left(path, 3) AS prefix, meaning, count(*) AS n FROM requests r JOIN meanings m ON r.status = m.status GROUP BY ALL ORDER BY n DESC, 1, 2 LIMIT 9
+SELECT domain, meaning, count(m.status) AS n, count(*) FROM requests r LEFT JOIN meanings m ON m.status = r.status AND m.status > 200 WHERE meaning IS NULL OR bytes > 0 GROUP BY ALL ORDER BY n DESC, 1, 2 LIMIT 9
+SELECT meaning, count(*) AS n FROM requests r LEFT JOIN meanings m ON m.status = r.status AND bytes > 9 GROUP BY ALL ORDER BY n DESC, 1 LIMIT 9
+SELECT path, meaning, count(*) AS n FROM requests r LEFT JOIN (SELECT status // 100 * 100 AS s, meaning FROM meanings) ON s = r.status GROUP BY ALL ORDER BY n DESC, 1, 2 LIMIT 9

@@ -103,7 +103,7 @@ final class AggregationCut {
 
     private PartKeys keysOf(Selection candidate) {
         var needed = new PartKeys(read);
-        candidate.groups().forEach(needed::requireGroup);
+        needed.requireGroups(candidate.groups(), candidate.limit().isPresent());
         filters.forEach(needed::require);
         if (read.records().areOptional()) {
             needed.require(

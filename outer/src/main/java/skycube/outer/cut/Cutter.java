@@ -299,6 +299,9 @@ public final class Cutter {
         if (isStanding) {
             StandingRules.check(selection);
         }
+        if (InlinedLookups.of(selection, read, this::loadLookups).orElse(null) instanceof Selection inlined) {
+            return new AggregationCut(Pushdown.of(read.of(inlined.records())), inlined, parts, this::cutQueries).cut(names);
+        }
         return selection.aggregates()
                 ? new AggregationCut(Pushdown.of(read), selection, parts, this::cutQueries).cut(names)
                 : new ListingCut(read, selection, this::cutQueries).cut(parts);

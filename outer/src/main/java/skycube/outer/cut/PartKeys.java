@@ -1,5 +1,6 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.Nodes.array;
 import static skycube.outer.tree.Trees.castTypeOf;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.functionOf;
@@ -61,9 +62,13 @@ final class PartKeys {
         require(tree, RecordColumns::isText);
     }
 
-    /** The same for a term of GROUP BY, which is likely to have few values whatever it reads. */
-    void requireGroup(JsonNode group) {
-        require(group, RecordColumns::canHaveManyValues);
+    /**
+     * The same for the terms of GROUP BY, which are likely to have few values whatever they read. If the groups are many, the sites
+     * work out even a term such as {@code status % 100}, so that the part has the query's own groups, and can prune.
+     */
+    void requireGroups(List<JsonNode> groups, boolean hasLimit) {
+        boolean areMany = hasLimit && read.columnsIn(array(groups)).stream().anyMatch(RecordColumns::isText);
+        groups.forEach(group -> require(group, column -> RecordColumns.canHaveManyValues(column) || (areMany && column.type() == Column.Type.INTEGER)));
     }
 
     /** It is present if that expression's value is a key. */

@@ -145,6 +145,10 @@ sealed interface Relation {
                     each.apply(laterOrder));
         }
 
+        Selection over(Records others, List<JsonNode> theirGroups) {
+            return new Selection(others, aggregates, items, theirGroups, groupSets, having, qualify, distinct, order, limit, laterOrder);
+        }
+
         boolean hasPlainGroups() {
             return groupSets.size() <= 1;
         }
