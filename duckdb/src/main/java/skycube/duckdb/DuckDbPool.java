@@ -13,7 +13,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Starts children when sessions need them, and ends those that have long been idle. It is safe for any thread. */
+/** Starts children when sessions need them, and ends all but one once they have long been idle. It is safe for any thread. */
 public final class DuckDbPool implements AutoCloseable {
     /**
      * @param children how many sessions may be open at once
@@ -148,7 +148,7 @@ public final class DuckDbPool implements AutoCloseable {
             LockSupport.parkNanos(IDLE_LIFE.toNanos() / 10);
             if (idleCount.tryAcquire()) {
                 Idle oldest = idle.removeLast();
-                if (System.nanoTime() - oldest.sinceNanos() > IDLE_LIFE.toNanos()) {
+                if (runningChildren() > 1 && System.nanoTime() - oldest.sinceNanos() > IDLE_LIFE.toNanos()) {
                     discard(oldest.child());
                 } else {
                     idle.addLast(oldest);

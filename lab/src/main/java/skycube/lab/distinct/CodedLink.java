@@ -24,7 +24,8 @@ final class CodedLink {
     void send(int kind, IntCollection addresses, IntUnaryOperator count) {
         Partial table = Partial.empty(SHAPE);
         addresses.intStream().sorted().forEach(address -> {
-            String text = (address >>> 24) + "." + (address >> 16 & 255) + "." + (address >> 8 & 255) + "." + (address & 255);
+            String text =
+                    (address >>> 24) + "." + (address >> 16 & 255) + "." + (address >> 8 & 255) + "." + (address & 255);
             table.groups().set(table.groups().row(new Key().text(text)), 0, count.applyAsInt(address));
         });
         var block = new Report.Block(List.of(new Span(0, 60_000)), table);

@@ -9,7 +9,10 @@ import picocli.CommandLine.Option;
 import skycube.app.Failure;
 import skycube.app.Subcommand;
 
-@Command(name = "distinct", showDefaultValues = true, description = "Compare ways to count each minute's distinct clients across sites.")
+@Command(
+        name = "distinct",
+        showDefaultValues = true,
+        description = "Compare ways to count each minute's distinct clients across sites.")
 public final class DistinctCommand implements Subcommand, Runnable {
     private static final int REFRESHES_PER_MINUTE = 12;
 
@@ -47,7 +50,8 @@ public final class DistinctCommand implements Subcommand, Runnable {
         for (int number = 1; number <= minutes; number++) {
             Minute minute = play(design, visitors);
             String width = minute.widest > sites ? "no limit" : "%.1f%%".formatted(100 * minute.widest);
-            System.out.printf("%-22s %5d %10d %10.1f %11s%n", name, number, minute.count, minute.bytes / 1e3 / sites, width);
+            System.out.printf(
+                    "%-22s %5d %10d %10.1f %11s%n", name, number, minute.count, minute.bytes / 1e3 / sites, width);
         }
     }
 

@@ -17,7 +17,9 @@ final class EveryValue implements Design {
 
     EveryValue(int sites, boolean isLiveExact) {
         this.isLiveExact = isLiveExact;
-        this.sites = Stream.generate(() -> new Site(new Int2IntOpenHashMap(), new CodedLink())).limit(sites).toList();
+        this.sites = Stream.generate(() -> new Site(new Int2IntOpenHashMap(), new CodedLink()))
+                .limit(sites)
+                .toList();
     }
 
     @Override

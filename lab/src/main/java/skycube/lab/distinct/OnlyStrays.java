@@ -61,13 +61,17 @@ final class OnlyStrays implements Design {
         }
         assignHomes();
         homeless.clear();
-        sites.forEach(site -> List.of(site.seenAtHome, site.sent, site.seenElsewhere).forEach(IntSet::clear));
+        sites.forEach(
+                site -> List.of(site.seenAtHome, site.sent, site.seenElsewhere).forEach(IntSet::clear));
         return count;
     }
 
     @Override
     public long bytes() {
-        return countsSent * COUNT_BYTES + sites.stream().mapToLong(site -> site.up.bytes() + site.down.bytes()).sum();
+        return countsSent * COUNT_BYTES
+                + sites.stream()
+                        .mapToLong(site -> site.up.bytes() + site.down.bytes())
+                        .sum();
     }
 
     private void report(int number, IntSet addresses) {
@@ -99,7 +103,8 @@ final class OnlyStrays implements Design {
                 }
             }
         }
-        List<IntOpenHashSet> news = sites.stream().map(_ -> new IntOpenHashSet()).toList();
+        List<IntOpenHashSet> news =
+                sites.stream().map(_ -> new IntOpenHashSet()).toList();
         chosen.forEach((network, number) -> news.get(number).add((int) network));
         for (int number = 0; number < sites.size(); number++) {
             sites.get(number).down.send(NETWORKS, news.get(number), _ -> 1);

@@ -16,7 +16,9 @@ import java.util.stream.Stream;
 record Visitors(int sites, int clients, int perNetwork, double strayShare, SplittableRandom random) {
     /** For each site, the hits of each address in the next 5 s. About a third of the clients come within a minute. */
     List<Int2IntMap> next() {
-        List<Int2IntMap> hits = Stream.<Int2IntMap>generate(Int2IntOpenHashMap::new).limit(sites).toList();
+        List<Int2IntMap> hits = Stream.<Int2IntMap>generate(Int2IntOpenHashMap::new)
+                .limit(sites)
+                .toList();
         for (int near = 0; near < sites; near++) {
             for (int visit = 0; visit < clients / 20; visit++) {
                 int address = addressOf(near, (int) (clients * Math.pow(random.nextDouble(), 3)));

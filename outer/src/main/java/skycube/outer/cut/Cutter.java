@@ -300,7 +300,8 @@ public final class Cutter {
             StandingRules.check(selection);
         }
         if (InlinedLookups.of(selection, read, this::loadLookups).orElse(null) instanceof Selection inlined) {
-            return new AggregationCut(Pushdown.of(read.of(inlined.records())), inlined, parts, this::cutQueries).cut(names);
+            return new AggregationCut(Pushdown.of(read.of(inlined.records())), inlined, parts, this::cutQueries)
+                    .cut(names);
         }
         return selection.aggregates()
                 ? new AggregationCut(Pushdown.of(read), selection, parts, this::cutQueries).cut(names)

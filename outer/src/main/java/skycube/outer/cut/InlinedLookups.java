@@ -1,7 +1,5 @@
 package skycube.outer.cut;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import static java.util.stream.Collectors.joining;
 import static skycube.outer.tree.Nodes.allOf;
 import static skycube.outer.tree.Nodes.array;
 import static skycube.outer.tree.Nodes.selectFrom;
@@ -15,6 +13,7 @@ import static skycube.outer.tree.Trees.rewrite;
 import static skycube.outer.tree.Trees.same;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -46,7 +45,8 @@ record InlinedLookups(Read read, JsonNode table, JsonNode own, JsonNode theirs, 
             return Optional.empty();
         }
         return Optional.of(joins.getFirst())
-                .filter(join -> join.keepsEveryRecord() && join.node().get("ref_type").asText().equals("REGULAR"))
+                .filter(join -> join.keepsEveryRecord()
+                        && join.node().get("ref_type").asText().equals("REGULAR"))
                 .flatMap(join -> linkOf(join.node(), read))
                 .filter(link -> selection.groups().stream().noneMatch(group -> same(group, link.own)))
                 .filter(link -> !contains(link.table, node -> is(node, "COLLATE")) && loadLookups.test(link.table))
@@ -58,18 +58,23 @@ record InlinedLookups(Read read, JsonNode table, JsonNode own, JsonNode theirs, 
         return terms.stream()
                 .filter(term -> is(term, "COMPARE_EQUAL"))
                 .flatMap(term -> Stream.of(List.of("left", "right"), List.of("right", "left"))
-                        .filter(sides -> read.columnOf(term.get(sides.getFirst())).isPresent() && is(term.get(sides.getLast()), "COLUMN_REF"))
+                        .filter(sides ->
+                                read.columnOf(term.get(sides.getFirst())).isPresent()
+                                        && is(term.get(sides.getLast()), "COLUMN_REF"))
                         .map(sides -> new InlinedLookups(
                                 read,
                                 join.get("right"),
                                 term.get(sides.getFirst()),
                                 term.get(sides.getLast()),
-                                terms.stream().filter(other -> !other.equals(term)).toList())))
+                                terms.stream()
+                                        .filter(other -> !other.equals(term))
+                                        .toList())))
                 .findFirst();
     }
 
     private Optional<Selection> applyTo(Selection written) {
-        UnaryOperator<JsonNode> inline = tree -> rewrite(tree, node -> isTheirs(node) ? valueOf(node).orElse(node) : null);
+        UnaryOperator<JsonNode> inline =
+                tree -> rewrite(tree, node -> isTheirs(node) ? valueOf(node).orElse(node) : null);
         Records joined = read.records();
         List<JsonNode> filters = joined.filters().stream().map(inline).toList();
         Selection selection = written.rewritten(inline)
@@ -77,7 +82,8 @@ record InlinedLookups(Read read, JsonNode table, JsonNode own, JsonNode theirs, 
                         new Records(joined.alias(), List.of(), filters, List.of(), List.of(), joined.place()),
                         written.groups().stream().map(inline).toList());
         return Optional.of(selection)
-                .filter(_ -> Stream.concat(selection.expressions(), Stream.of(array(filters), array(selection.groups())))
+                .filter(_ -> Stream.concat(
+                                selection.expressions(), Stream.of(array(filters), array(selection.groups())))
                         .noneMatch(tree -> contains(tree, this::isTheirs)));
     }
 
@@ -94,16 +100,21 @@ record InlinedLookups(Read read, JsonNode table, JsonNode own, JsonNode theirs, 
                 .filter(rows -> rows.size() <= MAX_ROWS
                         && rows.stream().map(List::getFirst).distinct().count() == rows.size()
                         && rows.columns().stream().allMatch(one -> one.type().matches("VARCHAR|BIGINT"))
-                        && read.typeOf(own).equals(Optional.of(rows.columns().getFirst().type())))
+                        && read.typeOf(own)
+                                .equals(Optional.of(rows.columns().getFirst().type())))
                 .map(rows -> "SELECT (%s)[list_position(%s, x)]".formatted(listOf(rows, 1), listOf(rows, 0)))
                 .filter(sql -> sql.length() <= MAX_CHARACTERS)
-                .map(sql -> rewrite(read.engine().parse(sql).at("/select_list/0"), node -> is(node, "COLUMN_REF") ? own : null));
+                .map(sql -> rewrite(
+                        read.engine().parse(sql).at("/select_list/0"), node -> is(node, "COLUMN_REF") ? own : null));
     }
 
     /** A list in JSON is one node of the syntax tree, however long it is. */
     private static String listOf(ResultTable rows, int column) {
         ArrayNode values = array(List.of());
         rows.forEach(row -> values.addPOJO(row.get(column)));
-        return "from_json(%s, '[\"%s\"]')".formatted(Quoting.literal(values.toString()), rows.columns().get(column).type());
+        return "from_json(%s, '[\"%s\"]')"
+                .formatted(
+                        Quoting.literal(values.toString()),
+                        rows.columns().get(column).type());
     }
 }

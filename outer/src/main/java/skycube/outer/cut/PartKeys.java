@@ -68,7 +68,10 @@ final class PartKeys {
      */
     void requireGroups(List<JsonNode> groups, boolean hasLimit) {
         boolean areMany = hasLimit && read.columnsIn(array(groups)).stream().anyMatch(RecordColumns::isText);
-        groups.forEach(group -> require(group, column -> RecordColumns.canHaveManyValues(column) || (areMany && column.type() == Column.Type.INTEGER)));
+        groups.forEach(group -> require(
+                group,
+                column ->
+                        RecordColumns.canHaveManyValues(column) || (areMany && column.type() == Column.Type.INTEGER)));
     }
 
     /** It is present if that expression's value is a key. */

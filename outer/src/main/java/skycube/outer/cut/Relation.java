@@ -146,7 +146,18 @@ sealed interface Relation {
         }
 
         Selection over(Records others, List<JsonNode> theirGroups) {
-            return new Selection(others, aggregates, items, theirGroups, groupSets, having, qualify, distinct, order, limit, laterOrder);
+            return new Selection(
+                    others,
+                    aggregates,
+                    items,
+                    theirGroups,
+                    groupSets,
+                    having,
+                    qualify,
+                    distinct,
+                    order,
+                    limit,
+                    laterOrder);
         }
 
         boolean hasPlainGroups() {
