@@ -32,7 +32,7 @@ Folding rests on four rules, each of which replaced a list of cases.
 | choice | why | what it costs |
 | --- | --- | --- |
 | One catalog entry holds the cut, and its parts are derived | Hidden entries for parts could be half stored, half deleted, or lose their name apart | The outer text goes to the sites too |
-| The outer SQL runs when an answer is read, and its finals are only cached | A final then rests on its parts' finals by construction, and storage, copying and voting know nothing new | The parts' finals are kept. A later DuckDB could change a last digit, so store the results before DuckDB is upgraded |
+| The outer SQL runs when an open answer is read. Its finals are stored beside the first part's, by one thread | A final then rests on its parts' finals by construction, and copying and voting know nothing new. When finals were only cached, a cold chart took 5.5 s | The parts' finals are kept too. A hub that has lost its disk computes the results again, so copy them before DuckDB is upgraded |
 | Parts at different positions give an answer that claims no value | Holding back the last matching answer would break the 15 s whenever a costly part is sent less often | Such an answer is useless until the parts meet; a reader waits up to a second for that |
 | Lookups travel in the catalog, in pieces of 30 KiB, behind all queries | It is the only store that is on two machines with one hub down, and is regained from the sites | Every site stores every lookup. Sending one to the other hub and three sites would do, if sites never evaluate joins |
 
@@ -44,9 +44,12 @@ All nodes of two sites and two hubs ran on four cores of a busy machine, at 1,00
 | --- | --- |
 | a day of `answers.NAME` in 1,440 windows, while its finals were still being made | 564, 364, 566, 281, 282, 191 |
 | the same for a query with outer SQL, from an empty cache | 5,532, 333, 204, 147, 104, 95 |
+| the same with stored finals, after a restart and with no child running | 2,146, 408, 144, 156, 98 |
 | twelve panels at once that end at the present; the first round starts the children | 4,974, 1,537, 752, 726 |
 | a panel beside one endless query and two that want all memory | 544, 110 |
 | a join with a lookup of 16 MiB; a child keeps it once it is loaded | 2,959, 576, 91 |
+
+The finals of 2,000 queries with outer SQL took one child 5.6 s a minute, which is 2.8 ms each. So one thread suffices for 10,000 queries by the minute.
 
 Of 150 readings of an open query with two parts, all covered one position. With `"live": "bounded"`, 380,000 records in a window, a hub killed and the other's child killed,
 83 answers of four queries were checked against the records: 27 were not exact, every bound held, and the finals were equal at both hubs.
