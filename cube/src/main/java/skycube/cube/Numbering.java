@@ -44,13 +44,20 @@ public final class Numbering {
         values = values.atLeast(8L * (size + 1));
         values.setWord(size, value);
         occupy(slot, size++);
-        if (size > 1L << (slotBits - 1)) {
-            slots = new Slab(4L << ++slotBits);
+        reserve(size);
+        return size - 1;
+    }
+
+    /** Makes room for so many values in all, which spares it growing step by step. */
+    public void reserve(int count) {
+        values = values.atLeast(8L * count);
+        if (count > 1L << (slotBits - 1)) {
+            slotBits = 33 - Integer.numberOfLeadingZeros(count - 1);
+            slots = new Slab(4L << slotBits);
             for (int row = 0; row < size; row++) {
                 occupy(slotOf(get(row)), row);
             }
         }
-        return size - 1;
     }
 
     private long slotOf(long value) {

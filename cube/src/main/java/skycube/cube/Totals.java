@@ -44,6 +44,10 @@ public sealed class Totals permits Cells {
         return List.of(folds);
     }
 
+    public final Fold fold(int measure) {
+        return folds[measure];
+    }
+
     public long memoryBytes() {
         return words.size() + objectBytes();
     }
@@ -144,10 +148,15 @@ public sealed class Totals permits Cells {
 
     /** Writes one total as a varint, or else {@link #LARGE_SUM_FOLLOWS} and the sum as {@link Sums#write} has it. */
     public final void write(int row, int measure, ByteWriter out) {
-        if (largeSums != null && largeSums.containsKey(index(row, measure))) {
-            Sums.write(sum(row, measure), out.varint(LARGE_SUM_FOLLOWS));
+        write(get(row, measure), largeSums == null ? null : largeSums.get(index(row, measure)), out);
+    }
+
+    /** The same, for a total that is in no table. */
+    public static void write(long word, @Nullable BigInteger largeSum, ByteWriter out) {
+        if (largeSum != null) {
+            Sums.write(largeSum, out.varint(LARGE_SUM_FOLLOWS));
         } else {
-            out.varint(get(row, measure));
+            out.varint(word);
         }
     }
 
@@ -176,6 +185,11 @@ public sealed class Totals permits Cells {
         for (int measure = 0; measure < folds.length; measure++) {
             set(row, measure, folds[measure].identity());
         }
+    }
+
+    /** Makes room for so many rows in all, which spares it growing step by step. */
+    public final void reserve(int count) {
+        words = words.atLeast(8L * count * folds.length);
     }
 
     /** Returns the row, having added it if it is the next one. */

@@ -17,6 +17,7 @@ import skycube.cube.Name;
 import skycube.cube.Place;
 import skycube.cube.Shape;
 import skycube.cube.View;
+import skycube.hub.ledger.MergedTotals;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.Tally;
@@ -156,7 +157,7 @@ public final class BoundsMerger {
                 .toList();
         long[][] known =
                 Intervals.empty(shape, shape.width() + plan.percentiles().size(), windowKeys.size());
-        allSiteTotals.forEach(siteTotals -> add(siteTotals.groups(), shape, known));
+        MergedTotals.addUp(allSiteTotals, known);
         long[][] furthest = allSiteTotals.stream().allMatch(siteTotals -> siteTotals.caps() == null)
                 ? known
                 : furthest(allSiteTotals, shape, known.length);
@@ -227,17 +228,6 @@ public final class BoundsMerger {
         }
         if (siteTotals.caps() instanceof long[] caps) {
             Intervals.widen(column, fold, caps[measure], named);
-        }
-    }
-
-    private static void add(Tally tally, Shape shape, long[][] totals) {
-        for (int measure = 0; measure < shape.width(); measure++) {
-            Fold fold = shape.folds().get(measure);
-            long[] column = totals[measure];
-            for (int row = 0; row < tally.size(); row++) {
-                int group = (int) tally.number(row);
-                column[group] = fold.merge(column[group], tally.known(row, measure));
-            }
         }
     }
 }

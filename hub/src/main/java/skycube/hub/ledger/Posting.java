@@ -5,18 +5,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Cells;
-import skycube.cube.Key;
 import skycube.cube.Keys;
-import skycube.cube.Partial;
 import skycube.cube.Shape;
+import skycube.wire.BlockTotals;
 import skycube.wire.Chain;
+import skycube.wire.NumberedCells;
 import skycube.wire.Plain;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
 /**
- * An update on its way into a window's totals. Its groups, which the site gave by name, get the rows of that window's keys.
+ * An update on its way into a site's totals. Its cells come with the numbers that their chain has given their keys. A key is read and
+ * hashed only the first time that the site sends it for this window, since the {@link Tally} then remembers its row. The entry on disk is
  *
  * <pre>
  * chain, frame, whether it voids the caps, status if any; for each block its groups (row, totals) and buckets (cell, count)
@@ -25,25 +25,34 @@ import skycube.wire.Report.Withheld;
  * A large one is written in pieces of that form. Each has the next of the cells, and only the first has the status.
  */
 final class Posting {
-    /** @param rows by cell, the window's row of its group */
-    private record Table(Cells cells, boolean isHistogram, int[] rows) {}
-
     /** A total takes ten bytes at most. */
     private static final int TOTALS_IN_PIECE = 100_000;
 
     private final Update update;
     private final Shape shape;
-    private final List<Table> tables = new ArrayList<>();
-    private long pieces;
-    private boolean isWritten;
+    private final SiteTotals siteTotals;
+    private final boolean voidsCaps;
+    private final List<PostedTable> tables = new ArrayList<>(2);
 
-    /** It only reads the keys, so many can be made at once. */
-    Posting(Update update, Shape shape, Keys keys) {
+    /** It only reads the window's keys, so many sites' postings can be made at once. */
+    Posting(Update update, Shape shape, SiteTotals siteTotals, Keys keys) {
         this.update = update;
         this.shape = shape;
-        for (Partial block : update.blocks()) {
-            tables.add(lookUp(block.groups(), false, keys));
-            block.histograms().forEach(histogram -> tables.add(lookUp(histogram, true, keys)));
+        this.siteTotals = siteTotals;
+        for (BlockTotals block : update.blocks()) {
+            for (NumberedCells cells : block.byNumber()) {
+                int distribution = tables.size() % (1 + shape.distributions()) - 1;
+                tables.add(new PostedTable(
+                        cells,
+                        shape,
+                        distribution < 0 ? siteTotals.groups() : siteTotals.histogram(distribution),
+                        distribution >= 0));
+            }
+        }
+        voidsCaps = update.advances() && !isRepeat();
+        siteTotals.begin(update.chain(), update.frame(), voidsCaps, update.status());
+        for (PostedTable table : tables) {
+            table.findRows(keys);
         }
     }
 
@@ -61,98 +70,75 @@ final class Posting {
         }
     }
 
-    String site() {
-        return update.site();
+    SiteTotals siteTotals() {
+        return siteTotals;
     }
 
-    void addNewGroups(Keys keys) {
-        for (Table table : tables) {
-            for (int cell = 0; cell < table.rows.length; cell++) {
-                if (table.rows[cell] == Keys.ABSENT) {
-                    table.rows[cell] = add(table, cell, keys);
-                }
+    /** Only one of a window's postings may do this at a time. */
+    void addToWindow(Keys keys, MergedTotals merged) {
+        for (PostedTable table : tables) {
+            table.addNewGroups(keys);
+            if (!table.isHistogram) {
+                merged.onPosted(siteTotals.groups(), table.cells, table.rows);
             }
         }
     }
 
-    boolean isWritten() {
-        return isWritten;
+    /** Comes after {@link #addToWindow}. */
+    void addToSite() {
+        for (PostedTable table : tables) {
+            if (table.isHistogram) {
+                table.tally.addAll(table.cells, table.rows);
+            } else {
+                siteTotals.addGroups(table.cells, table.rows);
+            }
+        }
     }
 
-    /** @param siteTotals with the earlier pieces, and nothing else of this update */
-    void writeNextPiece(SiteTotals siteTotals, ByteWriter out) {
-        Status status = pieces == 0 ? update.status() : null;
+    int pieces() {
+        return (int) Math.max(1, Math.ceilDiv(update.cells(), cellsInPiece()));
+    }
+
+    Entries.Entry piece(int piece) {
+        ByteWriter out = WindowTotals.Kind.POSTING.body();
+        Status status = piece == 0 ? update.status() : null;
         update.chain().write(out);
-        out.varint(update.frame()).flag(pieces == 0 && voidsCaps(siteTotals)).flag(status != null);
+        out.varint(update.frame()).flag(piece == 0 && voidsCaps).flag(status != null);
         if (status != null) {
             Plain.write(status, out);
         }
-        out.varint(update.blocks().size());
-        long cellsInPiece = TOTALS_IN_PIECE / shape.width();
-        long first = cellsInPiece * pieces++;
-        for (Table table : tables) {
-            int cells = table.rows.length;
-            write(table, Math.clamp(first, 0, cells), Math.clamp(first + cellsInPiece, 0, cells), out);
+        out.varint(tables.size() / (1 + shape.distributions()));
+        long first = cellsInPiece() * piece;
+        for (PostedTable table : tables) {
+            int cells = table.cells.size();
+            table.write(Math.clamp(first, 0, cells), Math.clamp(first + cellsInPiece(), 0, cells), out);
             first -= cells;
         }
-        isWritten = first + cellsInPiece >= 0;
+        return new Entries.Entry(update.site(), out.toArray());
     }
 
-    private void write(Table table, int fromCell, int toCell, ByteWriter out) {
-        out.varint(toCell - fromCell);
-        for (int cell = fromCell; cell < toCell; cell++) {
-            out.varint(
-                    table.isHistogram ? SiteTotals.cellOf(table.rows[cell], bucketOf(table, cell)) : table.rows[cell]);
-            for (int measure = 0; measure < table.cells.width(); measure++) {
-                table.cells.write(cell, measure, out);
-            }
-        }
+    private long cellsInPiece() {
+        return TOTALS_IN_PIECE / shape.width();
     }
 
     /**
      * A report about the very same records voids nothing, wherever in the log it is. Going by the position alone, two
      * hubs with the same frames would differ if only one had heard that nothing was new, or had learned from a copy.
      */
-    private boolean voidsCaps(SiteTotals siteTotals) {
-        boolean isRepeat = update.status() instanceof Status status
-                && recordsIn(update.blocks(), status)
-                        == (status.fresh() ? siteTotals.total(0) : withheldRecords(siteTotals.withheld()));
-        return update.advances() && !isRepeat;
+    private boolean isRepeat() {
+        if (!(update.status() instanceof Status status)) {
+            return false;
+        }
+        long records = withheldRecords(status.withheld());
+        for (PostedTable table : tables) {
+            for (int cell = 0; !table.isHistogram && cell < table.cells.size(); cell++) {
+                records += table.cells.columns()[0][cell];
+            }
+        }
+        return records == (status.fresh() ? siteTotals.total(0) : withheldRecords(siteTotals.withheld()));
     }
 
     private static long withheldRecords(@Nullable Withheld withheld) {
         return withheld == null ? 0 : withheld.totals()[0];
-    }
-
-    private static long recordsIn(List<Partial> blocks, Status status) {
-        long records = withheldRecords(status.withheld());
-        for (Partial block : blocks) {
-            for (int row = 0; row < block.groups().size(); row++) {
-                records += block.groups().get(row, 0);
-            }
-        }
-        return records;
-    }
-
-    private Table lookUp(Cells cells, boolean isHistogram, Keys keys) {
-        int[] rows = new int[cells.size()];
-        for (int cell = 0; cell < rows.length; cell++) {
-            byte[] key = cells.keys().get(cell);
-            rows[cell] = keys.find(key, 0, isHistogram ? Key.skip(shape.keys(), key) : key.length);
-        }
-        return new Table(cells, isHistogram, rows);
-    }
-
-    private int add(Table table, int cell, Keys keys) {
-        if (!table.isHistogram) {
-            return keys.add(table.cells.keys(), cell);
-        }
-        byte[] key = table.cells.keys().get(cell);
-        return keys.add(key, 0, Key.skip(shape.keys(), key));
-    }
-
-    private int bucketOf(Table table, int cell) {
-        byte[] key = table.cells.keys().get(cell);
-        return (int) Key.integerAt(key, Key.skip(shape.keys(), key));
     }
 }

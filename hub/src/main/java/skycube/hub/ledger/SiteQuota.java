@@ -49,7 +49,6 @@ final class SiteQuota {
     private final Map<String, Usage> usages = new ConcurrentHashMap<>();
     private final Store store;
     private final AtomicLong mostFreeBytes = new AtomicLong();
-    private final AtomicLong coverageMarkBytes = new AtomicLong();
 
     SiteQuota(long heapBytes, Store store) {
         this.store = store;
@@ -60,27 +59,16 @@ final class SiteQuota {
         usages.merge(site, more, Usage::plus);
     }
 
-    void addCoverageMarks(String site, long heapBytes) {
-        add(site, new Usage(0, heapBytes));
-        coverageMarkBytes.addAndGet(heapBytes);
-    }
-
-    /** Of all sites. */
-    long coverageMarkBytes() {
-        return coverageMarkBytes.get();
-    }
-
     /** Forgets all usage, so that it can be counted anew. */
     void clear() {
         usages.clear();
-        coverageMarkBytes.set(0);
     }
 
-    Optional<String> excessOf(String site) {
+    Optional<String> excessOf(String site, long coverageBytes) {
         long freeBytes = store.freeBytes();
         long mostFree = mostFreeBytes.accumulateAndGet(freeBytes, Math::max);
         Usage usage = usages.getOrDefault(site, Usage.NONE);
-        if (usage.heapBytes > maxHeapBytes) {
+        if (usage.heapBytes + coverageBytes > maxHeapBytes) {
             return Optional.of("its windows that are not final take half of this hub's heap" + REMEDY);
         }
         boolean fillsDisk = freeBytes < mostFree / FULL_DIVISOR && usage.diskBytes / DISK_FACTOR > freeBytes;

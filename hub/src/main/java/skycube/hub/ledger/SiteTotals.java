@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ import skycube.cube.Split;
 import skycube.cube.Sums;
 import skycube.cube.Totals;
 import skycube.wire.Chain;
+import skycube.wire.NumberedCells;
 import skycube.wire.Plain;
 import skycube.wire.RelativeCap;
 import skycube.wire.RelativeCap.Beyond;
@@ -40,6 +42,7 @@ public final class SiteTotals {
     private static final long OBJECT_BYTES = 40;
 
     private final Shape shape;
+    private final MergedTotals merged;
     private final Tally groups;
     private final List<Tally> histograms;
     /** By row of {@link #groups}: those that were named since the coverage last advanced. */
@@ -56,12 +59,20 @@ public final class SiteTotals {
     private Status status;
     private Tail tail = Tail.NONE;
 
+    /** Makes totals that are part of no window. */
     SiteTotals(Shape shape, Span window) {
+        this(shape, window, new MergedTotals(shape));
+    }
+
+    SiteTotals(Shape shape, Span window, MergedTotals merged) {
+        this.merged = merged;
         this.shape = shape;
         groups = new Tally(shape.folds());
-        histograms = Stream.generate(() -> new Tally(List.of(Fold.COUNT)))
-                .limit(shape.distributions())
-                .toList();
+        histograms = shape.distributions() == 0
+                ? List.of()
+                : Stream.generate(() -> new Tally(List.of(Fold.COUNT)))
+                        .limit(shape.distributions())
+                        .toList();
         delivered = shape.identities();
         status = new Status(window, true, Status.OPEN, 0, null, List.of());
     }
@@ -189,20 +200,18 @@ public final class SiteTotals {
     }
 
     public long cells() {
-        return groups.size() + histograms.stream().mapToLong(Tally::size).sum();
+        return groups.size() + sumOfHistograms(Tally::size);
     }
 
     long memoryBytes() {
-        return groups.memoryBytes()
-                + histograms.stream().mapToLong(Tally::memoryBytes).sum()
-                + 1_000L * (splits.size() + 1);
+        return groups.memoryBytes() + sumOfHistograms(Tally::memoryBytes) + 1_000L * (splits.size() + 1);
     }
 
     /** About what it takes of the heap at present. Its larger tables may have spilled. */
     long heapBytes() {
         return objectBytes()
                 + groups.heapBytes()
-                + histograms.stream().mapToLong(Tally::heapBytes).sum()
+                + sumOfHistograms(Tally::heapBytes)
                 + current.size() / Byte.SIZE
                 + (ceilings == null ? 0 : ceilings.heapBytes())
                 + (withheld() instanceof Withheld held && held.coarse() != null
@@ -270,6 +279,27 @@ public final class SiteTotals {
             delivered[measure] = shape.folds().get(measure).merge(delivered[measure], total);
         }
         current.set(row);
+    }
+
+    /** @param rows by cell, its row in the {@link #groups} */
+    void addGroups(NumberedCells cells, int[] rows) {
+        groups.addAll(cells, rows);
+        for (int measure = 0; measure < delivered.length; measure++) {
+            Fold fold = groups.fold(measure);
+            long[] column = cells.columns()[measure];
+            long total = delivered[measure];
+            for (int cell = 0; cell < rows.length; cell++) {
+                total = fold.merge(total, column[cell]);
+            }
+            delivered[measure] = total;
+        }
+        for (int row : rows) {
+            current.set(row);
+        }
+    }
+
+    MergedTotals merged() {
+        return merged;
     }
 
     void addBucket(int distribution, long cell, long count) {
@@ -383,6 +413,14 @@ public final class SiteTotals {
         }
         caps = tighter(caps, other.caps);
         other.splits.values().forEach(this::addSplit);
+    }
+
+    private long sumOfHistograms(ToLongFunction<Tally> measure) {
+        long sum = 0;
+        for (int distribution = 0; distribution < histograms.size(); distribution++) {
+            sum += measure.applyAsLong(histograms.get(distribution));
+        }
+        return sum;
     }
 
     private void addSplit(Split split) {

@@ -1,6 +1,7 @@
 package skycube.hub.ledger;
 
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
@@ -8,16 +9,27 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Fold;
 import skycube.cube.Numbering;
 import skycube.cube.Totals;
+import skycube.wire.KeyNumbers;
+import skycube.wire.NumberedCells;
 
 /**
  * One site's totals by number. The chain that is speaking adds to its <em>own</em> totals. When a chain starts a window
  * over, those become <em>inherited</em>: still true as lower bounds, but never added to, so nothing is counted twice.
  */
 public final class Tally {
+    private static final int[] NO_ROWS = {};
+
+    /** Rows are not remembered for a table that has less than this fraction of its chain's keys. */
+    private static final int SPARSE_DIVISOR = 32;
+
     private final List<Fold> folds;
     private final Numbering numbers = new Numbering();
     private Totals own;
     private @Nullable Totals inherited;
+    /** That of the {@link KeyNumbers} which the rows are remembered by. */
+    private @Nullable Object lineage;
+
+    private int[] rowsByKeyNumber = NO_ROWS;
 
     Tally(List<Fold> folds) {
         this.folds = folds;
@@ -92,11 +104,73 @@ public final class Tally {
     }
 
     long heapBytes() {
-        return numbers.heapBytes() + own.heapBytes() + (inherited == null ? 0 : inherited.heapBytes());
+        return (long) Integer.BYTES * rowsByKeyNumber.length
+                + numbers.heapBytes()
+                + own.heapBytes()
+                + (inherited == null ? 0 : inherited.heapBytes());
     }
 
     long objectBytes() {
         return own.objectBytes() + (inherited == null ? 0 : inherited.objectBytes());
+    }
+
+    Fold fold(int measure) {
+        return own.fold(measure);
+    }
+
+    boolean hasInherited() {
+        return inherited != null;
+    }
+
+    /** By the numbers of that table's keys, one more than the row, or 0 if that is not known. The caller fills it in. It may be empty. */
+    int[] rowsByKeyNumber(NumberedCells cells) {
+        KeyNumbers keys = cells.keys();
+        if (!keys.lineage().equals(lineage)) {
+            if (cells.size() <= keys.size() / SPARSE_DIVISOR) {
+                return NO_ROWS;
+            }
+            lineage = keys.lineage();
+            rowsByKeyNumber = NO_ROWS;
+        }
+        if (rowsByKeyNumber.length < keys.size()) {
+            rowsByKeyNumber = Arrays.copyOf(rowsByKeyNumber, keys.size() + keys.size() / 16);
+        }
+        return rowsByKeyNumber;
+    }
+
+    /** A first table has most of the keys that the window will get. */
+    void reserve(int cells) {
+        if (size() == 0) {
+            numbers.reserve(cells + cells / 4);
+            own.reserve(cells + cells / 4);
+        }
+    }
+
+    /** @param rows by cell */
+    void addAll(NumberedCells cells, int[] rows) {
+        long[][] columns = cells.columns();
+        for (int cell = 0; cell < rows.length; cell++) {
+            for (int measure = 0; measure < columns.length; measure++) {
+                long total = columns[measure][cell];
+                if (total == Fold.UNBOUNDED && cells.largeSum(cell, measure) instanceof BigInteger sum) {
+                    own.addToSum(rows[cell], measure, sum);
+                } else {
+                    own.merge(rows[cell], measure, total);
+                }
+            }
+        }
+    }
+
+    /** Merges what is known into columns, each for one measure, that are indexed by this tally's numbers. */
+    void addKnownTo(long[][] columns) {
+        for (int measure = 0; measure < folds.size(); measure++) {
+            Fold fold = folds.get(measure);
+            long[] column = columns[measure];
+            for (int row = 0; row < size(); row++) {
+                int number = (int) number(row);
+                column[number] = fold.merge(column[number], known(row, measure));
+            }
+        }
     }
 
     int row(long number) {

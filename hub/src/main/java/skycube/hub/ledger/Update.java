@@ -2,8 +2,9 @@ package skycube.hub.ledger;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Partial;
+import skycube.wire.BlockTotals;
 import skycube.wire.Chain;
+import skycube.wire.NumberedCells;
 import skycube.wire.Report.Status;
 
 /**
@@ -17,14 +18,23 @@ record Update(
         long frame,
         boolean advances,
         @Nullable Status status,
-        List<Partial> blocks) {
+        List<BlockTotals> blocks) {
     long cells() {
-        return blocks.stream().mapToLong(Partial::size).sum();
+        long cells = 0;
+        for (BlockTotals block : blocks) {
+            cells += block.cells();
+        }
+        return cells;
     }
 
     /** About how large it is. */
     long bytes() {
-        return blocks.stream().mapToLong(Partial::memoryBytes).sum()
-                + (status == null ? 0 : 1_000L * status.splits().size());
+        long bytes = status == null ? 0 : 1_000L * status.splits().size();
+        for (BlockTotals block : blocks) {
+            for (NumberedCells table : block.byNumber()) {
+                bytes += table.keyBytes() + (long) Long.BYTES * table.size() * table.width();
+            }
+        }
+        return bytes;
     }
 }

@@ -1,6 +1,7 @@
 package skycube.hub.ledger;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -9,18 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import skycube.cube.Partial;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.ledger.SiteQuota.Usage;
 import skycube.hub.ledger.WindowStore.Arrival;
 import skycube.hub.ledger.WindowStore.News;
-import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Report;
@@ -37,7 +34,6 @@ final class ViewReportApplier {
 
     /** What all views' parts of one commit share. */
     record Shared(
-            SiteNumbers siteNumbers,
             WindowCache windowCache,
             WindowTotalsBudget budget,
             SiteQuota quota,
@@ -45,41 +41,40 @@ final class ViewReportApplier {
             long heapBytes,
             Consumer<Store.Change> changes) {}
 
-    private record Filed(Arrival arrival, Report report) {}
+    private record Filed(int index, Arrival arrival, int site, Report report, Coverage.Step step) {}
 
-    /** @param changed the windows that its report has changed, to which its own may be added */
-    private record Pending(Update update, Shape shape, Set<Span> changed) {}
+    /** @param report the index of the report that it comes from */
+    private record Pending(int report, Update update, Shape shape) {}
+
+    /** What the {@link News} of several sites can have in common. */
+    private record Gist(List<Span> named, boolean unfinished, long grownFrom) {}
 
     private final long view;
-    private final SortedMap<String, CoverageTracker> coverageTracker;
     private final Shared shared;
     private final List<Filed> reports = new ArrayList<>();
     private final Map<Span, List<Pending>> byWindow = new LinkedHashMap<>();
-    private final Set<String> movedSites = new TreeSet<>();
     private final Set<Span> pressed = new HashSet<>();
     private final List<WindowId> grown = new ArrayList<>();
 
-    /** @param coverageMarks the view's, by site */
-    ViewReportApplier(long view, SortedMap<String, CoverageTracker> coverageTracker, Shared shared) {
+    ViewReportApplier(long view, Shared shared) {
         this.view = view;
-        this.coverageTracker = coverageTracker;
         this.shared = shared;
     }
 
-    void add(Arrival arrival, Report report) {
-        reports.add(new Filed(arrival, report));
+    /** @param step what the report has done to the site's coverage */
+    void add(Arrival arrival, int site, Report report, Coverage.Step step) {
+        reports.add(new Filed(reports.size(), arrival, site, report, step));
     }
 
     List<News> apply() {
-        List<News> news =
-                reports.stream().map(filed -> sort(filed.arrival, filed.report)).toList();
-        coverageTracker.forEach((site, marks) -> {
-            if (movedSites.contains(site)) {
-                shared.changes.accept(marks.save(view, site));
-            }
-        });
+        var sitesByGist = new LinkedHashMap<Gist, BitSet>();
+        for (Filed filed : reports) {
+            sitesByGist.computeIfAbsent(sortByWindow(filed), _ -> new BitSet()).set(filed.site);
+        }
         byWindow.forEach((window, pending) -> apply(new WindowId(view, window), pending));
-        return news.stream().map(this::inLightOfPressure).toList();
+        var news = new ArrayList<News>(sitesByGist.size());
+        sitesByGist.forEach((gist, sites) -> news.add(newsOf(gist, sites)));
+        return news;
     }
 
     /** The windows that it has changed, and that are {@linkplain WindowTotalsBudget#isWorthLimiting worth limiting}. */
@@ -87,44 +82,36 @@ final class ViewReportApplier {
         return grown;
     }
 
-    /** Sorts a report's contents by window, and moves the site's coverage marks. Its news names windows only once those are applied. */
-    private News sort(Arrival arrival, Report report) {
-        long marksBytes = coverageTracker.get(arrival.site()) instanceof CoverageTracker old ? old.heapBytes() : 0;
-        CoverageTracker marks = coverageTracker.computeIfAbsent(arrival.site(), _ -> new CoverageTracker());
-        var statuses = new TreeMap<Span, Status>();
-        report.statuses().forEach(status -> statuses.put(status.window(), status));
-        SortedMap<Span, List<Partial>> blocks = blocksByWindow(report);
-        var changed = new TreeSet<Span>();
-        blocks.forEach((window, partials) -> {
-            Status status = statuses.get(window);
-            long through = status != null && status.sealedAt() != Status.OPEN ? status.sealedAt() : report.position();
-            boolean advances = through > marks.through(window).orElse(-1);
-            var update = new Update(arrival.site(), arrival.chain(), arrival.number(), advances, status, partials);
-            byWindow.computeIfAbsent(window, _ -> new ArrayList<>(1)).add(new Pending(update, report.shape(), changed));
-        });
-        long grownFrom = marks.advance(arrival.chain(), report, arrival.cutAt().applyAsLong(report.position()));
-        shared.quota.addCoverageMarks(arrival.site(), marks.heapBytes() - marksBytes);
-        if (grownFrom != Long.MAX_VALUE || !statuses.isEmpty()) {
-            movedSites.add(arrival.site());
+    private Gist sortByWindow(Filed filed) {
+        Report report = filed.report;
+        var named = new ArrayList<Span>(2);
+        boolean isAllPressed = !report.statuses().isEmpty();
+        for (Status status : report.statuses()) {
+            updateOf(filed, status.window(), status, named);
+            isAllPressed &= status.withheld() != null && status.withheld().pressed();
         }
-        boolean unfinished = !statuses.isEmpty()
-                && statuses.size() == blocks.size()
-                && report.statuses().stream()
-                        .allMatch(status ->
-                                status.withheld() != null && status.withheld().pressed());
-        return new News(view, shared.siteNumbers.setOf(Stream.of(arrival.site())), changed, unfinished, grownFrom);
+        for (Block block : report.blocks()) {
+            for (Span window : block.windows()) {
+                updateOf(filed, window, null, named).blocks().add(block.content());
+            }
+        }
+        return new Gist(named, isAllPressed && named.size() == report.statuses().size(), filed.step.grownFrom());
     }
 
-    /** It has every window that the report names. */
-    private static SortedMap<Span, List<Partial>> blocksByWindow(Report report) {
-        var blocks = new TreeMap<Span, List<Partial>>();
-        report.statuses().forEach(status -> blocks.put(status.window(), new ArrayList<>(1)));
-        for (Block block : report.blocks()) {
-            block.windows()
-                    .forEach(window -> blocks.computeIfAbsent(window, _ -> new ArrayList<>(1))
-                            .add(block.totals()));
+    /** The report's update of that window. If it is the first that the report says of the window, the window is added to those named. */
+    private Update updateOf(Filed filed, Span window, @Nullable Status status, List<Span> named) {
+        List<Pending> pending = byWindow.computeIfAbsent(window, _ -> new ArrayList<>(1));
+        if (pending.isEmpty() || pending.getLast().report != filed.index) {
+            long through =
+                    status != null && status.sealedAt() != Status.OPEN ? status.sealedAt() : filed.report.position();
+            boolean advances = through > filed.step.before().through(window);
+            Arrival arrival = filed.arrival;
+            var update =
+                    new Update(arrival.site(), arrival.chain(), arrival.number(), advances, status, new ArrayList<>(1));
+            pending.add(new Pending(filed.index, update, filed.report.shape()));
+            named.add(window);
         }
-        return blocks;
+        return pending.getLast().update;
     }
 
     /**
@@ -139,9 +126,6 @@ final class ViewReportApplier {
                 updates.clear();
                 shared.windowCache.discardAsLost(id, shared.changes);
                 windowTotals = shared.windowCache.findOrAdd(id, next.shape, shared.changes);
-            }
-            if (!windowTotals.onlyLengthensTail(next.update)) {
-                next.changed.add(id.window());
             }
             updates.add(next.update);
         }
@@ -191,8 +175,8 @@ final class ViewReportApplier {
     }
 
     /** That one site has finished a window changes little while another is still pressed for room. */
-    private News inLightOfPressure(News news) {
-        boolean unfinished = news.unfinished() || (!news.named().isEmpty() && pressed.containsAll(news.named()));
-        return new News(view, news.sites(), news.named(), unfinished, news.grownFrom());
+    private News newsOf(Gist gist, BitSet sites) {
+        boolean unfinished = gist.unfinished || (!gist.named.isEmpty() && pressed.containsAll(gist.named));
+        return new News(view, sites, new TreeSet<>(gist.named), unfinished, gist.grownFrom);
     }
 }

@@ -1,32 +1,35 @@
 package skycube.hub.ledger;
 
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Place;
 import skycube.cube.Span;
+import skycube.hub.model.SiteNumbers;
 import skycube.wire.Chain;
 
 /** Says what each site has delivered of one window. */
 public final class WindowReader {
     private final Span window;
     private final @Nullable WindowTotals windowTotals;
-    private final Map<String, CoverageTracker> coverage;
+    private final ViewCoverage coverage;
     private final boolean wasCleared;
+    private final SiteNumbers siteNumbers;
     private final KnownLogs logs;
 
     WindowReader(
             Span window,
             @Nullable WindowTotals windowTotals,
-            Map<String, CoverageTracker> coverage,
+            ViewCoverage coverage,
             boolean wasCleared,
+            SiteNumbers siteNumbers,
             KnownLogs logs) {
         this.window = window;
         this.windowTotals = windowTotals;
         this.coverage = coverage;
         this.wasCleared = wasCleared;
+        this.siteNumbers = siteNumbers;
         this.logs = logs;
     }
 
@@ -36,24 +39,21 @@ public final class WindowReader {
         if (siteTotals != null && siteTotals.isComplete()) {
             return Optional.of(new SiteContribution(place, siteTotals.sealedAt(), Now.LONG_AGO, false, siteTotals));
         }
-        CoverageTracker marks = coverage.get(place.site());
-        if (marks == null || (siteTotals == null && wasCleared)) {
+        Coverage marks = coverageOf(place.site());
+        long through = marks.through(window);
+        if (through < 0 || (siteTotals == null && wasCleared)) {
             return Optional.empty();
         }
-        OptionalLong through = marks.through(window);
-        return through.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new SiteContribution(
-                        place,
-                        through.getAsLong(),
-                        marks.cutAt(window),
-                        marks.isSlowed(window, logs.heardSealOf(place.site())),
-                        siteTotals));
+        boolean isSlowed = marks.isSlowed(window, logs.heardSealOf(place.site()));
+        return Optional.of(new SiteContribution(place, through, marks.cutAt(window), isSlowed, siteTotals));
     }
 
     /** Whether that chain will report the window, up to its seal, without being asked. */
     public boolean isFollowed(String site, Chain chain) {
-        CoverageTracker marks = coverage.get(site);
-        return marks != null && marks.isFollowed(chain, window) && !wasCleared;
+        return !wasCleared && coverageOf(site).isFollowed(chain, window);
+    }
+
+    private Coverage coverageOf(String site) {
+        return Objects.requireNonNullElse(coverage.of(siteNumbers.find(site)), Coverage.NONE);
     }
 }

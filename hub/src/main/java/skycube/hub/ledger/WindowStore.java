@@ -1,26 +1,19 @@
 package skycube.hub.ledger;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.ByteReader;
 import skycube.cube.Fold;
 import skycube.cube.Keys;
 import skycube.cube.Now;
@@ -76,7 +69,7 @@ public final class WindowStore {
     private final long heapBytes;
     private final SiteNumbers siteNumbers = new SiteNumbers();
 
-    private final SortedMap<Long, SortedMap<String, CoverageTracker>> coverageTracker = new TreeMap<>();
+    private final CoverageTable coverage;
     private final KnownLogs logs;
 
     public WindowStore(Store store, WorkerPool workerPool, Capacity capacity, Now now) {
@@ -87,10 +80,9 @@ public final class WindowStore {
         windowCache = new WindowCache(store, workerPool, heapBytes, now);
         quota = new SiteQuota(capacity.heapBytes(), store);
         budget = new WindowTotalsBudget(capacity, store, windowCache);
-        store.scan(CoverageTracker.TABLE.prefix(), (key, value) -> {
-            var in = new ByteReader(Arrays.copyOfRange(key, 1, key.length));
-            coverageTracker.computeIfAbsent(in.fixed(), _ -> new TreeMap<>()).put(in.text(), CoverageTracker.of(value));
-        });
+        AtomicWrite migration = newWrite();
+        coverage = new CoverageTable(store, siteNumbers, migration);
+        migration.commit();
         logs = new KnownLogs(store);
     }
 
@@ -122,7 +114,9 @@ public final class WindowStore {
 
     /** How many series the site's coverage marks of that view have. Each report of the view goes through them. */
     public int markedSeries(String site, long view) {
-        return marksOf(view).get(site) instanceof CoverageTracker marks ? marks.size() : 0;
+        return coverage.of(view).of(siteNumbers.find(site)) instanceof Coverage known
+                ? known.marks().size()
+                : 0;
     }
 
     public long freeDiskBytes() {
@@ -131,16 +125,15 @@ public final class WindowStore {
 
     /** Why the hub has no room for more of that site's totals, if it has none. */
     public Optional<String> excessOf(String site) {
-        return quota.excessOf(site);
+        return quota.excessOf(site, coverage.heapBytesOf(site));
     }
 
     /** The site's present chain must be dropped too, since its next report would claim every window of its series. */
     public void dropCoverageMarks(String site) {
-        coverageTracker.forEach((view, bySite) -> {
-            if (bySite.remove(site) != null) {
-                store.write(List.of(new Store.Delete(CoverageTracker.keyOf(view, site))));
-            }
-        });
+        coverage.drop(site);
+        AtomicWrite changes = newWrite();
+        coverage.save(changes);
+        changes.commit();
     }
 
     public @Nullable WindowTotals totalsOf(WindowId id) {
@@ -168,7 +161,8 @@ public final class WindowStore {
 
     /** Looks up once what all sites share of that window. Any thread may use the result until the next commit or tidying. */
     public WindowReader reader(WindowId id, @Nullable WindowTotals windowTotals) {
-        return new WindowReader(id.window(), windowTotals, marksOf(id.view()), windowCache.wasCleared(id), logs);
+        return new WindowReader(
+                id.window(), windowTotals, coverage.of(id.view()), windowCache.wasCleared(id), siteNumbers, logs);
     }
 
     public Optional<SiteContribution> contribution(Place place, WindowId id, @Nullable WindowTotals windowTotals) {
@@ -246,25 +240,14 @@ public final class WindowStore {
      */
     public List<News> commit(List<Arrival> arrivals, ToIntFunction<WindowId> copies) {
         AtomicWrite changes = newWrite();
-        var shared =
-                new ViewReportApplier.Shared(siteNumbers, windowCache, budget, quota, workerPool, heapBytes, changes);
-        var byView = new LinkedHashMap<Long, ViewReportApplier>();
-        for (Arrival arrival : arrivals) {
-            for (Report report : arrival.frame().reports()) {
-                byView.computeIfAbsent(
-                                report.view(),
-                                view -> new ViewReportApplier(
-                                        view, coverageTracker.computeIfAbsent(view, _ -> new TreeMap<>()), shared))
-                        .add(arrival, report);
-            }
-            siteNumbers.of(arrival.site());
-            logs.onArrival(arrival).forEach(changes);
-        }
-        List<ViewReportApplier> views = List.copyOf(byView.values());
-        windowCache.leaveRoomFor(quota.coverageMarkBytes()
+        var shared = new ViewReportApplier.Shared(windowCache, budget, quota, workerPool, heapBytes, changes);
+        List<ViewReportApplier> views = sortByView(arrivals, shared);
+        coverage.save(changes);
+        arrivals.forEach(arrival -> logs.onArrival(arrival).forEach(changes));
+        windowCache.leaveRoomFor(coverage.heapBytes()
                 + arrivals.stream().mapToLong(one -> one.frame().heapBytes()).sum());
         List<List<News>> news = workerPool.map(views, ViewReportApplier::apply);
-        windowCache.leaveRoomFor(quota.coverageMarkBytes());
+        windowCache.leaveRoomFor(coverage.heapBytes());
         budget.onGrown(views.stream().flatMap(view -> view.grown().stream()).toList(), copies);
         changes.commit();
         store.sync();
@@ -285,25 +268,11 @@ public final class WindowStore {
             Now now) {
         windowCache.trim(memoryBytes, now);
         AtomicWrite changes = newWrite();
-        for (long view : coverageTracker.keySet()) {
-            List<Series> needed = unfinished.apply(view);
-            if (needed.isEmpty()) {
-                dropAbandoned(view, changes);
-            }
-            prune(view, needed, changes);
-        }
-        coverageTracker.values().removeIf(Map::isEmpty);
+        coverage.tidy(unfinished, logs);
+        coverage.save(changes);
         for (WindowId id : windowCache.unusedFor(LINGER_MILLIS, isNeeded)) {
             budget.onDiscarded(id);
-            windowCache.discard(
-                    id,
-                    marksOf(id.view()).entrySet().stream()
-                            .filter(marks ->
-                                    marks.getValue().through(id.window()).isPresent()
-                                            && !hasLeftBy.test(marks.getKey(), id.window()))
-                            .map(Map.Entry::getKey)
-                            .findFirst(),
-                    changes);
+            windowCache.discard(id, siteThatCovers(id, hasLeftBy), changes);
         }
         changes.commit();
         recountQuota();
@@ -327,31 +296,31 @@ public final class WindowStore {
     private void recountQuota() {
         quota.clear();
         windowCache.charges().forEach(charge -> quota.add(charge.site(), charge.usage()));
-        coverageTracker
-                .values()
-                .forEach(bySite -> bySite.forEach((site, marks) -> quota.addCoverageMarks(site, marks.heapBytes())));
     }
 
-    private void prune(long view, List<Series> needed, Consumer<Store.Change> changes) {
-        marksOf(view).forEach((site, marks) -> {
-            if (marks.prune(needed)) {
-                changes.accept(marks.save(view, site));
-            }
-        });
-    }
-
-    private void dropAbandoned(long view, Consumer<Store.Change> changes) {
-        for (String site : List.copyOf(marksOf(view).keySet())) {
-            long sealedBefore = logs.heardSealOf(site);
-            if (sealedBefore != Long.MAX_VALUE
-                    && requireNonNull(marksOf(view).get(site)).isAbandoned(sealedBefore)) {
-                marksOf(view).remove(site);
-                changes.accept(new Store.Delete(CoverageTracker.keyOf(view, site)));
+    /** Moves each view's coverage, and hands its reports to the view's applier. */
+    private List<ViewReportApplier> sortByView(List<Arrival> arrivals, ViewReportApplier.Shared shared) {
+        var appliers = new Int2ObjectLinkedOpenHashMap<ViewReportApplier>();
+        for (Arrival arrival : arrivals) {
+            int site = siteNumbers.of(arrival.site());
+            var steps = new CoverageSteps(arrival);
+            for (Report report : arrival.frame().reports()) {
+                ViewCoverage row = coverage.findOrAdd(report.view());
+                Coverage.Step step = steps.take(Objects.requireNonNullElse(row.of(site), Coverage.NONE), report);
+                coverage.set(row, site, step.after());
+                appliers.computeIfAbsent(row.number, _ -> new ViewReportApplier(row.view, shared))
+                        .add(arrival, site, report, step);
             }
         }
+        return List.copyOf(appliers.values());
     }
 
-    private SortedMap<String, CoverageTracker> marksOf(long view) {
-        return coverageTracker.getOrDefault(view, Collections.emptySortedMap());
+    private Optional<String> siteThatCovers(WindowId id, BiPredicate<String, Span> hasLeftBy) {
+        ViewCoverage row = coverage.of(id.view());
+        return IntStream.range(0, row.siteLimit())
+                .filter(site -> row.of(site) instanceof Coverage marks && marks.through(id.window()) >= 0)
+                .mapToObj(siteNumbers::nameOf)
+                .filter(site -> !hasLeftBy.test(site, id.window()))
+                .findFirst();
     }
 }

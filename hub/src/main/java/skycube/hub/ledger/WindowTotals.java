@@ -4,33 +4,32 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Keys;
-import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.hub.ledger.Entries.Entry;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
+import skycube.wire.BlockTotals;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
 /**
  * All sites' totals for one window of one view, over one set of keys, so that merging them is arithmetic on arrays.
  *
- * <p>On disk it is its {@link Entries}, and in memory it is what replaying them gives: a site's totals are changed by writing
- * an entry's body and reading that back, so the two cannot differ. A body is its {@link Kind}, and what that names.
+ * <p>On disk it is its {@link Entries}, and replaying them gives what it holds in memory. A body is its {@link Kind}, and what that names.
  */
 public final class WindowTotals {
-    private enum Kind {
+    enum Kind {
         /** A {@link Posting}. */
         POSTING,
         /** A whole {@link SiteTotals}. These replace the entries so far, once they have grown long. */
@@ -57,7 +56,8 @@ public final class WindowTotals {
     private final Shape shape;
     private final Keys keys = new Keys();
     private final Entries entries;
-    private final Map<String, SiteTotals> totalsBySite = new TreeMap<>();
+    private final Map<String, SiteTotals> totalsBySite = new LinkedHashMap<>();
+    private final MergedTotals merged;
 
     /** These are kept as the sites' totals change: thousands of windows are asked for them again and again. */
     private int pressed;
@@ -71,6 +71,7 @@ public final class WindowTotals {
     WindowTotals(WindowId id, Shape shape) {
         this.id = id;
         this.shape = shape;
+        merged = new MergedTotals(shape);
         entries = new Entries(id, keys);
     }
 
@@ -128,7 +129,7 @@ public final class WindowTotals {
 
     /** About what it takes of the heap at present. Its larger tables may have spilled. */
     long heapBytes() {
-        return EMPTY_BYTES + keys.heapBytes() + siteTotalsHeapBytes;
+        return EMPTY_BYTES + keys.heapBytes() + merged.heapBytes(keys.size()) + siteTotalsHeapBytes;
     }
 
     /** The part of that which can never spill. */
@@ -236,6 +237,7 @@ public final class WindowTotals {
     void remove(String site, Consumer<Store.Change> changes) {
         if (totalsBySite.remove(site) instanceof SiteTotals siteTotals) {
             count(siteTotals, -1);
+            merged.onSitesChanged(totalsBySite.size());
             rewrite(changes);
             changes.accept(new Store.Delete(id.key(Run.TABLE).text(site).toArray()));
         }
@@ -261,7 +263,7 @@ public final class WindowTotals {
         return siteTotals.isComplete()
                 && siteTotals.caps() != null
                 && update.blocks().stream()
-                        .map(Partial::groups)
+                        .map(block -> block.byName().groups())
                         .anyMatch(groups -> IntStream.range(0, groups.size())
                                 .anyMatch(row -> groups.get(row, 0) > 0
                                         && groups.get(row, 0) <= small
@@ -274,29 +276,39 @@ public final class WindowTotals {
         tail.longer(update.status() instanceof Status status && status.withheld() == null)
                 .write(body);
         enter(update.site(), body, changes);
-        return Run.write(Run.key(id, update.site(), tail.endRun()), shape, update.blocks(), changes);
+        return Run.write(
+                Run.key(id, update.site(), tail.endRun()),
+                shape,
+                update.blocks().stream().map(BlockTotals::byName).toList(),
+                changes);
     }
 
-    /** The sites' totals share only the keys, so all but adding new ones is done side by side. */
+    /** The sites' totals share only the keys and their sum, so all else is done side by side. */
     private void record(List<Update> wave, WorkerPool workerPool, Consumer<Store.Change> changes) {
-        WorkerPool hands = wave.stream().mapToLong(Update::cells).sum() > FEW_CELLS ? workerPool : WorkerPool.NONE;
-        var postings = new ArrayList<>(hands.map(wave, update -> new Posting(update, shape, keys)));
-        postings.forEach(posting -> posting.addNewGroups(keys));
-        List<SiteTotals> posted =
-                wave.stream().map(update -> takeOut(update.site())).toList();
-        for (; !postings.isEmpty(); postings.removeIf(Posting::isWritten)) {
-            entries.add(hands.map(postings, this::postNextPiece), changes);
+        if (wave.isEmpty()) {
+            return;
         }
-        posted.forEach(siteTotals -> count(siteTotals, 1));
+        long cells = 0;
+        for (Update update : wave) {
+            takeOut(update.site());
+            cells += update.cells();
+        }
+        WorkerPool hands = cells > FEW_CELLS ? workerPool : WorkerPool.NONE;
+        List<Posting> postings = hands.map(
+                wave, update -> new Posting(update, shape, requireNonNull(totalsBySite.get(update.site())), keys));
+        postings.forEach(posting -> posting.addToWindow(keys, merged));
+        hands.forEach(postings, Posting::addToSite);
+        write(postings, hands, changes);
+        postings.forEach(posting -> count(posting.siteTotals(), 1));
     }
 
-    private Entry postNextPiece(Posting posting) {
-        SiteTotals siteTotals = requireNonNull(totalsBySite.get(posting.site()));
-        ByteWriter body = Kind.POSTING.body();
-        posting.writeNextPiece(siteTotals, body);
-        var entry = new Entry(posting.site(), body.toArray());
-        replayOn(siteTotals, new ByteReader(entry.body()));
-        return entry;
+    private void write(List<Posting> postings, WorkerPool hands, Consumer<Store.Change> changes) {
+        entries.add(hands.map(postings, posting -> posting.piece(0)), changes);
+        for (Posting posting : postings) {
+            for (int piece = 1; piece < posting.pieces(); piece++) {
+                entries.add(List.of(posting.piece(piece)), changes);
+            }
+        }
     }
 
     private void rewrite(Consumer<Store.Change> changes) {
@@ -315,6 +327,7 @@ public final class WindowTotals {
     }
 
     private void replay(String site, ByteReader body) {
+        merged.forget();
         SiteTotals siteTotals = takeOut(site);
         replayOn(siteTotals, body);
         count(siteTotals, 1);
@@ -333,8 +346,12 @@ public final class WindowTotals {
     private SiteTotals takeOut(String site) {
         if (totalsBySite.get(site) instanceof SiteTotals old) {
             count(old, -1);
+            return old;
         }
-        return totalsBySite.computeIfAbsent(site, _ -> new SiteTotals(shape, id.window()));
+        var added = new SiteTotals(shape, id.window(), merged);
+        totalsBySite.put(site, added);
+        merged.onSitesChanged(totalsBySite.size());
+        return added;
     }
 
     private void count(SiteTotals siteTotals, int times) {

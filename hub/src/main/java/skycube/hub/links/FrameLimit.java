@@ -1,18 +1,20 @@
 package skycube.hub.links;
 
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Series;
+import skycube.cube.Span;
 import skycube.hub.ledger.WindowStore;
 import skycube.wire.Frame;
 import skycube.wire.NumberedCells;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
 
 /**
  * Bounds the time and the disk that applying one frame takes, counted in bytes copied. The codec bounds only what a frame decodes to, but a block
@@ -77,12 +79,13 @@ final class FrameLimit {
 
     /** A report that names other series than the one before it may add as many coverage marks. */
     private long comparisonsOf(String site, Frame frame) {
-        var lastSeries = new HashMap<Long, List<Series>>();
-        var addedSeries = new HashMap<Long, Long>();
+        var lastSeries =
+                new Long2ObjectOpenHashMap<List<Series>>(frame.reports().size());
+        var addedSeries = new Long2LongOpenHashMap(frame.reports().size());
         long comparisons = 0;
         for (Report report : frame.reports()) {
             boolean isSame = report.series().equals(lastSeries.put(report.view(), report.series()));
-            long added = addedSeries.merge(
+            long added = addedSeries.mergeLong(
                     report.view(), isSame ? 0L : report.series().size(), Long::sum);
             comparisons += (windowStore.markedSeries(site, report.view()) + added)
                     * (Math.min(report.series().size(), MAX_COUNTED_SERIES) + 1);
@@ -92,22 +95,24 @@ final class FrameLimit {
 
     /** The part that does not depend on the window store. Any thread may ask. */
     static long bytesOf(Frame frame) {
-        long views = frame.reports().stream().mapToLong(Report::view).distinct().count();
-        return frame.reports().stream().mapToLong(FrameLimit::bytesOf).reduce(VIEW_BYTES * views, Fold::add);
+        var views = new LongOpenHashSet(frame.reports().size());
+        long bytes = 0;
+        for (Report report : frame.reports()) {
+            bytes = Fold.add(bytes, Fold.add(bytesOf(report), views.add(report.view()) ? VIEW_BYTES : 0));
+        }
+        return bytes;
     }
 
     private static long bytesOf(Report report) {
-        long windows = Stream.concat(
-                        report.statuses().stream().map(Report.Status::window),
-                        report.blocks().stream().flatMap(block -> block.windows().stream()))
-                .collect(Collectors.toCollection(TreeSet::new))
-                .size();
-        return Fold.add(
-                totalsBytesOf(report),
-                REPORT_BYTES
-                        + windows
-                                * (WINDOW_BYTES
-                                        + HISTOGRAM_BYTES * report.shape().distributions()));
+        var windows = new TreeSet<Span>();
+        for (Status status : report.statuses()) {
+            windows.add(status.window());
+        }
+        for (Block block : report.blocks()) {
+            windows.addAll(block.windows());
+        }
+        long bytesOfWindow = WINDOW_BYTES + HISTOGRAM_BYTES * report.shape().distributions();
+        return Fold.add(totalsBytesOf(report), REPORT_BYTES + windows.size() * bytesOfWindow);
     }
 
     private static long totalsBytesOf(Report report) {

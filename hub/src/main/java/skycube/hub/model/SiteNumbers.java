@@ -22,6 +22,15 @@ public final class SiteNumbers {
         });
     }
 
+    /** The site's number, or -1 if it has none yet. Workers may ask while the hub's thread waits for them. */
+    public int find(String site) {
+        return numbers.getOrDefault(site, -1);
+    }
+
+    public String nameOf(int number) {
+        return names.get(number);
+    }
+
     public BitSet setOf(Stream<String> sites) {
         var set = new BitSet();
         sites.forEach(site -> set.set(of(site)));

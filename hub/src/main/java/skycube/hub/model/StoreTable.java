@@ -17,7 +17,7 @@ public enum StoreTable {
     WINDOW_INDEX('i'),
     WINDOW_ENTRIES('b'),
     TAIL_RUNS('t'),
-    COVERAGE('m'),
+    COVERAGE_PAGES('v'),
     KNOWN_LOGS('s'),
     KNOWN_POSITIONS('S'),
     STAGED_PIECES('x'),
@@ -56,6 +56,7 @@ public enum StoreTable {
     DOUBTFUL_FINALS('D'),
 
     // These are of earlier releases. Only the first vote on such a release's fleet still uses some of them.
+    COVERAGE('m'),
     NEWEST_FINAL('N'),
     FORGOTTEN_FINALS('G'),
     MISSED_REPORTS('M'),

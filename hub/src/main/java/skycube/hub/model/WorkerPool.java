@@ -1,6 +1,7 @@
 package skycube.hub.model;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -36,6 +37,11 @@ public final class WorkerPool {
 
     /** Works through the items side by side. The caller joins in, so it never waits for a worker to become free. */
     public <T, R> List<R> map(List<T> items, Function<T, R> work) {
+        if (this == NONE) {
+            var results = new ArrayList<R>(items.size());
+            items.forEach(item -> results.add(work.apply(item)));
+            return results;
+        }
         List<CompletableFuture<R>> results =
                 Stream.generate(CompletableFuture<R>::new).limit(items.size()).toList();
         var next = new AtomicInteger();

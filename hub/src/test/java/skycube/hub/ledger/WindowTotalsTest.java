@@ -19,6 +19,7 @@ import skycube.cube.Span;
 import skycube.hub.MemoryStore;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
+import skycube.wire.BlockTotals;
 import skycube.wire.Chain;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
@@ -232,7 +233,7 @@ final class WindowTotalsTest {
         block.groups().set(block.groups().row(new Key().text("name" + frame)), 0, 1);
         var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
         var status = new Status(ID.window(), fresh, 7, 0, withheld, List.of());
-        apply(new Update("fra", OLD, frame, false, status, List.of(block)), true);
+        apply(new Update("fra", OLD, frame, false, status, List.of(new BlockTotals.Named(block))), true);
     }
 
     private void reportPressed(int site) {
@@ -240,7 +241,7 @@ final class WindowTotalsTest {
         block.groups().set(block.groups().row(new Key().text("name" + site)), 0, 1);
         var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
         var status = new Status(ID.window(), true, Status.OPEN, 0, withheld, List.of());
-        apply(new Update("s" + site, OLD, 0, true, status, List.of(block)), false);
+        apply(new Update("s" + site, OLD, 0, true, status, List.of(new BlockTotals.Named(block))), false);
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {
@@ -288,7 +289,7 @@ final class WindowTotalsTest {
         counts.forEach((key, count) -> block.groups().set(block.groups().row(new Key().text(key)), 0, count));
         Withheld withheld = cap == 0 ? null : new Withheld(new long[] {cap}, new long[] {held}, false, null);
         var status = new Status(ID.window(), fresh, Status.OPEN, 0, withheld, List.of());
-        return new Update("fra", chain, 0, advances, status, List.of(block));
+        return new Update("fra", chain, 0, advances, status, List.of(new BlockTotals.Named(block)));
     }
 
     private long furthest(String key) {

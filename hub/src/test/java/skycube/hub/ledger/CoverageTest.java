@@ -11,13 +11,13 @@ import skycube.cube.Span;
 import skycube.wire.Chain;
 import skycube.wire.Report;
 
-final class CoverageTrackerTest {
-    private final CoverageTracker marks = new CoverageTracker();
+final class CoverageTest {
+    private Coverage marks = Coverage.NONE;
 
     @Test
     void aWindowThatANewChainLeavesOutIsNoFresherForIt() {
-        marks.advance(new Chain(1, 0), report(0, 107), 9_000);
-        marks.advance(new Chain(2, 0), report(10_000, 130), 16_000);
+        advance(new Chain(1, 0), report(0, 107), 9_000);
+        advance(new Chain(2, 0), report(10_000, 130), 16_000);
 
         assertThat(marks.cutAt(new Span(0, 10_000))).isEqualTo(9_000);
         assertThat(marks.cutAt(new Span(10_000, 20_000))).isEqualTo(16_000);
@@ -26,11 +26,17 @@ final class CoverageTrackerTest {
     @Test
     void aReportAtAnUnchangedPositionIsNewsOnlyIfItsCutIsLater() {
         var chain = new Chain(1, 0);
-        marks.advance(chain, report(0, 107), 1_000);
+        advance(chain, report(0, 107), 1_000);
 
-        assertThat(marks.advance(chain, report(0, 107), 6_000)).isZero();
-        assertThat(marks.advance(chain, report(0, 107), 6_000)).isEqualTo(Long.MAX_VALUE);
+        assertThat(advance(chain, report(0, 107), 6_000)).isZero();
+        assertThat(advance(chain, report(0, 107), 6_000)).isEqualTo(Long.MAX_VALUE);
         assertThat(marks.cutAt(new Span(0, 10_000))).isEqualTo(6_000);
+    }
+
+    private long advance(Chain chain, Report report, long cutAt) {
+        Coverage.Step step = marks.advance(chain, report, cutAt, 0);
+        marks = step.after();
+        return step.grownFrom();
     }
 
     private static Report report(long firstWindow, long position) {

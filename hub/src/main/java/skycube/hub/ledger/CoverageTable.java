@@ -1,0 +1,209 @@
+package skycube.hub.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Series;
+import skycube.hub.model.SiteNumbers;
+import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
+
+/**
+ * Holds the {@link Coverage} of every view at every site. A frame moves thousands of views to a few new coverages, so the table is stored
+ * in pages, each for one site and a run of views:
+ *
+ * <pre>
+ * key    the table's byte, the site, the page's number
+ * value  the page's distinct coverages; for each place, 0 or else one more than the index of its coverage and then the view's id
+ * </pre>
+ */
+final class CoverageTable {
+    private static final StoreTable PAGES = StoreTable.COVERAGE_PAGES;
+    private static final int PAGE_VIEWS = 256;
+    private static final long MARK_BYTES = 200;
+
+    /** All else that a hub keeps for a view of one site, if no other site has that view: its row, shape and meters. */
+    private static final long VIEW_BYTES = 1_600;
+
+    private static final ViewCoverage UNREPORTED = new ViewCoverage(0, -1);
+
+    private static final class Site {
+        final BitSet unsavedPages = new BitSet();
+        long views;
+        long marks;
+    }
+
+    private final SiteNumbers siteNumbers;
+    private final Long2ObjectOpenHashMap<ViewCoverage> byView = new Long2ObjectOpenHashMap<>();
+    private final List<@Nullable ViewCoverage> byNumber = new ArrayList<>();
+    private final BitSet usedNumbers = new BitSet();
+    private final List<Site> sites = new ArrayList<>();
+    private long marks;
+
+    CoverageTable(Store store, SiteNumbers siteNumbers, Consumer<Store.Change> migration) {
+        this.siteNumbers = siteNumbers;
+        store.scan(PAGES.prefix(), this::readPage);
+        sites.forEach(site -> site.unsavedPages.clear());
+        // Earlier releases stored one entry for each view and site.
+        store.scan(StoreTable.COVERAGE.prefix(), (key, value) -> {
+            var in = new ByteReader(key);
+            in.oneByte();
+            set(findOrAdd(in.fixed()), siteNumbers.of(in.text()), Coverage.read(new ByteReader(value)));
+        });
+        if (sites.stream().anyMatch(site -> !site.unsavedPages.isEmpty())) {
+            migration.accept(new Store.Delete(StoreTable.COVERAGE.prefix()));
+            save(migration);
+        }
+    }
+
+    /** For reading only. */
+    ViewCoverage of(long view) {
+        return byView.getOrDefault(view, UNREPORTED);
+    }
+
+    ViewCoverage findOrAdd(long view) {
+        return byView.get(view) instanceof ViewCoverage row ? row : add(view, usedNumbers.nextClearBit(0));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    void set(ViewCoverage row, int siteNumber, @Nullable Coverage next) {
+        Coverage old = row.of(siteNumber);
+        if (old != next) {
+            Site site = site(siteNumber);
+            int moreMarks = (next == null ? 0 : next.marks().size())
+                    - (old == null ? 0 : old.marks().size());
+            marks += moreMarks;
+            site.marks += moreMarks;
+            site.views += (next == null ? 0 : 1) - (old == null ? 0 : 1);
+            site.unsavedPages.set(row.number / PAGE_VIEWS);
+            row.set(siteNumber, next);
+        }
+    }
+
+    void drop(String site) {
+        rows().forEach(row -> set(row, siteNumbers.of(site), null));
+    }
+
+    /** At most what the table takes, if no views were in step. */
+    long heapBytes() {
+        return VIEW_BYTES * byView.size() + MARK_BYTES * marks;
+    }
+
+    /** At most what it would take for that site alone. */
+    long heapBytesOf(String name) {
+        int number = siteNumbers.find(name);
+        return number < 0 || number >= sites.size()
+                ? 0
+                : VIEW_BYTES * sites.get(number).views + MARK_BYTES * sites.get(number).marks;
+    }
+
+    /** Drops the marks that say nothing of any unfinished window, and the views that no query needs and a site has abandoned. */
+    void tidy(LongFunction<List<Series>> unfinished, KnownLogs logs) {
+        for (ViewCoverage row : rows().toList()) {
+            List<Series> needed = unfinished.apply(row.view);
+            if (row.hasUnreportedMarks || needed.isEmpty()) {
+                tidy(row, needed, logs);
+            }
+            if (row.isEmpty()) {
+                byView.remove(row.view);
+                byNumber.set(row.number, null);
+                usedNumbers.clear(row.number);
+            }
+        }
+    }
+
+    /** Hands over the pages that have changed. */
+    void save(Consumer<Store.Change> changes) {
+        for (int site = 0; site < sites.size(); site++) {
+            BitSet unsaved = sites.get(site).unsavedPages;
+            for (int page = unsaved.nextSetBit(0); page >= 0; page = unsaved.nextSetBit(page + 1)) {
+                changes.accept(writePage(site, page));
+            }
+            unsaved.clear();
+        }
+    }
+
+    private void tidy(ViewCoverage row, List<Series> needed, KnownLogs logs) {
+        row.hasUnreportedMarks = false;
+        for (int site = 0; site < row.siteLimit(); site++) {
+            if (row.of(site) instanceof Coverage old) {
+                Coverage pruned = old.hasUnreportedMarks() ? old.pruned(needed) : old;
+                long sealedBefore = needed.isEmpty() ? logs.heardSealOf(siteNumbers.nameOf(site)) : Long.MAX_VALUE;
+                set(row, site, sealedBefore == Long.MAX_VALUE ? pruned : pruned.unlessAbandoned(sealedBefore));
+                row.hasUnreportedMarks |= pruned.hasUnreportedMarks();
+            }
+        }
+    }
+
+    private Stream<ViewCoverage> rows() {
+        return usedNumbers.stream().mapToObj(number -> requireNonNull(byNumber.get(number)));
+    }
+
+    private Site site(int number) {
+        while (sites.size() <= number) {
+            sites.add(new Site());
+        }
+        return sites.get(number);
+    }
+
+    private ViewCoverage add(long view, int number) {
+        var row = new ViewCoverage(view, number);
+        while (byNumber.size() <= number) {
+            byNumber.add(null);
+        }
+        byNumber.set(number, row);
+        usedNumbers.set(number);
+        byView.put(view, row);
+        return row;
+    }
+
+    private Store.Change writePage(int site, int page) {
+        var indexes = new IdentityHashMap<Coverage, Integer>();
+        var distinct = new ArrayList<Coverage>();
+        var places = new ByteWriter();
+        for (ViewCoverage row :
+                byNumber.subList(page * PAGE_VIEWS, Math.min(byNumber.size(), (page + 1) * PAGE_VIEWS))) {
+            if (row != null && row.of(site) instanceof Coverage coverage) {
+                int index = indexes.computeIfAbsent(coverage, _ -> distinct.size());
+                if (index == distinct.size()) {
+                    distinct.add(coverage);
+                }
+                places.varint(1 + index).fixed(row.view);
+            } else {
+                places.varint(0);
+            }
+        }
+        byte[] key = PAGES.key().text(siteNumbers.nameOf(site)).fixed(page).toArray();
+        var out = new ByteWriter();
+        out.list(distinct, coverage -> coverage.write(out)).raw(places.toArray(), 0, places.size());
+        return distinct.isEmpty() ? new Store.Delete(key) : new Store.Put(key, out.toArray());
+    }
+
+    private void readPage(byte[] key, byte[] value) {
+        var name = new ByteReader(key);
+        name.oneByte();
+        int site = siteNumbers.of(name.text());
+        var in = new ByteReader(value);
+        List<Coverage> distinct = in.list(() -> Coverage.read(in));
+        for (int number = Math.toIntExact(name.fixed() * PAGE_VIEWS); in.remaining() > 0; number++) {
+            int index = in.below(distinct.size() + 1);
+            if (index > 0) {
+                long view = in.fixed();
+                set(
+                        byView.get(view) instanceof ViewCoverage row ? row : add(view, number),
+                        site,
+                        distinct.get(index - 1));
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package skycube.hub.ledger;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Shape;
+import skycube.wire.NumberedCells;
+
+/**
+ * Adds up what sites have delivered of one window. Once the sum over all the window's sites has been asked for, each posting is merged
+ * into it on arrival, so that the next evaluation need not read any site's totals. Any other change makes it start over.
+ */
+public final class MergedTotals {
+    /** The sum cannot spill, so a larger one is not kept. */
+    private static final long MAX_KEPT_TOTALS = 1 << 19;
+
+    private final Shape shape;
+    private int sites;
+    /** By measure, then by the window's row. */
+    private long @Nullable [][] kept;
+
+    MergedTotals(Shape shape) {
+        this.shape = shape;
+    }
+
+    /**
+     * Sets the columns to what those sites have delivered. Several threads may do so at once.
+     *
+     * @param sites of one window
+     * @param columns by measure, then by the window's row; they hold the totals of no records
+     */
+    public static void addUp(List<SiteTotals> sites, long[][] columns) {
+        if (!sites.isEmpty()) {
+            sites.getFirst().merged().fill(sites, columns);
+        }
+    }
+
+    void onSitesChanged(int count) {
+        kept = count < sites ? null : kept;
+        sites = count;
+    }
+
+    void forget() {
+        kept = null;
+    }
+
+    /** What it may come to take, for a window with so many keys. */
+    long heapBytes(int keys) {
+        return Long.BYTES * Math.min(MAX_KEPT_TOTALS, (long) keys * shape.width());
+    }
+
+    /** @param rows by cell, its row in the site's groups */
+    void onPosted(Tally groups, NumberedCells cells, int[] rows) {
+        // What a new chain delivers does not add to what it has inherited.
+        kept = groups.hasInherited() ? null : kept;
+        for (int cell = 0; cell < rows.length && kept instanceof long[][] columns; cell++) {
+            int group = (int) groups.number(rows[cell]);
+            if (group >= columns[0].length) {
+                grow(columns, group + group / 8 + 8);
+            }
+            for (int measure = 0; measure < columns.length; measure++) {
+                columns[measure][group] =
+                        groups.fold(measure).merge(columns[measure][group], cells.columns()[measure][cell]);
+            }
+        }
+    }
+
+    private void grow(long[][] columns, int length) {
+        for (int measure = 0; measure < columns.length; measure++) {
+            int old = columns[measure].length;
+            columns[measure] = Arrays.copyOf(columns[measure], length);
+            Arrays.fill(
+                    columns[measure], old, length, shape.folds().get(measure).identity());
+        }
+        kept = (long) length * columns.length > MAX_KEPT_TOTALS ? null : columns;
+    }
+
+    private void fill(List<SiteTotals> some, long[][] columns) {
+        if (some.size() == sites && (long) columns[0].length * shape.width() <= MAX_KEPT_TOTALS) {
+            fillFromKept(some, columns);
+        } else {
+            some.forEach(site -> site.groups().addKnownTo(columns));
+        }
+    }
+
+    private synchronized void fillFromKept(List<SiteTotals> all, long[][] columns) {
+        if (kept == null) {
+            all.forEach(site -> site.groups().addKnownTo(columns));
+            kept = Stream.of(columns).limit(shape.width()).map(long[]::clone).toArray(long[][]::new);
+            return;
+        }
+        for (int measure = 0; measure < kept.length; measure++) {
+            System.arraycopy(
+                    kept[measure], 0, columns[measure], 0, Math.min(kept[measure].length, columns[measure].length));
+        }
+    }
+}

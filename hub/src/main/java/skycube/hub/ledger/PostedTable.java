@@ -1,0 +1,80 @@
+package skycube.hub.ledger;
+
+import skycube.cube.ByteWriter;
+import skycube.cube.Key;
+import skycube.cube.Keys;
+import skycube.cube.Shape;
+import skycube.cube.Totals;
+import skycube.wire.NumberedCells;
+
+/** One table of a {@link Posting}, and the row that each of its cells has in the site's {@link Tally}. */
+final class PostedTable {
+    final NumberedCells cells;
+    final Tally tally;
+    final boolean isHistogram;
+    /** By cell. It is {@link Keys#ABSENT} while the window lacks the cell's group. */
+    final int[] rows;
+
+    private final Shape shape;
+    private final int[] remembered;
+    private int unplaced;
+
+    PostedTable(NumberedCells cells, Shape shape, Tally tally, boolean isHistogram) {
+        this.cells = cells;
+        this.shape = shape;
+        this.tally = tally;
+        this.isHistogram = isHistogram;
+        rows = new int[cells.size()];
+        remembered = tally.rowsByKeyNumber(cells);
+    }
+
+    /** It only reads the window's keys. */
+    void findRows(Keys keys) {
+        int[] numbers = cells.numbers();
+        for (int cell = 0; cell < rows.length; cell++) {
+            rows[cell] = numbers[cell] < remembered.length ? remembered[numbers[cell]] - 1 : Keys.ABSENT;
+            unplaced += rows[cell] >>> 31;
+        }
+        tally.reserve(rows.length);
+        placeByName(keys, false);
+    }
+
+    void addNewGroups(Keys keys) {
+        placeByName(keys, true);
+    }
+
+    void write(int fromCell, int toCell, ByteWriter out) {
+        out.varint(toCell - fromCell);
+        for (int cell = fromCell; cell < toCell; cell++) {
+            out.varint(tally.number(rows[cell]));
+            for (int measure = 0; measure < cells.width(); measure++) {
+                Totals.write(cells.columns()[measure][cell], cells.largeSum(cell, measure), out);
+            }
+        }
+    }
+
+    private void placeByName(Keys keys, boolean adds) {
+        if (unplaced == 0) {
+            return;
+        }
+        var key = new Key();
+        for (int cell = 0; cell < rows.length; cell++) {
+            if (rows[cell] == Keys.ABSENT) {
+                place(cell, cells.key(cell, key), keys, adds);
+            }
+        }
+    }
+
+    private void place(int cell, Key key, Keys keys, boolean adds) {
+        int length = isHistogram ? Key.skip(shape.keys(), key.bytes()) : key.length();
+        int group = adds ? keys.add(key.bytes(), 0, length) : keys.find(key.bytes(), 0, length);
+        if (group != Keys.ABSENT) {
+            rows[cell] =
+                    tally.row(isHistogram ? SiteTotals.cellOf(group, (int) Key.integerAt(key.bytes(), length)) : group);
+            unplaced--;
+            if (cells.numbers()[cell] < remembered.length) {
+                remembered[cells.numbers()[cell]] = rows[cell] + 1;
+            }
+        }
+    }
+}

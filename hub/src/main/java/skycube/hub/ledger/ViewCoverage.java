@@ -1,0 +1,45 @@
+package skycube.hub.ledger;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One view's row in the {@link CoverageTable}: the coverage of each site, by the site's number. */
+final class ViewCoverage {
+    final long view;
+    final int number;
+
+    /** Whether some site may have marks that it no longer reports. Only then is there anything to prune. */
+    boolean hasUnreportedMarks;
+
+    private @Nullable Coverage[] bySite = {};
+    private int sites;
+
+    ViewCoverage(long view, int number) {
+        this.view = view;
+        this.number = number;
+    }
+
+    /** Null if the site has said nothing of the view. */
+    @Nullable
+    Coverage of(int site) {
+        return site >= 0 && site < bySite.length ? bySite[site] : null;
+    }
+
+    /** No site with this number or a higher one has a coverage. */
+    int siteLimit() {
+        return bySite.length;
+    }
+
+    boolean isEmpty() {
+        return sites == 0;
+    }
+
+    void set(int site, @Nullable Coverage coverage) {
+        if (site >= bySite.length) {
+            bySite = Arrays.copyOf(bySite, site + site / 4 + 4);
+        }
+        sites += (coverage == null ? 0 : 1) - (bySite[site] == null ? 0 : 1);
+        bySite[site] = coverage;
+        hasUnreportedMarks |= coverage != null && coverage.hasUnreportedMarks();
+    }
+}
