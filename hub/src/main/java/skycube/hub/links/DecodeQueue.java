@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
+import skycube.cube.Now;
 
 /**
  * Has the sites' frames decoded in the background, a batch from each site in turn. A frame of a flood's names takes most of a
@@ -17,9 +18,19 @@ final class DecodeQueue {
     /** It bounds the heap that decoded frames take until they are applied. */
     private static final int BYTES_IN_HAND = 3 * BYTES_IN_TURN;
 
+    /** After taking this many reports, it lets decoded frames gather for a millisecond. */
+    private static final int REPORTS_PER_MILLI = 8;
+
+    private static final long LONGEST_GATHERING_MILLIS = 200;
+
+    /** A shorter wait would last until the hub's next turn all the same. */
+    private static final long SHORTEST_GATHERING_MILLIS = 50;
+
     private final Executor decoders;
     private final Deque<SiteReceiver> waiting = new ArrayDeque<>();
     private final List<SiteReceiver> inHand = new ArrayList<>();
+    private long gathersUntil = Now.LONG_AGO;
+    private boolean isGathering;
 
     DecodeQueue(Executor decoders) {
         this.decoders = decoders;
@@ -40,17 +51,27 @@ final class DecodeQueue {
         return (!waiting.isEmpty() && (room() > 0 || waiting.stream().anyMatch(DecodeQueue::hasSmallBatch)))
                 || inHand.stream()
                         .anyMatch(receiver -> !receiver.hasFrames()
-                                || receiver.decoding(decoders).isDone());
+                                || (receiver.decoding(decoders).isDone() && !isGathering));
     }
 
     /** Takes out the receivers whose next batch is decoded. The caller adds them again once it has taken those frames. */
-    List<SiteReceiver> takeDecoded() {
+    List<SiteReceiver> takeDecoded(Now now) {
         beginSome();
+        isGathering = now.elapsed() < gathersUntil && BYTES_IN_HAND - room() < BYTES_IN_TURN;
         List<SiteReceiver> decoded = inHand.stream()
-                .filter(receiver -> receiver.decoding(decoders).isDone())
+                .filter(receiver -> receiver.decoding(decoders).isDone() && !isGathering)
                 .toList();
         inHand.removeAll(decoded);
         return decoded;
+    }
+
+    /**
+     * Much of a commit's work is for each view and window, however many sites share it. So after a commit of many reports, the next
+     * waits a moment for more sites' frames, unless it has a turn's worth.
+     */
+    void onCommitted(long reports, Now now) {
+        long millis = Math.min(LONGEST_GATHERING_MILLIS, reports / REPORTS_PER_MILLI);
+        gathersUntil = millis < SHORTEST_GATHERING_MILLIS ? gathersUntil : now.elapsed() + millis;
     }
 
     private void beginSome() {

@@ -94,13 +94,15 @@ public final class FrameIntake {
     /** Applies some of the frames that have come, a batch from each site in turn. */
     public List<WindowStore.News> receive(KnownViews views, ToIntFunction<WindowId> copies, Now now) {
         boolean hasWritten = membership.storePeersLogs();
-        List<SiteReceiver> turn = withFrames.takeDecoded();
+        List<SiteReceiver> turn = withFrames.takeDecoded(now);
         owesAcknowledgements = !turn.isEmpty() || peer.hasUnconfirmed();
         List<WindowStore.Arrival> arrivals =
                 workerPool.map(turn, receiver -> receiver.takeDecoded(views, frameLimit, now)).stream()
                         .flatMap(List::stream)
                         .toList();
         turn.forEach(withFrames::addIfItHasFrames);
+        withFrames.onCommitted(
+                arrivals.stream().mapToLong(one -> one.frame().reports().size()).sum(), now);
         witnesses.onFrames(arrivals);
         boolean mustSync = hasWritten || now.since(syncedAt) >= IDLE_SYNC_MILLIS;
         if (mustSync && arrivals.isEmpty()) {

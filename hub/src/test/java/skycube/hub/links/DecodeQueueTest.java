@@ -28,45 +28,45 @@ final class DecodeQueueTest {
     void aFrameThatIsSlowToDecodeHoldsUpNeitherTheHubNorAnotherSitesFrame() {
         SiteReceiver slow = lineWithFrame("fra");
         SiteReceiver quick = lineWithFrame("gru");
-        assertThat(queue.takeDecoded()).isEmpty();
+        assertThat(queue.takeDecoded(NOW)).isEmpty();
 
         assertThat(queue.hasWork()).isFalse();
 
         tasks.getLast().run();
         assertThat(queue.hasWork()).isTrue();
-        assertThat(queue.takeDecoded()).containsExactly(quick);
+        assertThat(queue.takeDecoded(NOW)).containsExactly(quick);
 
         tasks.getFirst().run();
-        assertThat(queue.takeDecoded()).containsExactly(slow);
+        assertThat(queue.takeDecoded(NOW)).containsExactly(slow);
         assertThat(tasks).hasSize(2);
     }
 
     @Test
     void aSmallFrameDoesNotWaitForTheRoomThatAFloodsFramesHaveTaken() {
         lineWithFrame("fra", new byte[3_000_000]);
-        assertThat(queue.takeDecoded()).isEmpty();
+        assertThat(queue.takeDecoded(NOW)).isEmpty();
         lineWithFrame("lis", new byte[500_000]);
         SiteReceiver small = lineWithFrame("gru");
 
         assertThat(queue.hasWork()).isTrue();
-        assertThat(queue.takeDecoded()).isEmpty();
+        assertThat(queue.takeDecoded(NOW)).isEmpty();
         assertThat(tasks).hasSize(2);
 
         tasks.getLast().run();
-        assertThat(queue.takeDecoded()).containsExactly(small);
+        assertThat(queue.takeDecoded(NOW)).containsExactly(small);
     }
 
     @Test
     void aFrameOfAChainThatHasEndedMeanwhileDoesNotPassForTheNewChainsFirst() {
         SiteReceiver receiver = lineWithFrame("fra");
-        assertThat(queue.takeDecoded()).isEmpty();
+        assertThat(queue.takeDecoded(NOW)).isEmpty();
         sendFirstFrame(receiver, new Chain(2, 0), EMPTY_FRAME);
 
         tasks.getFirst().run();
-        assertThat(queue.takeDecoded()).isEmpty();
+        assertThat(queue.takeDecoded(NOW)).isEmpty();
 
         tasks.getLast().run();
-        assertThat(queue.takeDecoded()).containsExactly(receiver);
+        assertThat(queue.takeDecoded(NOW)).containsExactly(receiver);
     }
 
     private SiteReceiver lineWithFrame(String site) {
