@@ -69,6 +69,23 @@ final class DecodeQueueTest {
         assertThat(queue.takeDecoded(NOW)).containsExactly(receiver);
     }
 
+    @Test
+    void afterALargeCommitFramesGatherForAMomentUnlessTheyFillATurn() {
+        queue.onCommitted(100_000, NOW);
+        SiteReceiver small = lineWithFrame("fra");
+        queue.takeDecoded(NOW);
+        tasks.getLast().run();
+        assertThat(queue.takeDecoded(new Now(199, 0))).isEmpty();
+        assertThat(queue.hasWork()).isFalse();
+        assertThat(queue.takeDecoded(new Now(200, 0))).containsExactly(small);
+
+        queue.onCommitted(100_000, NOW);
+        SiteReceiver large = lineWithFrame("gru", new byte[1_000_000]);
+        queue.takeDecoded(NOW);
+        tasks.getLast().run();
+        assertThat(queue.takeDecoded(NOW)).containsExactly(large);
+    }
+
     private SiteReceiver lineWithFrame(String site) {
         return lineWithFrame(site, EMPTY_FRAME);
     }

@@ -26,7 +26,7 @@ import skycube.lab.sim.world.Timeline;
 class LeftoversTest {
     private static final String TOP =
             "SELECT domain, count(*) AS n FROM requests GROUP BY domain ORDER BY n DESC LIMIT 1";
-    private static final String MARK = "CoverageTracker$Mark";
+    private static final String MARK = "Coverage$Mark";
     private static final String SLOT = "WindowCache$Slot";
 
     private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
@@ -59,7 +59,7 @@ class LeftoversTest {
         hubs.run(700);
 
         Map<String, Integer> after = objectsOf(EAST);
-        assertThat(List.of("CoverageTracker", "Meter", "Backlog$Past", "StandingOrders"))
+        assertThat(List.of("Coverage", "ViewCoverage", "Meter", "Backlog$Past", "StandingOrders"))
                 .allSatisfy(kind -> assertThat(after.getOrDefault(kind, 0))
                         .as(kind)
                         .isLessThanOrEqualTo(Math.max(3, before.getOrDefault(kind, 0))));
@@ -108,7 +108,7 @@ class LeftoversTest {
         stopSite();
 
         assertThatSlotsLevelOff();
-        assertThat(objectsOf(WEST)).containsEntry("CoverageTracker", 2);
+        assertThat(objectsOf(WEST)).containsEntry("Coverage", 2);
     }
 
     @Test
@@ -116,7 +116,7 @@ class LeftoversTest {
         stopSite();
         hubs.call(EAST, (hub, now) -> hub.writeOff("s2", at(120), now));
         hubs.run(120);
-        assertThat(objectsOf(EAST)).containsEntry("CoverageTracker", 2);
+        assertThat(objectsOf(EAST)).containsEntry("Coverage", 2);
 
         hubs.world().sites().get(2).nodes().forEach(SimulatedNode::start);
         hubs.run(60);
