@@ -49,6 +49,9 @@ final class Posting {
                         distribution >= 0));
             }
         }
+        if (tables.size() % (1 + shape.distributions()) != 0) {
+            throw new IllegalArgumentException("a block lacks a histogram, so its entry could not be replayed");
+        }
         voidsCaps = update.advances() && !isRepeat();
         siteTotals.begin(update.chain(), update.frame(), voidsCaps, update.status());
         for (PostedTable table : tables) {

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -17,8 +16,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Cells;
-import skycube.cube.Fold;
+import skycube.cube.Key;
 import skycube.cube.Partial;
+import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowTotals;
 import skycube.hub.model.Answer;
@@ -31,6 +31,8 @@ import skycube.hub.model.Suspension;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.sql.Row;
+import skycube.wire.BlockTotals;
+import skycube.wire.NumberedCells;
 import skycube.wire.Report;
 
 /** One hub gets totals of one window that pass its checks, and that it then fails on. */
@@ -46,6 +48,7 @@ class WindowFailureTest {
     private final List<Span> failures = new ArrayList<>();
     private UnaryOperator<Partial> spoil = totals -> totals;
     private boolean doesReplayFail;
+    private boolean passesKeysAsChecked;
     private String victim = "";
     private Span spoilt = new Span(0, 0);
 
@@ -66,7 +69,7 @@ class WindowFailureTest {
 
     @Test
     void aWindowWhoseStoredTotalsCannotBeEvaluatedIsRefusedAcrossARestartUntilTheOtherHubSuppliesIt() {
-        begin(WindowFailureTest::withWideHistogram);
+        beginWithStrayBucket();
         hubs.run(28);
         assertThat(read(EAST, spoilt.start())).isInstanceOf(Lookup.NotYet.class);
         assertSameFinals(spoilt.end());
@@ -82,7 +85,7 @@ class WindowFailureTest {
 
     @Test
     void aWindowThatNoHubCanEvaluateKeepsNoRecordsFromExpiring() {
-        begin(WindowFailureTest::withWideHistogram);
+        beginWithStrayBucket();
         hubs.machine(WEST).kill();
         hubs.run(900);
 
@@ -93,7 +96,7 @@ class WindowFailureTest {
 
     @Test
     void aQueryWhoseEvaluationGoesOnFailingIsSuspendedWithTheReasonAndIsTriedAgainLessOften() {
-        begin(WindowFailureTest::withWideHistogram);
+        beginWithStrayBucket();
         hubs.machine(WEST).kill();
         hubs.run(30);
         assertThat(suspension()).isEmpty();
@@ -111,7 +114,7 @@ class WindowFailureTest {
 
     @Test
     void aSuspensionEndsOnceTheOtherHubHasSuppliedTheWindow() {
-        begin(WindowFailureTest::withWideHistogram);
+        beginWithStrayBucket();
         hubs.machine(WEST).kill();
         hubs.run(100);
         assertThat(suspension()).isPresent();
@@ -275,19 +278,38 @@ class WindowFailureTest {
         assertSameFinals("long", start);
     }
 
-    /** The hub stores the extra columns, and reads them back as a second histogram, of a group that does not exist. */
-    private static Partial withWideHistogram(Partial totals) {
-        Cells real = totals.histograms().getFirst();
-        if (real.size() == 0) {
+    /** The hub stores a bucket so far beyond the last that it seems to be of a group that does not exist. */
+    private void beginWithStrayBucket() {
+        passesKeysAsChecked = true;
+        begin(totals -> {
+            if (totals.groups().size() > 0) {
+                Cells histogram = totals.histograms().getLast();
+                histogram.set(
+                        histogram.row(
+                                new Key().encoded(totals.groups().keys(), 0).integer(1L << 30)),
+                        0,
+                        1);
+            }
             return totals;
-        }
-        var wide = new Cells(Collections.nCopies(4, Fold.COUNT));
-        int row = wide.row(real.keys(), 0);
-        long[] columns = {1, 1, 1L << 30, 1};
-        for (int column = 0; column < columns.length; column++) {
-            wide.set(row, column, columns[column]);
-        }
-        return new Partial(totals.groups(), List.of(wide));
+        });
+    }
+
+    private BlockTotals spoil(Shape shape, Partial totals) {
+        var named = new BlockTotals.Named(spoil.apply(totals));
+        return !passesKeysAsChecked
+                ? named
+                : new BlockTotals.Numbered(
+                        shape,
+                        named.byNumber().stream()
+                                .map(t -> new NumberedCells(
+                                        t.keys(),
+                                        t.size(),
+                                        t.numbers(),
+                                        t.columns(),
+                                        t.size(),
+                                        t.keyBytes(),
+                                        t.largeSums()))
+                                .toList());
     }
 
     private void begin(UnaryOperator<Partial> how) {
@@ -305,7 +327,7 @@ class WindowFailureTest {
         }
         List<Report.Block> blocks = report.blocks().stream()
                 .map(block -> block.windows().contains(spoilt)
-                        ? new Report.Block(block.windows(), spoil.apply(block.totals()))
+                        ? new Report.Block(block.windows(), spoil(report.shape(), block.totals()))
                         : block)
                 .toList();
         return new Report(
