@@ -28,6 +28,7 @@ final class Footprints {
             Stream<?> held = switch (object) {
                 case Map<?, ?> map -> Stream.concat(map.keySet().stream(), map.values().stream());
                 case Collection<?> collection -> collection.stream();
+                case Object[] array -> Stream.of(array);
                 default -> name.startsWith(inPackage) ? fieldsOf(object) : Stream.empty();
             };
             if (name.startsWith(inPackage)) {
