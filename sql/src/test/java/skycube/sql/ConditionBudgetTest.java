@@ -47,6 +47,19 @@ class ConditionBudgetTest {
         assertThat(countTaken(100, n -> "path LIKE '%" + n + "%'")).isEqualTo(100);
     }
 
+    @Test
+    void theSitesTakeThirtyTwoDifferentExpressionsAndAnyNumberOfEqualOnes() {
+        IntFunction<View> view = n -> Plan.compile(Schema.CDN, "SELECT count(*) FROM requests GROUP BY duckdb('path[%d]', path)".formatted(n)).view();
+        for (int n = 0; n < 40; n++) {
+            if (ConditionBudget.hasRoomForExpressions(taken.stream(), List.of(view.apply(n)))) {
+                taken.add(view.apply(n));
+            }
+        }
+
+        assertThat(taken).hasSize(32);
+        assertThat(ConditionBudget.hasRoomForExpressions(taken.stream(), List.of(view.apply(7)))).isTrue();
+    }
+
     private int countTaken(int count, IntFunction<String> condition) {
         int before = taken.size();
         for (int n = 0; n < count; n++) {

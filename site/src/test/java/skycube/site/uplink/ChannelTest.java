@@ -1,5 +1,7 @@
 package skycube.site.uplink;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -99,6 +101,28 @@ final class ChannelTest {
                         .mapToLong(Outbox::withheldGroups)
                         .sum())
                 .isGreaterThan(200_000);
+    }
+
+    /** Any longer wait would give the next cut more to work out, so that the view might never catch up. */
+    @Test
+    void aViewThatIsBehindIsNotReportedAndAsksForACutAsSoonAsItIsIdle() {
+        var isBusy = new AtomicBoolean();
+        var cube = new SealedCube(Map.of(FIRST, flood(0, 0))) {
+            @Override
+            public boolean isCatchingUp(long view) {
+                return isBusy.get();
+            }
+        };
+        var channel = new Channel(cube, VIEW.id(), VIEW, Schema.CDN);
+        channel.demand(List.of(new Demand(VIEW, new Series(60_000, 60_000, 0), 1_000, false, 10, false)), 0);
+
+        for (int cut = 0; cut < 20; cut++) {
+            isBusy.set(true);
+            channel.onCut(new Cube.Cut(cut, 0, Map.of(VIEW.id(), new TreeMap<>()), Set.of(VIEW.id())));
+            assertThat(channel.isInCut() || channel.isDue(NOW)).isFalse();
+            isBusy.set(false);
+            assertThat(channel.isDue(NOW)).isTrue();
+        }
     }
 
     /** Asks for the whole window. */
