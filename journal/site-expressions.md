@@ -31,3 +31,18 @@ These are single runs, with all five nodes and the load on three cores, so the t
   An earlier trial through DuckDB's C interface was four times as quick as JDBC. That is the headroom.
 - At 60,000 records a second from 1.2 million addresses, beside an endless expression, a plain count never lacked the site. The slowest receipt took 0.35 s, and 2.7 s when the leader was killed.
   The top list named the site as missing in one reading after the start and one after that kill, of twelve. A new leader must start a child and work out the open window again.
+- Buffers without locks on the pipe to the child gained nothing: 35 to 40 ms for 16,384 values, against 33 to 43 ms, in three runs each.
+
+## Bytes
+
+The 24 standing questions of [outer-sql.md](outer-sql.md) ran together at one site, at 200,000 records a second, and each had its final. They took 3.7 MB a minute, where plain partials would take 34.7 MB.
+The traffic repeated a million records, which favours the codec. A query's bytes are the hub's `bytes_per_minute`, which shares out each frame by its cells, so the figures of the smallest queries are too low.
+
+| question | bytes a minute | plain partials |
+| --- | ---: | ---: |
+| every domain and path | 2,980,000 | 8,600,000 |
+| the 20 slowest domains, with a percentile | 597,000 | 21,076,000 |
+| 100 pairs of method and address | 92,000 | 1,544,000 |
+| the 50 largest subnets, by a regular expression and a lookup | 1,150 | 80,400 |
+| the 20 largest subnets | 76 | 4,540 |
+| the worst of the other 19 | 1,750 | 11,800 |

@@ -49,7 +49,9 @@ class ConditionBudgetTest {
 
     @Test
     void theSitesTakeThirtyTwoDifferentExpressionsAndAnyNumberOfEqualOnes() {
-        IntFunction<View> view = n -> Plan.compile(Schema.CDN, "SELECT count(*) FROM requests GROUP BY duckdb('path[%d]', path)".formatted(n)).view();
+        IntFunction<View> view = n -> Plan.compile(
+                        Schema.CDN, "SELECT count(*) FROM requests GROUP BY duckdb('path[%d]', path)".formatted(n))
+                .view();
         for (int n = 0; n < 40; n++) {
             if (ConditionBudget.hasRoomForExpressions(taken.stream(), List.of(view.apply(n)))) {
                 taken.add(view.apply(n));
@@ -57,7 +59,8 @@ class ConditionBudgetTest {
         }
 
         assertThat(taken).hasSize(32);
-        assertThat(ConditionBudget.hasRoomForExpressions(taken.stream(), List.of(view.apply(7)))).isTrue();
+        assertThat(ConditionBudget.hasRoomForExpressions(taken.stream(), List.of(view.apply(7))))
+                .isTrue();
     }
 
     private int countTaken(int count, IntFunction<String> condition) {

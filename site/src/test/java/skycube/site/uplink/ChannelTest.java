@@ -1,15 +1,15 @@
 package skycube.site.uplink;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Demand;
 import skycube.cube.Filter;
