@@ -74,6 +74,10 @@ public final class ByteReader {
         return Arrays.copyOfRange(bytes, at - length, at);
     }
 
+    public void copyTo(byte[] target, int from, int length) {
+        System.arraycopy(bytes, skip(length), target, from, length);
+    }
+
     /** Passes over some bytes, and returns where in the array they begin. */
     public int skip(int length) {
         require(length);

@@ -28,6 +28,17 @@ public final class ByteWriter {
         return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     }
 
+    /** Lends the buffer, of which the first {@link #size} bytes count. */
+    public byte[] buffer() {
+        return bytes;
+    }
+
+    /** Begins anew. What {@link #toArray} has returned stays as it is. */
+    public void clear() {
+        bytes = size == bytes.length ? new byte[size + 1] : bytes;
+        size = 0;
+    }
+
     public ByteWriter oneByte(int value) {
         reserve(1);
         bytes[size++] = (byte) value;

@@ -51,6 +51,11 @@ public final class Cells extends Totals {
         return ensure(keys.add(other, otherRow));
     }
 
+    /** Adds a cell with those totals to a table of {@linkplain Keys#unindexed unindexed} keys. */
+    public void append(byte[] key, int length, Totals totals, int row) {
+        merge(ensure(keys.append(key, 0, length)), totals, row);
+    }
+
     /** Merges one cell of another table into the cell with its key. */
     public void add(Cells other, int otherRow) {
         merge(row(other.keys, otherRow), other, otherRow);

@@ -136,6 +136,27 @@ public final class Key {
         return this;
     }
 
+    /** As {@link #skip(List, byte[])} for so many bytes that cannot be trusted. It is -1 if they do not begin with such columns. */
+    public static int checkedEnd(List<Column.Type> types, byte[] key, int length) {
+        int at = 0;
+        for (int column = 0; column < types.size(); column++) {
+            if (at >= length) {
+                return -1;
+            }
+            if (types.get(column) == Column.Type.INTEGER) {
+                at += key[at] >= 0 && key[at] <= Long.BYTES ? key[at] : length;
+            } else {
+                int start = at;
+                while (at < length && key[at] != 0) {
+                    at++;
+                }
+                at += endsInEscape(key, start, at) ? length : 0;
+            }
+            at++;
+        }
+        return at <= length ? at : -1;
+    }
+
     public static long integerAt(byte[] key, int at) {
         long value = 0;
         for (int i = 1; i <= key[at]; i++) {
@@ -151,6 +172,15 @@ public final class Key {
             utf8[size++] = key[next] == 1 ? (byte) (key[++next] - 1) : key[next];
         }
         return new String(utf8, 0, size, UTF_8);
+    }
+
+    /** Escapes come in pairs, so an odd number of them at the end of a text would swallow its terminator. */
+    private static boolean endsInEscape(byte[] key, int start, int end) {
+        int at = end;
+        while (at > start && key[at - 1] == 1) {
+            at--;
+        }
+        return (end - at) % 2 == 1;
     }
 
     /** Copies eight bytes at a time until one needs escaping, and returns how far it got. */

@@ -54,6 +54,11 @@ public final class Keys {
         return keys;
     }
 
+    /** Keys that are known to differ. They are {@linkplain #append appended}, and can only be read by row. */
+    public static Keys unindexed() {
+        return new Keys().snapshot();
+    }
+
     /** Identifies a set and all its snapshots, which agree on every row that they have in common. It holds no keys. */
     public Object lineage() {
         return lineage;
@@ -159,15 +164,21 @@ public final class Keys {
         if (known != ABSENT) {
             return known;
         }
+        append(key, from, length);
+        slots.setWord(slot, (hash & HASH_BITS) | size);
+        if (size > 5L << (slotBits - 3)) {
+            rehash();
+        }
+        return size - 1;
+    }
+
+    /** Gives the key the next row, without looking for it. Outside this class it is only for {@link #unindexed} keys. */
+    public int append(byte[] key, int from, int length) {
         long end = offsets.word(size);
         bytes = bytes.atLeast(end + length);
         bytes.write(end, key, from, length);
         offsets = offsets.atLeast(8L * (size + 2));
         offsets.setWord(++size, end + length);
-        slots.setWord(slot, (hash & HASH_BITS) | size);
-        if (size > 5L << (slotBits - 3)) {
-            rehash();
-        }
         return size - 1;
     }
 
@@ -212,6 +223,17 @@ public final class Keys {
     /** Orders two rows by their unsigned bytes, which for a {@link Key} is the order of its columns. */
     public int compare(int row, int other) {
         return bytes.compare(offsets.word(row), offsets.word(row + 1L), offsets.word(other), offsets.word(other + 1L));
+    }
+
+    /** The key's four bytes from that place on, the first one highest. Those beyond its end are 0. */
+    int fourBytes(int row, int at) {
+        long start = offsets.word(row) + at;
+        long end = offsets.word(row + 1L);
+        int four = 0;
+        for (long next = start; next < start + Integer.BYTES; next++) {
+            four = four << 8 | (next < end ? bytes.byteAt(next) & 0xff : 0);
+        }
+        return four;
     }
 
     /** The keys so far, at no cost, for another thread to read by row. It cannot find or add. */

@@ -41,6 +41,10 @@ public final class Slab {
                 : segment.getAtIndex(ValueLayout.JAVA_LONG, index);
     }
 
+    byte byteAt(long at) {
+        return heap != null ? heap[(int) at] : segment.get(ValueLayout.JAVA_BYTE, at);
+    }
+
     void setWord(long index, long value) {
         if (heap != null) {
             LONGS.set(heap, (int) index << 3, value);

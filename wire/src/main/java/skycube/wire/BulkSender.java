@@ -54,6 +54,11 @@ public final class BulkSender {
         return Math.min(oldestMillis(now), now.since(takenAt));
     }
 
+    /** Whether some messages are unconfirmed although they take no room in the budget. */
+    public boolean hasAbandoned() {
+        return inFlight.isEmpty() && unconfirmedBytes() > 0;
+    }
+
     /** Gives the room of all unconfirmed messages back to the budget. */
     public void abandon() {
         inFlight.forEach(sent -> budget.onAbandoned(sent.flight));

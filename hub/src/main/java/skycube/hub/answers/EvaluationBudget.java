@@ -28,15 +28,12 @@ final class EvaluationBudget {
     private static final int NAME_COPIES = 3;
     private static final long FEW_KEY_BYTES = 4_000;
 
-    /** A merge on disk holds a few lots of groups and a piece of every run, which is up to a quarter of this. */
-    private static final long HEAP_BYTES_PER_MERGE = 250_000_000;
-
-    private static final int MOST_MERGES = 6;
+    
 
     /** An answer also grows dearer without an evaluation, when its window leaves memory. */
     private static final long TRIM_MILLIS = 2_000;
 
-    private final int mergesAtOnce;
+    
     private final long workBytes;
     private final long keptBytes;
     private final long orderBytes;
@@ -52,11 +49,6 @@ final class EvaluationBudget {
         workBytes = capacity.heapBytes() / 6;
         keptBytes = capacity.heapBytes() / 4;
         orderBytes = capacity.heapBytes() / 16;
-        mergesAtOnce = Math.clamp(capacity.heapBytes() / HEAP_BYTES_PER_MERGE, 1, MOST_MERGES);
-    }
-
-    int mergesAtOnce() {
-        return mergesAtOnce;
     }
 
     /** What the names in one site's orders may take. */

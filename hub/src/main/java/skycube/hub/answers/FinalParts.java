@@ -22,7 +22,7 @@ import skycube.wire.Plain;
 
 /**
  * The stored form of a final answer: a heading, and the rows in parts. A part ends at {@value #MOST_ROWS} rows, or sooner
- * once its text has {@link Rows#PORTION_BYTES}. That depends on the rows alone, so both hubs make the same parts.
+ * once its text has {@link Rows#PORTION_BYTES}. A merge also ends one with each range of keys.
  *
  * <pre>
  * heading  the number of rows; the fleet's version; the sites (name, through, late, and twice the silent producers
@@ -78,24 +78,25 @@ final class FinalParts {
         }
     }
 
-    /** Makes the parts of one answer as its rows come. Any one thread at a time may use it. */
-    static final class Writer {
-        private final long plan;
-        private final Span window;
-        private final IntList sizes = new IntArrayList();
-        private final List<Row> pending = new ArrayList<>();
-        private final List<Store.Change> made = new ArrayList<>();
-        private long pendingBytes;
-        private int rows;
+    /** Some rows in their stored form. */
+    record Part(int rows, byte[] bytes) {}
 
-        Writer(Plan plan, Span window) {
-            this.plan = plan.fingerprint();
-            this.window = window;
-        }
+    /** Cuts rows into parts as they come. Any one thread at a time may use it. */
+    static final class Cutter {
+        private final List<Row> pending = new ArrayList<>();
+        private final List<Part> made = new ArrayList<>();
+        private long pendingBytes;
+        private long madeBytes;
+        private int rows;
 
         /** How many rows it has been given. */
         int rows() {
             return rows;
+        }
+
+        /** Of the parts that have yet to be taken. */
+        long bytes() {
+            return madeBytes;
         }
 
         /** Adds the source's rows from that one on, and returns where it stopped: at the end, or after so many portions. */
@@ -109,27 +110,7 @@ final class FinalParts {
             return next;
         }
 
-        /** Makes the last part and the heading. */
-        void finish(long fleetVersion, List<Coverage> sites) {
-            boolean isRegular = sizes.intStream().allMatch(size -> size == MOST_ROWS);
-            if (!pending.isEmpty()) {
-                endPart();
-            }
-            ByteWriter out = beginHeading(rows, fleetVersion, sites);
-            if (!isRegular) {
-                out.list(sizes, size -> out.varint(size));
-            }
-            made.add(new Store.Put(Finals.key(plan, window, 0), out.toArray()));
-        }
-
-        /** What has been made since the last call, in the order in which it must be stored. */
-        List<Store.Change> take() {
-            List<Store.Change> taken = List.copyOf(made);
-            made.clear();
-            return taken;
-        }
-
-        private void add(Row row) {
+        void add(Row row) {
             rows = Math.incrementExact(rows);
             pending.add(row);
             for (Row.Value value : row.values()) {
@@ -140,11 +121,55 @@ final class FinalParts {
             }
         }
 
+        /** The parts that have ended since the last call. */
+        List<Part> take() {
+            List<Part> taken = List.copyOf(made);
+            made.clear();
+            madeBytes = 0;
+            return taken;
+        }
+
+        /** The same, after the last row. */
+        List<Part> finish() {
+            if (!pending.isEmpty()) {
+                endPart();
+            }
+            return take();
+        }
+
         private void endPart() {
-            sizes.add(pending.size());
-            made.add(new Store.Put(Finals.key(plan, window, sizes.size()), encode(pending)));
+            made.add(new Part(pending.size(), encode(pending)));
+            madeBytes += made.getLast().bytes.length;
             pending.clear();
             pendingBytes = 0;
+        }
+    }
+
+    /** Numbers the parts of one answer, and makes its heading. */
+    static final class Writer {
+        private final long plan;
+        private final Span window;
+        private final IntList sizes = new IntArrayList();
+        private int rows;
+
+        Writer(Plan plan, Span window) {
+            this.plan = plan.fingerprint();
+            this.window = window;
+        }
+
+        Store.Change next(Part part) {
+            rows = Math.addExact(rows, part.rows);
+            sizes.add(part.rows);
+            return new Store.Put(Finals.key(plan, window, sizes.size()), part.bytes);
+        }
+
+        /** It must be stored after all the parts. */
+        Store.Change heading(long fleetVersion, List<Coverage> sites) {
+            ByteWriter out = beginHeading(rows, fleetVersion, sites);
+            if (sizes.intStream().limit(Math.max(0, sizes.size() - 1)).anyMatch(size -> size != MOST_ROWS)) {
+                out.list(sizes, size -> out.varint(size));
+            }
+            return new Store.Put(Finals.key(plan, window, 0), out.toArray());
         }
     }
 

@@ -2,6 +2,7 @@ package skycube.hub.answers;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -135,10 +136,13 @@ final class Finals {
 
     /** The parts of a whole answer, with the heading last. */
     static List<Store.Change> encode(Plan plan, Answer answer, long fleetVersion) {
-        var parts = new FinalParts.Writer(plan, answer.window());
-        parts.add(answer.rows(), 0, Integer.MAX_VALUE);
-        parts.finish(fleetVersion, answer.sites());
-        return parts.take();
+        var cutter = new FinalParts.Cutter();
+        cutter.add(answer.rows(), 0, Integer.MAX_VALUE);
+        var writer = new FinalParts.Writer(plan, answer.window());
+        var changes = new ArrayList<Store.Change>();
+        cutter.finish().forEach(part -> changes.add(writer.next(part)));
+        changes.add(writer.heading(fleetVersion, answer.sites()));
+        return changes;
     }
 
     void put(Span window, List<Store.Change> encoded) {

@@ -2,126 +2,105 @@ package skycube.hub.answers;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import skycube.hub.ledger.SiteContribution;
-import skycube.hub.ledger.WindowStore;
+import skycube.cube.CorruptException;
+import skycube.cube.Now;
 import skycube.hub.ledger.WindowTotals;
-import skycube.hub.model.Answer.Coverage;
-import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
+import skycube.hub.tails.BrokenRunException;
+import skycube.hub.tails.TailId;
+import skycube.hub.tails.Tails;
 import skycube.sql.Rows;
 
 /**
- * Makes and stores the final answers that are too large to make in one go: a few at a time, in small steps in the
- * background. Only the hub's thread writes, so a job that was overtaken cannot spoil the answer that took its place.
+ * Makes the final answers that are too large to make in one go, a few at a time and each on several cores. It checks before each
+ * write that the answer is still wanted, so a job that was overtaken cannot spoil the answer that took its place.
  */
 final class LargeFinalBuilder {
-    /** Between two steps a job waits for the hub's thread, which is busiest in just the floods that need merges. */
-    private static final int LOTS_IN_STEP = 4;
+    /** A task holds its output, a few lots of groups and a page of every site, which is up to a quarter of this. */
+    private static final long HEAP_BYTES_PER_TASK = 250_000_000;
 
-    /** The slot of the job that only stores rows, which is quick and so waits for no merge. Merges have those from 0 on. */
-    private static final int STORING_SLOT = -1;
+    private static final int MOST_TASKS = 12;
+    private static final int MOST_JOBS = 3;
+    private static final long MAX_OUTPUT_BYTES = 64 << 20;
+    private static final long LEAST_OUTPUT_BYTES = 1 << 20;
 
-    /** What one merge gets through on a busy machine, with the sort for ORDER BY. */
-    private static final long GROUPS_PER_MILLISECOND = 400;
+    /** Writing this takes the hub's thread a few hundredths of a second. */
+    private static final long BYTES_IN_TURN = 8 << 20;
 
-    private record Job(
-            int slot,
-            PendingAnswer pending,
-            Roll roll,
-            List<Coverage> sites,
-            FinalRows rows,
-            FinalParts.Writer writer) {}
+    /** What the tasks get through together on a busy machine, with the sort for ORDER BY. */
+    private static final long GROUPS_PER_MILLISECOND = 2_000;
 
-    /** @param stores for the hub's thread to run, in order */
-    private record Step(List<Runnable> stores, boolean isLast) {}
-
-    private final WindowStore windowStore;
+    private final Tails tails;
     private final WorkerPool workerPool;
     private final Finals finals;
-    private final int mergesAtOnce;
+    private final int tasksAtOnce;
+    private final long outputBytes;
     private final Predicate<PendingAnswer> isBlocked;
     private final Consumer<PendingAnswer> onFinal;
-    /** By slot. */
-    private final Map<Integer, Job> jobs = new TreeMap<>();
-
-    private final Set<Integer> abandonedSlots = new HashSet<>();
+    private final Map<PendingAnswer, FinalJob> jobs = new LinkedHashMap<>();
+    private final Map<PendingAnswer, MergeInput> inputs = new HashMap<>();
     private final Set<PendingAnswer> waitingToMerge = new LinkedHashSet<>();
     private final Set<PendingAnswer> waitingToStore = new LinkedHashSet<>();
 
     /** @param isBlocked whether the window must not become final for now, which can begin during a merge */
     LargeFinalBuilder(
-            WindowStore windowStore,
+            Tails tails,
             WorkerPool workerPool,
             Finals finals,
-            int mergesAtOnce,
+            long heapBytes,
             Predicate<PendingAnswer> isBlocked,
             Consumer<PendingAnswer> onFinal) {
-        this.mergesAtOnce = mergesAtOnce;
-        this.isBlocked = isBlocked;
-        this.windowStore = windowStore;
+        this.tails = tails;
         this.workerPool = workerPool;
         this.finals = finals;
+        this.isBlocked = isBlocked;
         this.onFinal = onFinal;
+        tasksAtOnce = Math.clamp(heapBytes / HEAP_BYTES_PER_TASK, 2, MOST_TASKS);
+        outputBytes = Math.clamp(heapBytes / 256, LEAST_OUTPUT_BYTES, MAX_OUTPUT_BYTES);
     }
 
     /**
-     * Merges the answer from the window's totals and tails, if all of them have come. If there is no room for another merge,
-     * the answer comes back by {@link #nextToMerge}.
-     *
-     * @param windowTotals those of {@link PendingAnswer#mergedWindowId}
+     * Merges the answer from what {@link MergeInput#of} takes. If there is no room for another merge, the answer comes back by
+     * {@link #nextToMerge}.
      */
-    void consider(PendingAnswer pending, WindowTotals windowTotals, Roll roll) {
-        List<SiteContribution> contributions = roll.contributions();
-        if (hasAllTotals(roll) && mayBegin(pending)) {
-            freeMergeSlot()
-                    .ifPresentOrElse(
-                            slot -> begin(
-                                    slot,
-                                    pending,
-                                    roll,
-                                    new MergedRows(
-                                            pending.sharedPlan(), windowStore, windowTotals, contributions, slot)),
-                            () -> waitingToMerge.add(pending));
+    void merge(PendingAnswer pending, WindowTotals totals, Roll roll) {
+        if (mayBegin(pending) && hasRoomToMerge()) {
+            MergeInput input = MergeInput.of(pending, totals, roll.contributions(), tails.store());
+            var rows = new MergedRows(pending.sharedPlan(), input, outputBytes);
+            begin(pending, roll, rows.firstPass(), Optional.of(rows));
+            inputs.put(pending, input);
+        } else if (mayBegin(pending)) {
+            waitingToMerge.add(pending);
         }
     }
 
-    static boolean hasAllTotals(Roll roll) {
-        return !roll.contributions().isEmpty()
-                && roll.unheard().isEmpty()
-                && roll.contributions().stream().allMatch(SiteContribution::hasSentAll);
-    }
-
-    /** Stores exact rows over complete sites as the final answer. If it must wait, the window is evaluated again later. */
+    /**
+     * Stores exact rows over complete sites as the final answer. That is quick, and so waits for no merge. If it must wait for
+     * another such answer, the window is evaluated again later.
+     */
     void store(PendingAnswer pending, Rows rows, Roll roll) {
-        if (!mayBegin(pending)) {
-            return;
-        }
-        if (jobs.containsKey(STORING_SLOT)) {
+        if (mayBegin(pending) && jobs.size() == inputs.size()) {
+            begin(pending, roll, WritingTask.of(rows, outputBytes), Optional.empty());
+        } else if (mayBegin(pending)) {
             waitingToStore.add(pending);
-        } else {
-            begin(STORING_SLOT, pending, roll, FinalRows.of(rows));
         }
     }
 
     /** Takes the smallest of the answers that wait for a merge, if there is room for one. The caller considers it anew. */
     Optional<PendingAnswer> nextToMerge() {
-        if (waitingToMerge.isEmpty() || freeMergeSlot().isEmpty()) {
+        if (waitingToMerge.isEmpty() || !hasRoomToMerge()) {
             return Optional.empty();
         }
         waitingToMerge.removeIf(pending -> !pending.isOpen());
@@ -131,118 +110,81 @@ final class LargeFinalBuilder {
         return next;
     }
 
+    /** Stores what the tasks have made, and gives the workers more. */
+    void poll() {
+        for (PendingAnswer pending : jobs.isEmpty() ? List.<PendingAnswer>of() : List.copyOf(jobs.keySet())) {
+            FinalJob job = requireNonNull(jobs.get(pending));
+            if (!pending.isOpen() || isBlocked.test(pending)) {
+                abandon(pending);
+            } else if (job.store(BYTES_IN_TURN / jobs.size())) {
+                finals.sync();
+                onFinal.accept(pending);
+                end(pending);
+            } else {
+                job.run(
+                        Math.ceilDiv(tasksAtOnce, jobs.size()),
+                        workerPool,
+                        (failure, now) -> onFailure(pending, job, failure, now));
+            }
+        }
+    }
+
     /** About how long the merges take that those answers need. */
     long millisToMerge(Stream<PendingAnswer> pendingAnswers) {
-        LongSummaryStatistics groups =
-                pendingAnswers.mapToLong(pending -> pending.merge().groups()).summaryStatistics();
-        return Math.ceilDiv(Math.max(groups.getMax(), groups.getSum() / mergesAtOnce), GROUPS_PER_MILLISECOND);
+        return Math.ceilDiv(
+                pendingAnswers.mapToLong(pending -> pending.merge().groups()).sum(), GROUPS_PER_MILLISECOND);
     }
 
     /** Gives up the answers in hand whose windows end after that time, since they may no longer be about the right sites. */
     void abandonAfter(long time) {
-        jobs.values().stream()
-                .filter(job -> job.pending.window().end() > time)
-                .forEach(job -> abandonedSlots.add(job.slot));
+        List.copyOf(jobs.keySet()).stream()
+                .filter(pending -> pending.window().end() > time)
+                .forEach(this::abandon);
     }
 
     private boolean mayBegin(PendingAnswer pending) {
-        return !pending.merge().isPaused() && jobs.values().stream().noneMatch(job -> job.pending == pending);
+        return !pending.merge().isPaused() && !jobs.containsKey(pending);
     }
 
-    private OptionalInt freeMergeSlot() {
-        return IntStream.range(0, mergesAtOnce)
-                .filter(slot -> !jobs.containsKey(slot))
-                .findFirst();
+    private boolean hasRoomToMerge() {
+        return inputs.size() < Math.min(MOST_JOBS, tasksAtOnce);
     }
 
-    private void begin(int slot, PendingAnswer pending, Roll roll, FinalRows rows) {
-        Job job = jobOf(slot, pending, roll, rows);
-        jobs.put(slot, job);
+    private void begin(PendingAnswer pending, Roll roll, FinalTask firstPass, Optional<MergedRows> secondPass) {
+        jobs.put(pending, new FinalJob(pending, roll, firstPass, secondPass, finals, tails.store()));
         pending.merge().setUnderWay(true);
-        goOn(job);
     }
 
-    private void goOn(Job job) {
-        PendingAnswer pending = job.pending;
-        workerPool.later(
-                () -> workerPool.attempt(
-                        pending.window(), () -> nextStep(job), pending.merge().failures()::noteCause),
-                (attempt, now) -> attempt.ifPresentOrElse(step -> onStep(job, step), () -> {
-                    pending.merge().onFailed(now);
-                    end(job);
-                }));
-    }
-
-    private void onStep(Job job, Optional<Step> step) {
-        if (step.isEmpty()
-                || abandonedSlots.contains(job.slot)
-                || !job.pending.isOpen()
-                || isBlocked.test(job.pending)) {
-            job.pending.touch();
-            end(job);
+    /** A tail that has been deleted meanwhile is no failure. One with a bad page is fetched again. */
+    private void onFailure(PendingAnswer pending, FinalJob job, RuntimeException failure, Now now) {
+        if (jobs.get(pending) != job) {
             return;
         }
-        step.get().stores.forEach(Runnable::run);
-        if (step.get().isLast) {
-            finals.sync();
-            onFinal.accept(job.pending);
-            end(job);
-        } else {
-            goOn(job);
+        RuntimeException cause = failure;
+        if (failure instanceof BrokenRunException broken
+                && requireNonNull(inputs.get(pending)).tails().get(broken.run()) instanceof TailId tail) {
+            tails.discard(tail);
+            cause = new CorruptException("the tail of " + tail.site() + " is damaged: " + broken.getMessage());
         }
+        if (!(cause instanceof NoSuchElementException)) {
+            workerPool.report(pending.window(), cause);
+            pending.merge().failures().noteCause(cause);
+            pending.merge().onFailed(now);
+        }
+        abandon(pending);
     }
 
-    /** Empty if the window's totals have been thrown away. */
-    private Optional<Step> nextStep(Job job) {
-        var stores = new ArrayList<Runnable>();
-        boolean isLast = false;
-        try {
-            for (int lot = 0; lot < LOTS_IN_STEP && !isLast; lot++) {
-                Optional<Runnable> prepared = job.rows.prepareSome();
-                if (prepared.isEmpty() && !stores.isEmpty()) {
-                    break; // The rows are read from what these store.
-                }
-                prepared.ifPresent(stores::add);
-                isLast = prepared.isEmpty() && !job.rows.writeSome(job.writer);
-            }
-        } catch (NoSuchElementException windowIsGone) {
-            return Optional.empty();
-        }
-        if (isLast) {
-            job.writer.finish(job.roll.fleetVersion(), job.sites);
-        }
-        List<Store.Change> parts = job.writer.take();
-        stores.add(() -> finals.put(job.pending.window(), parts));
-        return Optional.of(new Step(stores, isLast));
+    private void abandon(PendingAnswer pending) {
+        pending.touch();
+        end(pending);
     }
 
-    private void end(Job ended) {
-        ended.pending.merge().setUnderWay(false);
-        jobs.remove(ended.slot);
-        abandonedSlots.remove(ended.slot);
-        if (ended.slot == STORING_SLOT) {
+    private void end(PendingAnswer pending) {
+        pending.merge().setUnderWay(false);
+        requireNonNull(jobs.remove(pending)).end();
+        if (inputs.remove(pending) == null) {
             waitingToStore.forEach(PendingAnswer::touch);
             waitingToStore.clear();
         }
-    }
-
-    private static Job jobOf(int slot, PendingAnswer pending, Roll roll, FinalRows rows) {
-        List<Coverage> sites = roll.contributions().stream()
-                .map(contribution -> new Coverage(
-                        contribution.site(),
-                        contribution.through(),
-                        true,
-                        requireNonNull(contribution.siteTotals()).late(),
-                        Set.of(),
-                        pending.sharedPlan().hasLoss(contribution.site(), pending.window()),
-                        contribution.siteTotals().silentProducers()))
-                .toList();
-        return new Job(
-                slot,
-                pending,
-                roll,
-                sites,
-                rows,
-                new FinalParts.Writer(pending.sharedPlan().plan(), pending.window()));
     }
 }

@@ -3,32 +3,77 @@ package skycube.hub.answers;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import skycube.cube.Now;
+import skycube.hub.asks.Steering;
+import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
+import skycube.hub.links.TailLinks;
+import skycube.hub.tails.TailId;
+import skycube.hub.tails.Tails;
 import skycube.wire.FleetSite;
 import skycube.wire.OrderMessage.Ask;
+import skycube.wire.TailMessage;
+import skycube.wire.TailMessage.Declined;
 
-/** Decides which final answers go to the {@link LargeFinalBuilder}, and what the sites must send for them. */
+/** Decides which final answers go to the {@link LargeFinalBuilder}, and has the tails fetched that they need. */
 final class LargeFinals {
     private final WindowStore windowStore;
+    private final SharedPlans plans;
     private final RollCall rollCall;
     private final FinalPublisher publisher;
     private final ChangedWindows changed;
+    private final Tails tails;
     private final LargeFinalBuilder builder;
 
     LargeFinals(
             WindowStore windowStore,
+            SharedPlans plans,
             RollCall rollCall,
             FinalPublisher publisher,
             ChangedWindows changed,
+            Tails tails,
             LargeFinalBuilder builder) {
         this.windowStore = windowStore;
+        this.plans = plans;
         this.rollCall = rollCall;
         this.publisher = publisher;
         this.changed = changed;
+        this.tails = tails;
         this.builder = builder;
+    }
+
+    void onMessage(TailLinks.Way way, TailMessage message) {
+        if (message instanceof Declined declined) {
+            pendingOf(new WindowId(declined.view(), declined.window()))
+                    .filter(pending -> !pending.merge().isNeeded() && reliesOn(pending, way.site(), declined))
+                    .forEach(pending -> {
+                        pending.merge().setGroups(1);
+                        pending.touch();
+                    });
+        } else {
+            tails.onMessage(way, message);
+        }
+    }
+
+    void poll(Now now) {
+        tails.poll(
+                tail -> pendingOf(tail.window())
+                        .filter(pending -> pending.merge().isNeeded())
+                        .forEach(PendingAnswer::touch),
+                now);
+        builder.poll();
+    }
+
+    void tidy(Now now) {
+        tails.tidy(
+                tail -> pendingOf(tail.window())
+                        .anyMatch(pending -> pending.merge().awaitsTailOf(tail.site())),
+                plans::needs,
+                now);
     }
 
     /** Gives up the answers in hand whose windows end after that time. */
@@ -44,7 +89,9 @@ final class LargeFinals {
     /** Calls on the builder if the answer needs it. Returns, by site, the asks for a merge if it needs one. */
     Optional<Map<String, Ask>> pursueFinal(Evaluated one, Now now) {
         PendingAnswer pending = one.pending();
-        if (one.evaluation().needsMerge(one.conclusion(), windowStore.full().contains(pending.windowId()))) {
+        boolean isFull = windowStore.full().contains(pending.windowId());
+        if (!one.conclusion().result().exact()
+                && (pending.merge().isNeeded() || (isFull && one.evaluation().needsManyGroups(one.conclusion())))) {
             return Optional.of(pursueMerge(pending, now));
         }
         pending.merge().setGroups(0);
@@ -54,24 +101,67 @@ final class LargeFinals {
         return Optional.empty();
     }
 
-    /** Has the final answer merged on disk if all that it takes has come. Returns, by site, the asks for the rest. */
+    /** Has the final answer merged on disk if all that it takes has come. Returns an ask for each site that it waits for. */
     Map<String, Ask> pursueMerge(PendingAnswer pending, Now now) {
         List<FleetSite> leftOut = changed.sitesToLeaveOut(pending);
         changed.syncNotes();
-        WindowTotals windowTotals = rollCall.totalsToMerge(pending);
-        Roll roll = rollCall.call(pending, pending.mergedWindowId(), windowTotals, leftOut, now);
-        if (publisher.mayBeFinal(pending, roll)
-                && windowTotals != null
-                && LargeFinalBuilder.hasAllTotals(roll)
-                && publisher.mayStore(pending, roll, now)) {
-            builder.consider(pending, windowTotals, roll);
+        WindowTotals totals = rollCall.totalsOf(pending);
+        Roll roll = rollCall.call(pending, pending.windowId(), totals, leftOut, now);
+        var asks = new TreeMap<String, Ask>();
+        roll.unheard().forEach(site -> asks.put(site, askFor(pending, true)));
+        for (SiteContribution site : roll.contributions()) {
+            if (!site.isComplete() || lacksTail(pending, site)) {
+                asks.put(site.site(), askFor(pending, !site.isComplete()));
+            }
         }
-        pending.merge().setGroups(rollCall.totalsOf(pending) instanceof WindowTotals own ? own.mostGroups() : 0);
-        return MergeAsks.of(pending.mergedWindowId(), roll);
+        pending.merge().setGroups(1 + (totals == null ? 0 : totals.mostGroups()));
+        pending.merge().setAwaited(asks.keySet());
+        if (publisher.mayBeFinal(pending, roll)
+                && totals != null
+                && asks.isEmpty()
+                && publisher.mayStore(pending, roll, now)) {
+            builder.merge(pending, totals, roll);
+        }
+        return asks;
     }
 
     /** A window that has waited for a merge, if there is room for one now. The caller pursues it anew. */
     Optional<PendingAnswer> nextToMerge() {
         return builder.nextToMerge();
+    }
+
+    /** Returns whether the answer needs a tail of that complete site which is not whole yet, and if so has it fetched. */
+    private boolean lacksTail(PendingAnswer pending, SiteContribution site) {
+        var id = new TailId(site.site(), pending.mergedWindowId());
+        if (tails.store()
+                .find(id)
+                .filter(tail -> tail.sealedAt() != site.through())
+                .isPresent()) {
+            tails.discard(id);
+        }
+        boolean isLacking =
+                MergeInput.needsTail(pending, site) && !tails.store().isWhole(id);
+        if (isLacking) {
+            tails.want(id, Steering.totalOf(site, 0));
+        }
+        return isLacking;
+    }
+
+    /** A listing relies on every threshold, also at a hub that has left the asking to the other. */
+    private static boolean reliesOn(PendingAnswer pending, String site, Declined declined) {
+        return pending.sharedPlan().restsOn(site, pending.window())
+                && (pending.sharedPlan().plan().listsAll()
+                        || (pending.asks().bySite().get(site) instanceof SiteAsks.TimedAsk asked
+                                && asked.ask.sieves().stream().anyMatch(declined::covers)));
+    }
+
+    private Stream<PendingAnswer> pendingOf(WindowId id) {
+        return plans.ofWindow(id)
+                .flatMap(plan -> Stream.ofNullable(plan.pendingAnswers().get(id.window())));
+    }
+
+    /** An ask for no groups. Unless it is for the window's seal it is never sent, and only counts the window as owed. */
+    private static Ask askFor(PendingAnswer pending, boolean isForSeal) {
+        return new Ask(pending.windowId().view(), pending.window(), isForSeal, List.of(), List.of(), List.of());
     }
 }

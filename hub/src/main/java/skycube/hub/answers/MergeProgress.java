@@ -1,5 +1,6 @@
 package skycube.hub.answers;
 
+import java.util.Set;
 import skycube.cube.Now;
 
 /** How far the {@link LargeFinalBuilder} has come with one window. */
@@ -12,6 +13,7 @@ final class MergeProgress {
 
     private long groups;
     private boolean isUnderWay;
+    private Set<String> awaited = Set.of();
 
     boolean isUnderWay() {
         return isUnderWay;
@@ -24,6 +26,19 @@ final class MergeProgress {
     /** About how many groups must be merged on disk for the final answer; 0 if it needs no merge. */
     long groups() {
         return groups;
+    }
+
+    /** Once an answer needs a merge, it goes on needing one until it is exact. */
+    boolean isNeeded() {
+        return groups > 0;
+    }
+
+    boolean awaitsTailOf(String site) {
+        return isNeeded() && awaited.contains(site);
+    }
+
+    void setAwaited(Set<String> sites) {
+        awaited = sites;
     }
 
     void setGroups(long count) {

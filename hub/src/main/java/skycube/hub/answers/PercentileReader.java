@@ -8,7 +8,7 @@ import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.Shape;
 import skycube.cube.aggregate.ExactValues;
-import skycube.hub.ledger.GroupReader;
+import skycube.hub.tails.GroupReader;
 import skycube.sql.Plan;
 
 /**

@@ -13,7 +13,6 @@ import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.OrderMessage.Ask;
-import skycube.wire.SendThreshold;
 
 /** Decides when a pending answer's asks go out, and gives the other hub the first chance to make them needless. */
 final class RefinementScheduler {
@@ -28,12 +27,6 @@ final class RefinementScheduler {
     private static final int WINDOWS_AT_ONCE = 12;
     /** A window that is not final this long after its end has met a fault, which the other hub may have been spared. */
     private static final long OVERDUE_MILLIS = 30_000;
-
-    /** Tails wait this long after their window's end for a site that is missing, whose large groups would stay wide. */
-    private static final long STRAGGLER_MILLIS = 60_000;
-
-    /** Until this long after its end, the rankings of a full window have the replies to themselves. */
-    private static final long RANKINGS_FIRST_MILLIS = 10_000;
 
     private final LinkState links;
     private final WindowStore windowStore;
@@ -101,11 +94,11 @@ final class RefinementScheduler {
         if (!maySendAsks(pending, time, now) || copier.isCopying(sharedPlan, pending.window())) {
             return;
         }
-        boolean tailsWait = doTailsWait(pending, time);
+
         pending.asks().bySite().forEach((site, want) -> {
             SiteReceiver receiver = links.sites().get(site);
             if (receiver.isSpeaking(now)
-                    && !(tailsWait && !want.ask.restart() && want.ask.sieves().contains(SendThreshold.OPEN))
+                    && !isEmpty(want.ask)
                     && isWorthAsking(receiver, want.ask)
                     && inWork.merge(site, 1, Integer::sum) <= WINDOWS_AT_ONCE) {
                 send(
@@ -122,14 +115,11 @@ final class RefinementScheduler {
         return pending.answer().hasReaders() ? FinalsCopier.Urgency.READER : FinalsCopier.Urgency.OPEN_WINDOW;
     }
 
-    private boolean doTailsWait(PendingAnswer pending, long time) {
-        boolean hasStraggler =
-                pending.asks().sites().cardinality() > pending.asks().bySite().size()
-                        || pending.asks().bySite().values().stream()
-                                .anyMatch(want -> want.ask.restart()
-                                        && want.ask.view() == pending.windowId().view());
-        return windowStore.full().contains(pending.windowId())
-                && time - pending.window().end() < (hasStraggler ? STRAGGLER_MILLIS : RANKINGS_FIRST_MILLIS);
+    private static boolean isEmpty(Ask ask) {
+        return !ask.restart()
+                && ask.sieves().isEmpty()
+                && ask.groups().isEmpty()
+                && ask.ranges().isEmpty();
     }
 
     /** Frames that a reader waits for, and that will not come: the other hub has them, or else the sites must send all. */

@@ -57,12 +57,6 @@ final class RollCall {
         return totalsOf(pending.windowId(), pending.sharedPlan().shape());
     }
 
-    /** The totals from which the window's final answer is merged on disk. */
-    @Nullable
-    WindowTotals totalsToMerge(PendingAnswer pending) {
-        return totalsOf(pending.mergedWindowId(), pending.sharedPlan().mergedShape());
-    }
-
     /** @param leftOut see {@link ChangedWindows#sitesToLeaveOut} */
     Roll call(
             PendingAnswer pending, WindowId id, @Nullable WindowTotals windowTotals, List<FleetSite> leftOut, Now now) {

@@ -40,8 +40,7 @@ final class SiteAdvisor {
      */
     Advice advise(Evaluated one, Optional<Map<String, Ask>> mergeAsks, Now now) {
         PendingAnswer pending = one.pending();
-        boolean overflows =
-                pending.sharedPlan().plan().listsAll() && windowStore.full().contains(pending.windowId());
+        boolean overflows = pending.sharedPlan().plan().listsAll() && mergeAsks.isPresent();
         Haste haste = hasteOf(one, now);
         return new Advice(
                 one,

@@ -36,15 +36,6 @@ public record SiteContribution(
         return withheld != null && withheld.pressed();
     }
 
-    public Tail tail() {
-        return siteTotals == null ? Tail.NONE : siteTotals.tail();
-    }
-
-    /** Whether its totals in memory and its tail together have every record of the sealed window. */
-    public boolean hasSentAll() {
-        return isComplete() && (caps() == null || tail().isWhole());
-    }
-
     public long @Nullable [] caps() {
         return siteTotals == null ? null : siteTotals.caps();
     }

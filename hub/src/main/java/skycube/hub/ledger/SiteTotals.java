@@ -57,7 +57,6 @@ public final class SiteTotals {
     private @Nullable Totals ceilings;
 
     private Status status;
-    private Tail tail = Tail.NONE;
 
     /** Makes totals that are part of no window. */
     SiteTotals(Shape shape, Span window) {
@@ -147,10 +146,6 @@ public final class SiteTotals {
                 : shape.folds().get(measure).merge(delivered[measure], withheld.totals()[measure]);
     }
 
-    public Tail tail() {
-        return tail;
-    }
-
     public boolean isComplete() {
         return status.sealedAt() != Status.OPEN;
     }
@@ -195,8 +190,7 @@ public final class SiteTotals {
         return sources.stream().anyMatch(mine -> mine.includes(source))
                 || (source.chain().equals(speaking)
                         && follows(speaking)
-                        && sources.getLast().firstFrame() <= source.firstFrame()
-                        && !tail.exists());
+                        && sources.getLast().firstFrame() <= source.firstFrame());
     }
 
     public long cells() {
@@ -234,14 +228,14 @@ public final class SiteTotals {
     void begin(Chain chain, long frame, boolean advances, @Nullable Status news) {
         boolean replacesCaps = (advances && !isComplete()) || sources.isEmpty();
         var source = new Source(chain, frame, frame);
-        // The frames that went into a tail added nothing to these totals, so their sources must not span them.
-        sources.add(follows(chain) && !tail.exists() ? sources.removeLast().joinedWith(source) : source);
+
+        sources.add(follows(chain) ? sources.removeLast().joinedWith(source) : source);
         if (news == null) {
             return;
         }
         ceilings = replacesCaps ? null : news.fresh() ? presentCeilings() : ceilings;
         if (news.fresh()) {
-            tail = tail.dropped();
+
             groups.startOver();
             histograms.forEach(Tally::startOver);
             delivered = shape.identities();
@@ -367,7 +361,6 @@ public final class SiteTotals {
         }
         groups.write(out);
         histograms.forEach(histogram -> histogram.write(out));
-        tail.write(out);
     }
 
     void read(ByteReader in) {
@@ -384,11 +377,6 @@ public final class SiteTotals {
         }
         groups.read(in);
         histograms.forEach(histogram -> histogram.read(in));
-        readTail(in);
-    }
-
-    void readTail(ByteReader in) {
-        tail = Tail.read(in);
     }
 
     /** @param rows for each row of the other's groups, the same group's row here */

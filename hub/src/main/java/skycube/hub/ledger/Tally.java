@@ -69,7 +69,7 @@ public final class Tally {
     }
 
     /** All the rows of {@link #known(int, int)}, for reading before the tally next changes. */
-    Totals known() {
+    public Totals known() {
         if (inherited == null) {
             return own;
         }

@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -128,9 +127,7 @@ final class ViewReportApplier {
                 shared.windowCache.discardAsLost(id, shared.changes);
                 windowTotals = shared.windowCache.findOrAdd(id, next.shape, shared.changes);
             }
-            if (!windowTotals.onlyLengthensTail(next.update)) {
-                changed.add(id.window());
-            }
+            changed.add(id.window());
             updates.add(next.update);
         }
         applyAndCharge(windowTotals, updates);
@@ -149,9 +146,7 @@ final class ViewReportApplier {
      */
     private void applyAndCharge(WindowTotals windowTotals, List<Update> updates) {
         long bytesBefore = windowTotals.diskBytes();
-        Optional<Long> tailBytes =
-                shared.workerPool.attempt(windowTotals.id().window(), () -> applyAndRewrite(windowTotals, updates));
-        if (tailBytes.isEmpty()) {
+        if (!shared.workerPool.succeeds(windowTotals.id().window(), () -> applyAndRewrite(windowTotals, updates))) {
             shared.windowCache.discardAsLost(windowTotals.id(), shared.changes);
         }
         WindowTotalsCharge charge = shared.windowCache.chargeOf(windowTotals.id());
@@ -161,21 +156,18 @@ final class ViewReportApplier {
                         .site(),
                 bytesBefore,
                 windowTotals.diskBytes(),
-                tailBytes.orElse(0L),
                 windowTotals.objectBytes() > shared.heapBytes / 8 ? 2 * windowTotals.objectBytes() : 0);
         shared.quota.add(charge.site(), charge.usage());
     }
 
-    private long applyAndRewrite(WindowTotals windowTotals, List<Update> updates) {
-        long tailBytes = windowTotals.apply(
-                updates, shared.budget.full().contains(windowTotals.id()), shared.workerPool, shared.changes);
+    private void applyAndRewrite(WindowTotals windowTotals, List<Update> updates) {
+        windowTotals.apply(updates, shared.workerPool, shared.changes);
         windowTotals.rewriteIfLong(SMALL_SITE_TOTALS_BYTES, shared.changes);
         if (windowTotals.isLong()) {
             synchronized (shared) {
                 windowTotals.rewriteIfLong(shared.heapBytes / 16, shared.changes);
             }
         }
-        return tailBytes;
     }
 
     /** That one site has finished a window changes little while another is still pressed for room. */

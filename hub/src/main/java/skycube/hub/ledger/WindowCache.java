@@ -186,10 +186,6 @@ final class WindowCache {
                 .toList();
     }
 
-    boolean hasHistograms(WindowId id) {
-        return slots.get(id) instanceof Slot slot && slot.shape != null && slot.shape.distributions() > 0;
-    }
-
     boolean hasLostTotals(WindowId id) {
         return slots.get(id) instanceof Slot slot && slot.hasLostTotals;
     }
@@ -306,7 +302,6 @@ final class WindowCache {
 
     private static void deleteTotals(WindowId id, Consumer<Store.Change> changes) {
         changes.accept(new Store.Delete(id.key(Entries.TABLE).toArray()));
-        changes.accept(new Store.Delete(id.key(Run.TABLE).toArray()));
     }
 
     private static Store.Put index(WindowId id, Slot slot) {

@@ -183,11 +183,6 @@ public final class WindowStore {
         return logs.newestSealOf(site);
     }
 
-    /** Tails hold no histograms, so such a window is of no use to a merge on disk. */
-    public boolean hasHistograms(WindowId id) {
-        return windowCache.hasHistograms(id);
-    }
-
     public void markFull(WindowId id) {
         budget.markFull(id);
     }
@@ -198,16 +193,6 @@ public final class WindowStore {
      */
     public boolean hasLostTotals(WindowId id) {
         return windowCache.hasLostTotals(id);
-    }
-
-    /** Those sites' groups with their {@link Tail}s. The result no longer depends on the window's totals. */
-    public SortedGroups sorted(WindowTotals windowTotals, List<SiteContribution> contributions) {
-        return new SortedGroups(store, windowTotals, contributions);
-    }
-
-    /** Room on disk to put that window's groups in another order. Sorts in the same space write over each other. */
-    public ExternalSort sortOf(WindowTotals windowTotals, int space, List<Fold> folds) {
-        return new ExternalSort(store, windowTotals.id(), space, folds);
     }
 
     /**

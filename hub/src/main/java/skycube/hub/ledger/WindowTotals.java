@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -34,7 +33,7 @@ public final class WindowTotals {
         POSTING,
         /** A whole {@link SiteTotals}. These replace the entries so far, once they have grown long. */
         SITE_TOTALS,
-        /** A site's {@link Tail}, which has grown by a run. */
+        /** Earlier releases wrote these, and nothing reads them. */
         TAIL,
         /** What an {@link IncomingSiteTotals} has taught. */
         LESSON;
@@ -46,9 +45,6 @@ public final class WindowTotals {
 
     /** Too few to be worth handing to other threads. */
     private static final long FEW_CELLS = 20_000;
-
-    /** Of a site's records. It sends larger groups even to a full window, and there are at most 20,000 of those. */
-    private static final double SMALL_SHARE = 0.00005;
 
     private static final long EMPTY_BYTES = 600;
 
@@ -151,31 +147,20 @@ public final class WindowTotals {
     }
 
     /**
-     * Applies the updates, and returns how many bytes they have added to tails.
+     * Applies the updates.
      *
-     * @param overflows whether what sites have left of a sealed window is to go into tails
      * @param changes takes what must be written for them to last
      */
-    long apply(List<Update> updates, boolean overflows, WorkerPool workerPool, Consumer<Store.Change> changes) {
-        long tailBytes = 0;
+    void apply(List<Update> updates, WorkerPool workerPool, Consumer<Store.Change> changes) {
         for (List<Update> wave : inWaves(updates)) {
-            var recorded = new ArrayList<Update>();
-            for (Update update : wave) {
-                SiteTotals siteTotals = totalsBySite.get(update.site());
-                if (update.status() instanceof Status status && status.fresh()) {
-                    recorded.add(update);
-                } else if (siteTotals == null || !siteTotals.follows(update.chain())) {
-                    // Without the window's beginning in this chain, its increments would mean nothing.
-                    continue;
-                } else if (siteTotals.tail().exists() || (overflows && beginsTail(siteTotals, update))) {
-                    tailBytes += extend(siteTotals.tail(), update, changes);
-                } else {
-                    recorded.add(update);
-                }
-            }
-            record(recorded, workerPool, changes);
+            record(wave.stream().filter(this::hasBeginningOf).toList(), workerPool, changes);
         }
-        return tailBytes;
+    }
+
+    /** Without the window's beginning in the update's chain, its increments would mean nothing. */
+    private boolean hasBeginningOf(Update update) {
+        return (update.status() instanceof Status status && status.fresh())
+                || (totalsBySite.get(update.site()) instanceof SiteTotals known && known.follows(update.chain()));
     }
 
     /** Whether its entries are far longer than the totals that they give. */
@@ -190,17 +175,7 @@ public final class WindowTotals {
         }
     }
 
-    /** Whether it goes into a tail that has begun, and does not end it. No answer can then change. */
-    boolean onlyLengthensTail(Update update) {
-        return totalsBySite.get(update.site()) instanceof SiteTotals siteTotals
-                && siteTotals.follows(update.chain())
-                && siteTotals.tail().exists()
-                && update.status() instanceof Status status
-                && !status.fresh()
-                && status.withheld() != null;
-    }
-
-    /** The most groups that it and its tails can come to have, if each record that the sites' totals lack is one. */
+    /** The most groups that it can come to have, if each record that the sites' totals lack is one. */
     public long mostGroups() {
         return keys.size()
                 + withheld().stream()
@@ -239,7 +214,6 @@ public final class WindowTotals {
             count(siteTotals, -1);
             merged.onSitesChanged(totalsBySite.size());
             rewrite(changes);
-            changes.accept(new Store.Delete(id.key(Run.TABLE).text(site).toArray()));
         }
     }
 
@@ -255,32 +229,6 @@ public final class WindowTotals {
             waves.get(wave).add(update);
         }
         return waves;
-    }
-
-    /** Large groups and replies go into the site's totals for as long as they can. A small group that is new here ends that. */
-    private boolean beginsTail(SiteTotals siteTotals, Update update) {
-        double small = Math.max(1, SMALL_SHARE * siteTotals.total(0));
-        return siteTotals.isComplete()
-                && siteTotals.caps() != null
-                && update.blocks().stream()
-                        .map(block -> block.byName().groups())
-                        .anyMatch(groups -> IntStream.range(0, groups.size())
-                                .anyMatch(row -> groups.get(row, 0) > 0
-                                        && groups.get(row, 0) <= small
-                                        && keys.find(groups.keys().get(row)) == Keys.ABSENT));
-    }
-
-    /** Returns by how many bytes. */
-    private long extend(Tail tail, Update update, Consumer<Store.Change> changes) {
-        ByteWriter body = Kind.TAIL.body();
-        tail.longer(update.status() instanceof Status status && status.withheld() == null)
-                .write(body);
-        enter(update.site(), body, changes);
-        return Run.write(
-                Run.key(id, update.site(), tail.endRun()),
-                shape,
-                update.blocks().stream().map(BlockTotals::byName).toList(),
-                changes);
     }
 
     /** The sites' totals share only the keys and their sum, so all else is done side by side. */
@@ -337,7 +285,7 @@ public final class WindowTotals {
         switch (Kind.values()[body.below(Kind.values().length)]) {
             case POSTING -> Posting.replay(body, siteTotals, shape, keys);
             case SITE_TOTALS -> siteTotals.read(body);
-            case TAIL -> siteTotals.readTail(body);
+            case TAIL -> {}
             case LESSON -> IncomingSiteTotals.replayLesson(body, siteTotals, new SiteTotals(shape, id.window()), keys);
         }
     }
@@ -355,9 +303,7 @@ public final class WindowTotals {
     }
 
     private void count(SiteTotals siteTotals, int times) {
-        boolean isPressed = siteTotals.withheld() instanceof Withheld withheld
-                && withheld.pressed()
-                && !siteTotals.tail().isWhole();
+        boolean isPressed = siteTotals.withheld() instanceof Withheld withheld && withheld.pressed();
         pressed += isPressed ? times : 0;
         withholding += siteTotals.caps() != null ? times : 0;
         open += siteTotals.isComplete() ? 0 : times;

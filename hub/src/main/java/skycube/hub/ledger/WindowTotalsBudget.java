@@ -12,8 +12,8 @@ import skycube.hub.model.Capacity;
 import skycube.hub.model.Store;
 
 /**
- * Decides which windows are <em>full</em>. Sites withhold the small groups of a full window while it is open, and
- * afterwards those go into {@link Tail}s on disk. A window stays full until it is discarded.
+ * Decides which windows are <em>full</em>. Sites keep the small groups of a full window out of their frames, so
+ * those come only in tails. A window stays full until it is discarded.
  *
  * <p>There are two limits. That on groups sees a flood coming, from what the sites withhold. That on bytes holds for
  * whatever the first misses: many windows of middling size, long keys, a small disk.

@@ -33,12 +33,11 @@ final class WindowTotalsCharge {
     /**
      * A window shrinks whenever its entries are rewritten, so only what lies above its peak counts as growth.
      *
-     * @param tailBytes what was added to its tails, which are in neither size
      * @param pinned what it needs of the heap, if that is too much for loading it on demand to help
      */
-    void onApplied(String cause, long bytesBefore, long bytesAfter, long tailBytes, long pinned) {
+    void onApplied(String cause, long bytesBefore, long bytesAfter, long pinned) {
         peakBytes = Math.max(peakBytes, bytesBefore);
-        long growth = Math.max(0, bytesAfter - peakBytes) + tailBytes;
+        long growth = Math.max(0, bytesAfter - peakBytes);
         peakBytes = Math.max(peakBytes, bytesAfter);
         diskBytes += growth;
         pinnedBytes = pinned;

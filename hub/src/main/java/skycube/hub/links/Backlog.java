@@ -55,6 +55,9 @@ public final class Backlog {
     private long loadedBytes;
     private long linkRate;
     private long frameAt;
+
+    /** What has come in pages since the last frame. */
+    private long tailBytes;
     /** While there was a backlog, lately: what came, and in how long. */
     private double carriedBytes;
 
@@ -84,7 +87,13 @@ public final class Backlog {
         pasts.keySet().removeIf(isInUse.negate());
     }
 
-    void onFrame(FrameMessage.Progress progress, long bytes, Now now) {
+    void onTailBytes(long bytes) {
+        tailBytes += bytes;
+    }
+
+    void onFrame(FrameMessage.Progress progress, long frameBytes, Now now) {
+        long bytes = frameBytes + tailBytes;
+        tailBytes = 0;
         long millis = now.since(frameAt);
         double kept = StrictMath.exp(-1.0 * millis / MEMORY_MILLIS);
         boolean wasBusy = loadedBytes > 0 && millis < MEMORY_MILLIS;

@@ -84,6 +84,17 @@ public final class Connections {
         });
     }
 
+    /** Whether some site or the other hub waits to hear that its bulk has arrived. */
+    boolean hasUnconfirmedBulk() {
+        return peer.hasUnconfirmed()
+                || siteSessions().stream().anyMatch(one -> one.pages().hasUnconfirmed());
+    }
+
+    void confirmBulk(Now now) {
+        peer.confirm(now);
+        siteSessions().forEach(one -> one.pages().confirm(one.session(), now));
+    }
+
     void sendTo(String site, Message message, Now now) {
         sessionOf(site).ifPresent(session -> session.send(message, now));
     }

@@ -40,6 +40,9 @@ final class FlowController {
         long behind = sites.active().stream()
                 .filter(site -> site.traffic().isBehind(now))
                 .count();
+        List<FlowMessage.Full> full = windowStore.full().stream()
+                .map(id -> new FlowMessage.Full(id.view(), id.window()))
+                .toList();
         for (SiteSession session : connections.siteSessions()) {
             if (sites.find(session.site()).orElse(null) instanceof SiteReceiver receiver) {
                 long shares = sharesFor(receiver, behind, now);
@@ -50,7 +53,7 @@ final class FlowController {
                                 hasWholeCatalog && catalogs.hasCaughtUp(session, catalog, now),
                                 capacity.backlogBytesPerSecond() / shares,
                                 capacity.openBytesPerSecond() / shares,
-                                fullAt(receiver)),
+                                full),
                         now);
             }
         }
@@ -63,13 +66,5 @@ final class FlowController {
     private long sharesFor(SiteReceiver receiver, long sitesBehind, Now now) {
         int all = Math.max(1, sites.active().size());
         return receiver.traffic().isBehind(now) ? Math.min(all, Long.highestOneBit(2 * sitesBehind - 1)) : all;
-    }
-
-    /** The small groups of a sealed window go into tails, unless the final answer is made from its exact values instead. */
-    private List<FlowMessage.Full> fullAt(SiteReceiver receiver) {
-        return windowStore.full().stream()
-                .filter(id -> id.window().end() > receiver.progress().sealedBefore() || windowStore.hasHistograms(id))
-                .map(id -> new FlowMessage.Full(id.view(), id.window()))
-                .toList();
     }
 }

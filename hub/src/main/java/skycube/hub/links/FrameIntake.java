@@ -95,7 +95,7 @@ public final class FrameIntake {
     public List<WindowStore.News> receive(KnownViews views, ToIntFunction<WindowId> copies, Now now) {
         boolean hasWritten = membership.storePeersLogs();
         List<SiteReceiver> turn = withFrames.takeDecoded(now);
-        owesAcknowledgements = !turn.isEmpty() || peer.hasUnconfirmed();
+        owesAcknowledgements = !turn.isEmpty() || connections.hasUnconfirmedBulk();
         List<WindowStore.Arrival> arrivals =
                 workerPool.map(turn, receiver -> receiver.takeDecoded(views, frameLimit, now)).stream()
                         .flatMap(List::stream)
@@ -123,7 +123,7 @@ public final class FrameIntake {
         }
         owesAcknowledgements = false;
         sites.active().forEach(receiver -> receiver.acknowledge(now));
-        peer.confirm(now);
+        connections.confirmBulk(now);
         reply(now);
         return true;
     }

@@ -10,6 +10,8 @@ public interface LinkState {
 
     Peer peer();
 
+    TailLinks tails();
+
     Membership membership();
 
     LogWitnesses witnesses();

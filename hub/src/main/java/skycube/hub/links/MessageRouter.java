@@ -1,5 +1,7 @@
 package skycube.hub.links;
 
+import static java.util.Objects.requireNonNull;
+
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
@@ -23,6 +25,9 @@ import skycube.wire.PeerMessage.Relayed;
 import skycube.wire.PeerMessage.Taken;
 import skycube.wire.Session;
 import skycube.wire.SessionMessage;
+import skycube.wire.TailMessage;
+import skycube.wire.TailMessage.Declined;
+import skycube.wire.TailMessage.TailPage;
 
 /**
  * Decodes each message, checks that its sender may say it, and hands it to the part of the hub that it concerns. A site speaks
@@ -133,6 +138,15 @@ final class MessageRouter {
                                         catalog.signedFleet().stream().toList(), true),
                                 now);
             case EncodedFrame frame -> onFrame(from, frame, now);
+            case TailMessage about -> {
+                from.pages()
+                        .onArrived(
+                                bulkBytesOf(about), from.session().connection().messageArrivedAt());
+                if (about instanceof Declined) {
+                    peer.offer(new Relayed(from.site(), about), 0, now);
+                }
+                onTailMessage(new TailLinks.Way(from.site(), from.session(), false), about, listener, now);
+            }
             case FleetMessage.FromVoter(var reply) -> voters.onReply(from.site(), reply);
             case Relayed(var _, FleetMessage.FromVoter vote) -> peer.send(new Relayed(from.site(), vote), now);
             case OrderMessage.TooCostly(long view, Span window) ->
@@ -173,6 +187,10 @@ final class MessageRouter {
             }
             case Relayed(String site, FleetMessage.FromVoter(var reply)) -> voters.onReply(site, reply);
             case PeerMessage.Clock clock -> sites.time().onPeerClock(clock, arrivedAt);
+            case Relayed(String site, TailMessage about) -> {
+                peer.onBulk(bulkBytesOf(about), arrivedAt);
+                onTailMessage(new TailLinks.Way(site, requireNonNull(peer.session()), true), about, listener, now);
+            }
             case Taken taken -> peer.onTaken(taken, now);
             default -> {
                 peer.onBulk(bulkBytesOf(message), arrivedAt);
@@ -181,8 +199,14 @@ final class MessageRouter {
         }
     }
 
+    private void onTailMessage(TailLinks.Way way, TailMessage message, AnswerListener listener, Now now) {
+        sites.find(way.site()).ifPresent(site -> site.traffic().onTailBytes(bulkBytesOf(message), now));
+        listener.onTailMessage(way, message);
+    }
+
     private static int bulkBytesOf(Message message) {
         return switch (message) {
+            case TailPage page -> page.piece().page().size();
             case FinalPart part -> part.bytes().length;
             case SiteTotalsPart part -> part.bytes().length;
             default -> 0;

@@ -88,7 +88,7 @@ public final class Peer {
 
     /** Whether there is room for what can wait, without crowding out the sites' frames. */
     public boolean hasSpareRoom() {
-        return session != null && budget.hasRoom();
+        return hasRoom() && budget.hasRoom();
     }
 
     /** Sends a message that has bulk, if there is room for it. */

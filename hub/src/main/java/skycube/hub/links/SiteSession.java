@@ -3,6 +3,7 @@ package skycube.hub.links;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.wire.BulkReceiver;
 import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.Session;
 
@@ -24,6 +25,7 @@ final class SiteSession {
             Comparator.<SiteSession>comparingLong(one -> one.session.peerTerm()).thenComparingLong(one -> one.frameAt);
 
     private final Session session;
+    private final BulkReceiver pages = new BulkReceiver();
     private @Nullable FlowControl told;
     private long frameAt = Now.LONG_AGO;
 
@@ -33,6 +35,10 @@ final class SiteSession {
 
     Session session() {
         return session;
+    }
+
+    BulkReceiver pages() {
+        return pages;
     }
 
     /** The name comes from the site's certificate. */

@@ -55,6 +55,11 @@ public final class SiteTraffic {
         return now.since(degradedAt) < DEGRADED_MILLIS ? degradations : Set.of();
     }
 
+    void onTailBytes(int bytes, Now now) {
+        meter.add(bytes, now);
+        backlog.onTailBytes(bytes);
+    }
+
     void onFrame(Frame frame, Progress progress, int bytes, Now now) {
         meter.add(bytes, now);
         shareOut(frame, bytes, now);

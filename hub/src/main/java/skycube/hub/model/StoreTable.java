@@ -17,6 +17,7 @@ public enum StoreTable {
     WINDOW_INDEX('i'),
     WINDOW_ENTRIES('b'),
     TAIL_RUNS('t'),
+    TAIL_HEADS('u'),
     COVERAGE_PAGES('v'),
     KNOWN_LOGS('s'),
     KNOWN_POSITIONS('S'),

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -77,6 +78,34 @@ public final class WorkerPool {
             } catch (RuntimeException | Error e) {
                 finished.add(_ -> {
                     throw e;
+                });
+            }
+        });
+    }
+
+    /**
+     * Repeats a short step in the background until it gives a result, and lets all work that has come meanwhile go first. The
+     * result comes up in a later {@link #collect}. So does a failure, but one of the disk stops the hub.
+     */
+    public <R> void inSteps(
+            Supplier<Optional<R>> step,
+            BooleanSupplier isAbandoned,
+            Consumer<R> then,
+            BiConsumer<RuntimeException, Now> onFailure) {
+        workers.execute(() -> {
+            try {
+                if (!isAbandoned.getAsBoolean()) {
+                    step.get()
+                            .ifPresentOrElse(
+                                    result -> finished.add(_ -> then.accept(result)),
+                                    () -> inSteps(step, isAbandoned, then, onFailure));
+                }
+            } catch (RuntimeException | Error e) {
+                finished.add(now -> {
+                    if (!(e instanceof RuntimeException failure) || isAboutDisk(e)) {
+                        throw e;
+                    }
+                    onFailure.accept(failure, now);
                 });
             }
         });

@@ -31,10 +31,13 @@ import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.MemoryStore;
 import skycube.hub.SteppedWorkerPool;
+import skycube.hub.ledger.KnownLog;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
 import skycube.hub.model.Capacity;
+import skycube.hub.tails.TailId;
+import skycube.hub.tails.Tails;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
@@ -43,10 +46,15 @@ import skycube.wire.Fleet;
 import skycube.wire.Frame;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.Layout;
+import skycube.wire.LogHistory;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
+import skycube.wire.TailMessage.TailPiece;
+import skycube.wire.TailMessage.TailSeal;
+import skycube.wire.pages.GroupSorter;
+import skycube.wire.pages.SortedPage;
 
 /** Final answers that are merged from a window's totals and tails, against a plain map of the records. */
 final class LargeFinalBuilderTest {
@@ -58,6 +66,13 @@ final class LargeFinalBuilderTest {
     private static final Now NOW = new Now(0, 0);
     private static final Chain OLD = new Chain(1, 0);
     private static final Chain NEW = new Chain(2, 0);
+
+    private static final TailSeal SEAL = new TailSeal(1, SEALED_AT);
+    private static final KnownLog LOG =
+            new KnownLog(LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)), SEALED_AT, 0);
+
+    /** It has room for two merges. */
+    private static final long HEAP_BYTES = 500_000_000;
 
     private record Hit(String domain, long bytes) {}
 
@@ -72,15 +87,16 @@ final class LargeFinalBuilderTest {
     private boolean isDisputed;
     private SteppedWorkerPool workerPool;
     private WindowStore windowStore;
+    private Tails tails;
     private LargeFinalBuilder largeFinalBuilder;
 
     LargeFinalBuilderTest() {
         start();
     }
 
-    /** An answer's part holds 2,048 rows, and the merge takes 65,536 at a time. */
+    /** An answer's part holds 2,048 rows, and the merge takes 16,384 at a time, in ranges of about 260,000. */
     @ParameterizedTest(name = "{0} groups")
-    @ValueSource(ints = {2, 511, 512, 513, 1_024, 2_048, 2_049, 65_535, 65_536, 65_537, 131_072})
+    @ValueSource(ints = {2, 511, 512, 513, 1_024, 2_048, 2_049, 65_535, 65_536, 65_537, 131_072, 300_000})
     void theAnswerIsThatOfThePlainRecords(int groups) {
         List<Hit> head = someOf(hits(groups), 0.1);
         List<Hit> everyGroup = hits(groups);
@@ -124,8 +140,8 @@ final class LargeFinalBuilderTest {
                 .toList();
         send("fra", OLD, head, tail, huge);
         send("gru", OLD, head, some, huge);
-        largeFinalBuilder.consider(asked, windowStore.totalsOf(asked.windowId()), roll("fra", "gru"));
-        workerPool.finish();
+        largeFinalBuilder.merge(asked, windowStore.totalsOf(asked.windowId()), roll("fra", "gru"));
+        finish();
         Rows merged = finals.get(plan, WINDOW, List.of()).orElseThrow().rows();
 
         send("fra", NEW, Stream.of(head, tail, huge).flatMap(List::stream).toList());
@@ -162,7 +178,7 @@ final class LargeFinalBuilderTest {
         assertThat(conclusion.encoded()).isEmpty();
         assertThat(conclusion.awaitsStoring()).isTrue();
         largeFinalBuilder.store(pending, conclusion.result(), roll("fra"));
-        workerPool.finish();
+        finish();
 
         assertAnswerIsOf(List.of(hits));
         assertStoredValuesAreSmall();
@@ -190,22 +206,31 @@ final class LargeFinalBuilderTest {
     }
 
     @Test
-    void nothingIsFinalWhileATailIsUnfinished() {
-        report("fra", OLD, true, true, hits(10));
-        report("fra", OLD, false, true, hits(600));
+    void aTailWithABadPageMakesNoAnswerAndIsDeleted() {
+        var failures = new ArrayList<String>();
+        workerPool.workerPool().onWindowFailure((_, failure) -> failures.add(failure.getMessage()));
+        send("gru", OLD, hits(10), hits(600));
+        report("fra", OLD, true, hits(10));
+        tails.store()
+                .append(
+                        tailOf("fra"),
+                        new byte[0],
+                        new TailPiece(SEAL, new SortedPage(new byte[] {'z'}, new byte[] {9, 1, 1}), true));
 
-        assemble("fra");
+        assemble("fra", "gru");
 
         assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
+        assertThat(failures).singleElement().asString().contains("the tail of fra is damaged");
+        assertThat(tails.store().find(tailOf("fra"))).isEmpty();
+        assertThat(tails.store().isWhole(tailOf("gru"))).isTrue();
     }
 
     @Test
-    void aSiteThatStartsOverCountsNeitherItsOldSiteTotalsNorItsOldTailAgain() {
+    void aSiteThatStartsOverCountsNoneOfItsTotalsBesideItsTail() {
         List<Hit> first = hits(100);
         List<Hit> second = hits(900);
         List<Hit> third = hits(600);
-        report("fra", OLD, true, true, first);
-        report("fra", OLD, false, true, second);
+        report("fra", OLD, true, first);
         send("fra", NEW, third.subList(0, 50), first, third.subList(50, 600), second);
 
         assemble("fra");
@@ -231,7 +256,7 @@ final class LargeFinalBuilderTest {
         List<Hit> tail = longHits(1_500);
         send("fra", OLD, head, tail);
         consider("fra");
-        workerPool.step();
+        IntStream.range(0, 4).forEach(_ -> step());
         assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
 
         store.losePower();
@@ -242,19 +267,19 @@ final class LargeFinalBuilderTest {
     }
 
     @ParameterizedTest(name = "after {0} steps")
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 4, 12, 20})
     void aMergeThatSortsOnDiskIsRightAfterAKillAtAnyStepThatLeftItsRunsAndPartsBehind(int steps) {
         PendingAnswer sorted = pendingOf("domain ORDER BY sum(bytes) DESC");
         send("fra", OLD, hits(10), longHits(2_500));
-        largeFinalBuilder.consider(sorted, windowStore.totalsOf(sorted.windowId()), roll("fra"));
-        IntStream.range(0, steps).forEach(_ -> workerPool.step());
+        largeFinalBuilder.merge(sorted, windowStore.totalsOf(sorted.windowId()), roll("fra"));
+        IntStream.range(0, steps).forEach(_ -> step());
         assertThat(finished).isEmpty();
         store.sync();
 
         start();
         PendingAnswer anew = pendingOf("domain ORDER BY sum(bytes) DESC");
-        largeFinalBuilder.consider(anew, windowStore.totalsOf(anew.windowId()), roll("fra"));
-        workerPool.finish();
+        largeFinalBuilder.merge(anew, windowStore.totalsOf(anew.windowId()), roll("fra"));
+        finish();
 
         assertThat(finalRowsOf(anew))
                 .hasSize(2_510)
@@ -268,26 +293,17 @@ final class LargeFinalBuilderTest {
         PendingAnswer falling = pendingOf("domain HAVING count(*) > 1 ORDER BY sum(bytes) DESC");
         send("fra", OLD, hits(10), hits(600));
         for (PendingAnswer each : List.of(rising, falling, pending)) {
-            largeFinalBuilder.consider(each, windowStore.totalsOf(each.windowId()), roll("fra"));
+            largeFinalBuilder.merge(each, windowStore.totalsOf(each.windowId()), roll("fra"));
         }
         assertThat(largeFinalBuilder.nextToMerge()).isEmpty();
 
-        workerPool.finish();
+        finish();
 
         assertThat(finalRowsOf(rising)).hasSize(600).isSortedAccordingTo(byColumn(2));
         assertThat(finalRowsOf(falling))
                 .hasSize(10)
                 .isSortedAccordingTo(byColumn(2).reversed());
         assertThat(largeFinalBuilder.nextToMerge()).contains(pending);
-    }
-
-    @Test
-    void aReportThatOnlyLengthensATailIsNoNewsForAnyAnswer() {
-        report("fra", OLD, true, true, hits(10));
-        report("fra", OLD, false, true, hits(600));
-
-        assertThat(report("fra", OLD, false, true, hits(700)).named()).isEmpty();
-        assertThat(report("fra", OLD, false, false, hits(800)).named()).containsExactly(WINDOW);
     }
 
     @Test
@@ -315,7 +331,7 @@ final class LargeFinalBuilderTest {
                 Evaluation.gather(pending, Schema.CDN, windowStore.totalsOf(pending.windowId()), roll("fra"), true)
                         .conclude()
                         .encoded());
-        workerPool.finish();
+        finish();
 
         assertThat(finished).isEmpty();
         assertAnswerIsOf(List.of(kept));
@@ -327,7 +343,7 @@ final class LargeFinalBuilderTest {
         consider("fra");
 
         isDisputed = true;
-        workerPool.finish();
+        finish();
 
         assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
     }
@@ -338,8 +354,8 @@ final class LargeFinalBuilderTest {
         consider("fra");
 
         sharedPlan.pendingAnswers().clear();
-        windowStore.tidy(_ -> false, _ -> List.of(), (_, _) -> false, 0, new Now(WindowStore.LINGER_MILLIS, 0));
-        workerPool.finish();
+        tails.discard(tailOf("fra"));
+        finish();
 
         assertThat(finished).isEmpty();
         assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
@@ -368,8 +384,19 @@ final class LargeFinalBuilderTest {
     private void start() {
         workerPool = new SteppedWorkerPool();
         windowStore = new WindowStore(store, workerPool.workerPool(), new Capacity(0, 0), NOW);
-        largeFinalBuilder =
-                new LargeFinalBuilder(windowStore, workerPool.workerPool(), finals, 2, _ -> isDisputed, finished::add);
+        tails = new Tails(store, _ -> LOG, null, HEAP_BYTES);
+        largeFinalBuilder = new LargeFinalBuilder(
+                tails, workerPool.workerPool(), finals, HEAP_BYTES, _ -> isDisputed, finished::add);
+    }
+
+    /** One turn of the hub, and all the work that it gives out. */
+    private void step() {
+        largeFinalBuilder.poll();
+        workerPool.finish();
+    }
+
+    private void finish() {
+        IntStream.range(0, 100).forEach(_ -> step());
     }
 
     /** One for each of the first so many names. Their order is not that of the names, and some begin with others. */
@@ -402,15 +429,29 @@ final class LargeFinalBuilderTest {
                 .toList();
     }
 
-    /** A sealed window in several reports, of which the first goes into the totals in memory. */
+    /** A sealed window, of which the first hits go into the totals in memory. If it has more, then all come as its tail. */
     @SafeVarargs
-    private void send(String site, Chain chain, List<Hit>... reports) {
-        for (int report = 0; report < reports.length; report++) {
-            report(site, chain, report == 0, report < reports.length - 1, reports[report]);
+    private void send(String site, Chain chain, List<Hit>... hits) {
+        if (hits.length > 1) {
+            var sorter = new GroupSorter(SHAPE);
+            for (List<Hit> some : hits) {
+                sorter.add(totalsOf(some).groups());
+            }
+            List<SortedPage> pages = sorter.finish();
+            for (int page = 0; page < pages.size(); page++) {
+                byte[] from = page == 0 ? new byte[0] : pages.get(page - 1).end();
+                tails.store()
+                        .append(tailOf(site), from, new TailPiece(SEAL, pages.get(page), page == pages.size() - 1));
+            }
         }
+        report(site, chain, hits.length > 1, hits[0]);
     }
 
-    private WindowStore.News report(String site, Chain chain, boolean fresh, boolean withholds, List<Hit> hits) {
+    private TailId tailOf(String site) {
+        return new TailId(site, pending.windowId());
+    }
+
+    private static Partial totalsOf(List<Hit> hits) {
         Partial totals = Partial.empty(SHAPE);
         for (Hit hit : hits) {
             int row = totals.groups().row(new Key().text(hit.domain));
@@ -418,20 +459,23 @@ final class LargeFinalBuilderTest {
                 totals.groups().merge(row, measure, SHAPE.folds().get(measure) == Fold.COUNT ? 1 : hit.bytes);
             }
         }
+        return totals;
+    }
+
+    private void report(String site, Chain chain, boolean withholds, List<Hit> hits) {
+        Partial totals = totalsOf(hits);
         long[] caps = SHAPE.folds().stream()
                 .mapToLong(fold -> fold == Fold.MIN ? 0 : 1L << 50)
                 .toArray();
         var status = new Status(
-                WINDOW, fresh, SEALED_AT, 0, withholds ? new Withheld(caps, caps, true, null) : null, List.of());
+                WINDOW, true, SEALED_AT, 0, withholds ? new Withheld(caps, caps, true, null) : null, List.of());
         List<Block> blocks = hits.isEmpty() ? List.of() : List.of(new Block(List.of(WINDOW), totals));
         var report = new Report(sharedPlan.view(WINDOW), SHAPE, SEALED_AT, List.of(), false, blocks, List.of(status));
         var progress = new Progress(SEALED_AT, 0, WINDOW.end(), 0, 0, 0);
-        return windowStore
-                .commit(
-                        List.of(new WindowStore.Arrival(
-                                site, chain, 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)))),
-                        _ -> 1)
-                .getFirst();
+        windowStore.commit(
+                List.of(new WindowStore.Arrival(
+                        site, chain, 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)))),
+                _ -> 1);
     }
 
     private Roll roll(String... sites) {
@@ -445,12 +489,12 @@ final class LargeFinalBuilderTest {
     }
 
     private void consider(String... sites) {
-        largeFinalBuilder.consider(pending, windowStore.totalsOf(pending.windowId()), roll(sites));
+        largeFinalBuilder.merge(pending, windowStore.totalsOf(pending.windowId()), roll(sites));
     }
 
     private void assemble(String... sites) {
         consider(sites);
-        workerPool.finish();
+        finish();
     }
 
     private void assertAnswerIsOf(List<List<Hit>> hits) {

@@ -217,31 +217,16 @@ final class WindowTotalsTest {
         assertThat(windowTotals.outgrows(100)).isTrue();
     }
 
-    @Test
-    void aSitesTotalsDoNotClaimTheFramesOfATailThatWasDropped() {
-        reportSealed(1, true);
-        reportSealed(2, false);
-        reportSealed(3, true);
 
-        assertThat(windowTotals.siteTotals("fra").sources())
-                .containsExactly(new Source(OLD, 1, 1), new Source(OLD, 3, 3));
-    }
 
-    /** A small group that is new, to a window that is full. */
-    private void reportSealed(long frame, boolean fresh) {
-        Partial block = Partial.empty(SHAPE);
-        block.groups().set(block.groups().row(new Key().text("name" + frame)), 0, 1);
-        var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
-        var status = new Status(ID.window(), fresh, 7, 0, withheld, List.of());
-        apply(new Update("fra", OLD, frame, false, status, List.of(new BlockTotals.Named(block))), true);
-    }
+
 
     private void reportPressed(int site) {
         Partial block = Partial.empty(SHAPE);
         block.groups().set(block.groups().row(new Key().text("name" + site)), 0, 1);
         var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
         var status = new Status(ID.window(), true, Status.OPEN, 0, withheld, List.of());
-        apply(new Update("s" + site, OLD, 0, true, status, List.of(new BlockTotals.Named(block))), false);
+        apply(new Update("s" + site, OLD, 0, true, status, List.of(new BlockTotals.Named(block))));
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {
@@ -249,11 +234,11 @@ final class WindowTotalsTest {
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
-        apply(update(chain, fresh, advances, cap, held, counts), false);
+        apply(update(chain, fresh, advances, cap, held, counts));
     }
 
-    private void apply(Update update, boolean overflows) {
-        windowTotals.apply(List.of(update), overflows, WorkerPool.NONE, this::write);
+    private void apply(Update update) {
+        windowTotals.apply(List.of(update),  WorkerPool.NONE, this::write);
         windowTotals.rewriteIfLong(Long.MAX_VALUE, this::write);
     }
 
@@ -262,7 +247,7 @@ final class WindowTotalsTest {
     }
 
     private void beginAtTheOtherHub(long cap, long held, Map<String, Long> counts) {
-        theirs.apply(List.of(update(OLD, true, true, cap, held, counts)), false, WorkerPool.NONE, _ -> {});
+        theirs.apply(List.of(update(OLD, true, true, cap, held, counts)), WorkerPool.NONE, _ -> {});
     }
 
     private void learn() {

@@ -18,7 +18,6 @@ import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.cube.aggregate.ExactValues;
 import skycube.site.Cube;
 import skycube.wire.OrderMessage.Steer;
 import skycube.wire.Report;
@@ -57,22 +56,12 @@ final class Channel {
     private long wantedBytes;
 
     Channel(Cube cube, long idOnLink, View view, Schema schema) {
-        this(idOnLink, view, new Windows(cube, view, schema));
-    }
 
-    private Channel(long idOnLink, View view, Windows windows) {
         this.view = view;
         this.idOnLink = idOnLink;
-        this.windows = windows;
+        windows = new Windows(cube, view, schema);
         idInCube = view.id();
         shape = view.shape();
-    }
-
-    /** Reports the {@link ExactValues} of that view's sealed windows, when a hub asks. It is in no cut, and is never due. */
-    static Channel ofExactValues(Cube cube, long idOnLink, View view, Schema schema) {
-        View values = ExactValues.viewOf(view);
-        return new Channel(
-                idOnLink, values, new Windows(cube, values, schema, (window, _) -> cube.loadValues(view, window)));
     }
 
     boolean reports(View wanted) {
@@ -282,6 +271,7 @@ final class Channel {
                     .map(one -> new IndexedPartial(one, shape))
                     .toList();
             for (Outbox outbox : windows.follower().containing(slice)) {
+                increments.forEach(outbox::watchForFlood);
                 if (fits && windows.follower().isReportable(outbox) && outbox.passesOn(groups)) {
                     passing.add(outbox);
                 } else {

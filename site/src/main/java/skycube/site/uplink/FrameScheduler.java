@@ -5,17 +5,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.View;
-import skycube.cube.aggregate.ExactValues;
 import skycube.site.Cube;
 import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.FrameCodec;
@@ -87,6 +84,7 @@ final class FrameScheduler {
 
     private long fairBytes;
     private long backlogBytes;
+    private long tailBytes;
 
     FrameScheduler(Uplink.Parts parts, Now now) {
         this.parts = parts;
@@ -98,7 +96,16 @@ final class FrameScheduler {
     }
 
     long backlogBytes() {
-        return backlogBytes;
+        return backlogBytes + tailBytes;
+    }
+
+    /** Frames tell the hubs of this backlog too. */
+    void setTailBytes(long unsent) {
+        tailBytes = unsent;
+    }
+
+    long sealedBefore() {
+        return cut.sealedBefore();
     }
 
     void demand(SortedMap<Long, List<Demand>> byView, Now now) {
@@ -108,17 +115,13 @@ final class FrameScheduler {
         Schema schema = parts.layout().schema();
         byView.forEach((id, demands) -> {
             View view = demands.getFirst().view();
-            Channel channel = keepOrOpen(before, id, view, () -> new Channel(cube, id, view, schema));
+            Channel channel = before.get(id) instanceof Channel kept && kept.reports(view)
+                    ? kept
+                    : new Channel(cube, id, view, schema);
+            before.remove(id, channel);
+            channels.put(id, channel);
             if (!demands.equals(demanded.get(id))) {
                 channel.demand(demands, cut.sealedBefore());
-            }
-            if (!view.distributions().isEmpty()) {
-                long valuesId = ExactValues.idOf(id);
-                keepOrOpen(
-                        before,
-                        valuesId,
-                        ExactValues.viewOf(view),
-                        () -> Channel.ofExactValues(cube, valuesId, view, schema));
             }
         });
         before.values().forEach(channel -> channel.windows().close());
@@ -149,13 +152,14 @@ final class FrameScheduler {
     }
 
     /** Keeps loads going, and memory within its budget. */
-    void poll(Consumer<Message.FromSite> send, Now now) {
+    void poll(Consumer<Message> toHubs, Now now) {
         noteLogPosition(parts.cube().logPosition(), now);
         admission.tidy(channels.values(), now);
-        channels.forEach((view, channel) ->
-                channel.poll(admission.roomOf(channel.windows()), window -> send.accept(new Gone(view, window)), now));
-        channels.forEach(
-                (view, channel) -> channel.windows().takeTooCostly(window -> send.accept(new TooCostly(view, window))));
+        channels.forEach((view, channel) -> {
+            channel.poll(admission.roomOf(channel.windows()), window -> toHubs.accept(new Gone(view, window)), now);
+            channel.windows().takeTooCostly(window -> toHubs.accept(new TooCostly(view, window)));
+            channel.windows().declineLongAsks(view, toHubs);
+        });
         if (due.isEmpty() && (ranOutOfTime || !isCutWanted(now))) {
             mergeDeferred(now);
         }
@@ -229,7 +233,7 @@ final class FrameScheduler {
                         cut.sealedBefore(),
                         now.wall(),
                         bytesPerSecond / 1_000,
-                        backlogBytes / 1_000,
+                        backlogBytes() / 1_000,
                         parts.cube().silence().present())));
     }
 
@@ -249,14 +253,6 @@ final class FrameScheduler {
             due.remove().refresh(cut, cutAt, bytes, draft, now);
         }
         return hasRefreshed;
-    }
-
-    /** Takes that view's channel out of the earlier ones, or else opens it. */
-    private Channel keepOrOpen(Map<Long, Channel> earlier, long id, View view, Supplier<Channel> open) {
-        Channel channel = earlier.get(id) instanceof Channel kept && kept.reports(view) ? kept : open.get();
-        earlier.remove(id, channel);
-        channels.put(id, channel);
-        return channel;
     }
 
     /** A leader that has lost its followers goes on for some seconds, while its successor may already be saving batches. */

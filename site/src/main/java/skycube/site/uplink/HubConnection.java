@@ -52,6 +52,7 @@ final class HubConnection {
     private final String hub;
     private final RouteSelector dialing;
     private final LinkControl budget;
+    private final TailConnection tails;
     private final LogThrottle refusals = new LogThrottle();
     private final List<Sent> inFlight = new ArrayList<>();
     private final List<Repeat> repeats = new ArrayList<>();
@@ -80,6 +81,11 @@ final class HubConnection {
         this.hub = hub;
         this.dialing = new RouteSelector(site, hub, dialer, tunnels);
         this.budget = budget;
+        tails = new TailConnection(budget);
+    }
+
+    TailConnection tails() {
+        return tails;
     }
 
     String hub() {
@@ -182,6 +188,7 @@ final class HubConnection {
     /** Returns whether a session has ended. */
     boolean poll(long term, Catalog catalog, boolean reachesOtherHub, Now now) {
         dialing.poll(term, catalog, reachesOtherHub, isStalled(now), now);
+        tails.poll(dialing, now);
         Session next = isIn(catalog) && now.since(refusedAt) >= REFUSED_MILLIS ? dialing.session() : null;
         // What the last turn sent left only when that turn was over.
         inFlight.replaceAll(sent ->

@@ -74,8 +74,7 @@ final class LoadAdmission {
                 || (!view.outboxes().hasLargeWindows() && !view.outboxes().isLoading() && mayHoldAnother(view))) {
             return Room.FOR_ANY;
         }
-        // No query demands exact values, and no open answer rests on them, so bounds on those are of no use.
-        return view.follower().hasDemands() ? Room.FOR_BOUNDS : Room.FOR_NONE;
+        return Room.FOR_BOUNDS;
     }
 
     private void forgetIdle(List<Windows> views, Now now) {

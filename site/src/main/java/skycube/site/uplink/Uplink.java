@@ -43,9 +43,11 @@ import skycube.wire.Message;
 import skycube.wire.Messages;
 import skycube.wire.OrderMessage.Orders;
 import skycube.wire.PeerMessage.Relayed;
+import skycube.wire.PeerMessage.Taken;
 import skycube.wire.SchemaFormat;
 import skycube.wire.Session;
 import skycube.wire.SessionMessage;
+import skycube.wire.TailMessage;
 
 /** A site's side of the wide-area protocol. It runs on every node, and speaks only while that node leads. */
 public final class Uplink implements Endpoint {
@@ -136,6 +138,7 @@ public final class Uplink implements Endpoint {
     private final LinkControl budget;
     private final List<HubConnection> lines;
     private final ControlHandler control;
+    private final TailSender tails;
     private final LogThrottle hangUps = new LogThrottle();
 
     private OptionalLong term = OptionalLong.empty();
@@ -167,6 +170,7 @@ public final class Uplink implements Endpoint {
                 .sorted(Comparator.comparing(hub -> !hub.equals(parts.site().home())))
                 .map(hub -> new HubConnection(parts.site().name(), hub, parts.dialer(), parts.tunnels(), budget))
                 .toList();
+        tails = new TailSender(parts.cube(), lines, parts.memoryBytes());
     }
 
     @Override
@@ -213,6 +217,7 @@ public final class Uplink implements Endpoint {
                     .reduce(0, (_, later) -> later);
             checkedEpoch = 0;
             copyCheck = CopyCheck.NONE;
+            tails.reset();
             endChain();
             lines.forEach(line -> line.dialing().restart(0, now));
         }
@@ -356,6 +361,8 @@ public final class Uplink implements Endpoint {
 
     private void handle(HubConnection line, Session session, Message message, Now now) {
         switch (message) {
+            case TailMessage wanted -> line.tails().onMessage(session, wanted);
+            case Taken taken -> line.tails().onTaken(taken, now);
             case FlowControl flowControl -> {
                 line.onOutlook(session, flowControl);
                 Catalog catalog = parts.catalog().catalog();
@@ -415,7 +422,7 @@ public final class Uplink implements Endpoint {
                 .flatMap(line -> Stream.ofNullable(line.dialing().session()))
                 .toList();
         if (control.shareCatalog(catalog, sessions, now) && broadcast != null) {
-            broadcast.feed().demand(byView(parts.demands().get()), now);
+            passOnDemands(broadcast.feed(), now);
         }
     }
 
@@ -441,8 +448,14 @@ public final class Uplink implements Endpoint {
                     storedCheckedEpoch);
             broadcast = new Broadcast(
                     new FrameScheduler(parts, now), new Delivery(chain, origin, lines, budget, now), now.elapsed());
-            broadcast.feed().demand(byView(parts.demands().get()), now);
+            passOnDemands(broadcast.feed(), now);
         }
+    }
+
+    private void passOnDemands(FrameScheduler feed, Now now) {
+        SortedMap<Long, List<Demand>> byView = byView(parts.demands().get());
+        feed.demand(byView, now);
+        tails.demand(byView);
     }
 
     static SortedMap<Long, List<Demand>> byView(List<Demand> demands) {
@@ -464,25 +477,33 @@ public final class Uplink implements Endpoint {
             return;
         }
         turnAt = now.elapsed();
-        feed.poll(gone -> lines.forEach(line -> line.send(gone, now)), now);
+        feed.poll(notice -> lines.forEach(line -> line.send(notice, now)), now);
+        tails.poll(feed.sealedBefore(), history.newest().id(), now);
+        feed.setTailBytes(tails.backlogBytes());
         feed.heed(
                 lines.stream()
                         .filter(HubConnection::isUp)
                         .map(HubConnection::flowControl)
                         .toList(),
                 now);
-        if (delivery.hasRoom()) {
-            feed.build(delivery.nextNumber(), delivery.bytesPerSecond(), budget.boldestBytes(), now)
-                    // A deposed leader's cube may have moved on into the next epoch. The next poll ends the chain.
-                    .filter(_ -> parts.history().get() == history)
-                    .ifPresent(built -> {
-                        FrameMessage.Progress marked =
-                                built.progress().with(parts.catalog().newestMark());
-                        delivery.add(new FrameScheduler.Built(built.frame(), marked), now);
-                        framesSent++;
-                        bytesSent += built.frame().length;
-                        turnAt = built.frame().length > 10_000 ? Now.LONG_AGO : turnAt;
-                    });
+        if (!delivery.hasRoom()) {
+            return;
         }
+        Optional<FrameScheduler.Built> built =
+                feed.build(delivery.nextNumber(), delivery.bytesPerSecond(), budget.boldestBytes(), now);
+        // A deposed leader's cube may have moved on into the next epoch. The next poll ends the chain.
+        if (parts.history().get() == history) {
+            built.ifPresent(frame -> sendFrame(frame, delivery, now));
+            bytesSent += turnAt == Now.LONG_AGO ? 0 : tails.send(now);
+        }
+    }
+
+    /** After a large frame there may be more to report, so the next turn comes at once, and tails wait for it. */
+    private void sendFrame(FrameScheduler.Built built, Delivery delivery, Now now) {
+        FrameMessage.Progress marked = built.progress().with(parts.catalog().newestMark());
+        delivery.add(new FrameScheduler.Built(built.frame(), marked), now);
+        framesSent++;
+        bytesSent += built.frame().length;
+        turnAt = built.frame().length > 10_000 ? Now.LONG_AGO : turnAt;
     }
 }

@@ -1,16 +1,16 @@
 package skycube.site.uplink;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import skycube.cube.Demand;
 import skycube.cube.Now;
-import skycube.cube.Partial;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.Split;
@@ -19,8 +19,10 @@ import skycube.site.Cube;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.RollUpPendingException;
 import skycube.site.views.TooCostlyException;
+import skycube.wire.Message;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Steer;
+import skycube.wire.TailMessage.Declined;
 
 /**
  * Serves the hubs' asks for one view's windows, and takes in what the cube has loaded. A window that its {@link SeriesFollower}
@@ -53,16 +55,17 @@ final class Windows {
     private final WaitingAsks waiting = new WaitingAsks();
     private final List<Splitting> splittings = new ArrayList<>();
     private final List<Span> tooCostly = new ArrayList<>();
+
+    /** The outboxes whose asks have yet to be checked for their length. */
+    private final Set<Outbox> unchecked = new LinkedHashSet<>();
+
     private long retryPendingAt = Long.MAX_VALUE;
 
     Windows(Cube cube, View view, Schema schema) {
-        this(cube, view, schema, (window, overflow) -> cube.load(view, window, overflow));
-    }
 
-    Windows(Cube cube, View view, Schema schema, BiFunction<Span, Cube.Overflow, CompletableFuture<Partial>> loader) {
         this.cube = cube;
         this.view = view;
-        outboxes = new Outboxes(view, schema, policies, loader);
+        outboxes = new Outboxes(view, schema, policies, (window, overflow) -> cube.load(view, window, overflow));
         follower = new SeriesFollower(cube, outboxes);
     }
 
@@ -145,6 +148,18 @@ final class Windows {
         tooCostly.clear();
     }
 
+    /** Tells the hubs which of their asks frames will not serve. Call it between {@link #poll} and the next report. */
+    void declineLongAsks(long idOnLink, Consumer<Message> toHubs) {
+        for (Outbox outbox : unchecked.isEmpty() ? List.<Outbox>of() : List.copyOf(unchecked)) {
+            if (!outboxes.isLoading(outbox.window())) {
+                unchecked.remove(outbox);
+                outbox.declineLongAsks()
+                        .forEach(asked ->
+                                toHubs.accept(new Declined(idOnLink, outbox.window(), asked.measure(), asked.floor())));
+            }
+        }
+    }
+
     /** Forgets the sealed windows that nobody has wanted anything of since then. */
     void forgetIdle(long since, long leastBytes) {
         outboxes.all()
@@ -219,6 +234,9 @@ final class Windows {
 
     private void serve(Ask ask, Outbox outbox, Now now) {
         outbox.onAsk(ask, now);
+        if (outbox.isSealed()) {
+            unchecked.add(outbox);
+        }
         if (outbox.isSealed() && !ask.ranges().isEmpty()) {
             splittings.add(new Splitting(outbox, cube.split(view, outbox.window(), ask.ranges())));
         }

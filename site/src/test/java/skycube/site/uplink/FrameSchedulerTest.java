@@ -114,7 +114,7 @@ final class FrameSchedulerTest {
         assertThat(statusesIn(cramped, 3))
                 .filteredOn(status -> status.window().equals(recent))
                 .singleElement()
-                .satisfies(status -> assertThat(status.withheld().totals()).containsExactly(100_000));
+                .satisfies(status -> assertThat(status.withheld().totals()).containsExactly(200_000));
     }
 
     @Test
@@ -180,7 +180,8 @@ final class FrameSchedulerTest {
         var random = new SplittableRandom(1);
         Partial flood = Partial.empty(VIEW.shape());
         for (int name = 0; name < 100_000; name++) {
-            flood.groups().set(flood.groups().row(keyOf(random.nextLong())), 0, 1);
+            // With one record each they would cross in a tail, and not in frames.
+flood.groups().set(flood.groups().row(keyOf(random.nextLong())), 0, 2);
         }
         var cube = new SealedCube(windows.stream().collect(Collectors.toMap(window -> window, _ -> flood)));
         var feed = new FrameScheduler(

@@ -1,16 +1,17 @@
-package skycube.hub.ledger;
+package skycube.hub.tails;
 
 import skycube.cube.Cells;
 
 /** Reads exact groups in the order of their keys, a lot at a time. Any one thread at a time may use it. */
 public interface GroupReader {
-    int GROUPS_IN_LOT = 65_536;
-    int KEY_BYTES_IN_LOT = 4 << 20;
+    int GROUPS_IN_LOT = 16_384;
+    int KEY_BYTES_IN_LOT = 2 << 20;
 
     /**
      * The next lot, which is empty only at the end.
      *
-     * @throws java.util.NoSuchElementException if the window's totals have been thrown away meanwhile
+     * @throws java.util.NoSuchElementException if a run has been deleted meanwhile
+     * @throws BrokenRunException if a run has a page that no site would send
      */
     Cells next();
 

@@ -1,0 +1,17 @@
+package skycube.hub.tails;
+
+import skycube.cube.CorruptException;
+
+/** Pages are stored as they come, so a bad one shows only when its run is merged. */
+public final class BrokenRunException extends RuntimeException {
+    private final transient PageRun run;
+
+    BrokenRunException(PageRun run, CorruptException cause) {
+        super(cause.getMessage(), cause);
+        this.run = run;
+    }
+
+    public PageRun run() {
+        return run;
+    }
+}

@@ -1,0 +1,149 @@
+package skycube.hub.tails;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import skycube.cube.Now;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.links.TailLinks;
+import skycube.wire.TailMessage;
+import skycube.wire.TailMessage.TailPage;
+import skycube.wire.TailMessage.TailRequest;
+import skycube.wire.TailMessage.TailsWanted;
+import skycube.wire.TailRequests;
+
+/** What this hub and the other want of one site's tails, and by which way this hub fetches them. */
+final class SiteTails {
+    /** After a page that could not be taken, as one from a leader whose first frame has yet to come. */
+    private static final long PAUSE_MILLIS = 2_000;
+
+    private record Arrival(TailFetch fetch, TailPage page) {}
+
+    private final String site;
+    private final TailStore store;
+    private final TailLinks links;
+
+    /** With about how many groups each has. */
+    private final Map<WindowId, Long> wanted = new TreeMap<>();
+
+    private final Map<TailLinks.Way, TailFetch> fetches = new LinkedHashMap<>();
+    private final List<Arrival> arrivals = new ArrayList<>();
+    private TailRequests ofPeer = new TailRequests();
+    private Optional<TailLinks.Way> peersWay = Optional.empty();
+    private long pausedAt = Now.LONG_AGO;
+
+    SiteTails(String site, TailStore store, TailLinks links) {
+        this.site = site;
+        this.store = store;
+        this.links = links;
+    }
+
+    void want(WindowId window, long groups) {
+        wanted.put(window, groups);
+    }
+
+    void retainWanted(Predicate<TailId> isWanted) {
+        wanted.keySet().removeIf(window -> !isWanted.test(new TailId(site, window)));
+    }
+
+    boolean isIdle() {
+        return wanted.isEmpty()
+                && wantedByPeer().findAny().isEmpty()
+                && fetches.values().stream().allMatch(TailFetch::isIdle);
+    }
+
+    Stream<TailId> wantedByPeer() {
+        return ofPeer.unsent().map(this::idOf);
+    }
+
+    void onPage(TailLinks.Way way, TailPage page) {
+        TailFetch fetch = fetches.computeIfAbsent(way, TailFetch::new);
+        fetch.onPage(page).ifPresent(_ -> arrivals.add(new Arrival(fetch, page)));
+    }
+
+    void onPeersRequest(TailMessage message) {
+        notePeersWay();
+        ofPeer.onMessage(message);
+    }
+
+    /** Deletes a tail. If it is still wanted, it is fetched from its beginning. */
+    void drop(TailId id) {
+        store.drop(id);
+        fetches.values().forEach(fetch -> fetch.withdraw(id));
+    }
+
+    /** Stores the pages that have come. */
+    void storeArrivals(Consumer<TailId> onWhole, Now now) {
+        for (Arrival arrival : arrivals) {
+            arrival.fetch.tailOf(arrival.page).ifPresent(id -> {
+                if (!store.append(id, arrival.fetch.keyBefore(id, arrival.page), arrival.page.piece())) {
+                    arrival.fetch.withdraw(id);
+                    pausedAt = now.elapsed();
+                } else if (arrival.page.piece().isLast()) {
+                    wanted.remove(id.window());
+                    onWhole.accept(id);
+                }
+            });
+        }
+        arrivals.clear();
+    }
+
+    /**
+     * A tail crosses the site's link once, to the hub that leads it. That hub also fetches what only the other wants.
+     *
+     * @param creditBytes how much may be on its way here
+     */
+    void fetch(long creditBytes, Now now) {
+        fetches.keySet().removeIf(way -> !links.isOpen(way));
+        var byWay = new LinkedHashMap<TailLinks.Way, List<TailId>>();
+        if (now.since(pausedAt) >= PAUSE_MILLIS) {
+            List<TailId> forPeer = wantedByPeer().toList();
+            Stream.concat(forPeer.stream(), smallestFirst())
+                    .distinct()
+                    .filter(id -> !store.isWhole(id))
+                    .limit(TailsWanted.MOST_REQUESTS)
+                    .forEach(id -> links.wayTo(site, !forPeer.contains(id), now)
+                            .ifPresent(way -> byWay.computeIfAbsent(way, _ -> new ArrayList<>())
+                                    .add(id)));
+        }
+        byWay.keySet().forEach(way -> fetches.computeIfAbsent(way, TailFetch::new));
+        fetches.forEach((way, fetch) -> {
+            fetch.ask(byWay.getOrDefault(way, List.of()), store, now);
+            fetch.allow(creditBytes, now);
+        });
+    }
+
+    /** Sends the other hub a page, and returns whether there was one to send. The link must have room for it. */
+    boolean serveOne(Now now) {
+        notePeersWay();
+        Optional<TailPage> page = ofPeer.next(request -> store.pieceFrom(idOf(request), request.from()));
+        page.ifPresent(next -> links.offerToPeer(site, next, now));
+        return page.isPresent();
+    }
+
+    /** The other hub's requests end with their session. */
+    void notePeersWay() {
+        if (!peersWay.equals(links.wayThroughPeer(site))) {
+            peersWay = links.wayThroughPeer(site);
+            ofPeer = new TailRequests();
+        }
+    }
+
+    private Stream<TailId> smallestFirst() {
+        return wanted.entrySet().stream()
+                .sorted(Comparator.comparingLong((Map.Entry<WindowId, Long> one) -> Long.highestOneBit(one.getValue()))
+                        .thenComparing(one -> one.getKey().window()))
+                .map(one -> new TailId(site, one.getKey()));
+    }
+
+    private TailId idOf(TailRequest request) {
+        return new TailId(site, new WindowId(request.view(), request.window()));
+    }
+}

@@ -1,0 +1,77 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.HubParts;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.world.Seams;
+
+/** Faults while the tails of a flooded window cross thin links. The simulator checks every answer, and the 15 s. */
+@Execution(ExecutionMode.CONCURRENT)
+class FloodTailsTest {
+    private static final Question LISTING = Question.by("domain", Value.HITS, Value.ERROR_RATE);
+    private static final int NAMES_PER_SECOND = 600;
+    private static final int FLOOD_SECONDS = 50;
+
+    /** Each name has so many random bytes, and no code can make it much shorter. */
+    private static final int NAME_BYTES = 30;
+
+    private static final long TAIL_BYTES = (long) NAME_BYTES * NAMES_PER_SECOND * FLOOD_SECONDS;
+
+    /** The tail takes about a minute and a half on this link, from the window's end at second 120. */
+    private static final int STARVED_BYTES_PER_SECOND = 10_000;
+
+    @Test
+    void aNewLeaderGoesOnWithATailWhereTheOldOneStopped() {
+        assertTailCrossesOnce(flooded().with(Fault.Kind.KILL_LEADER, 0, 170, 5, 0));
+    }
+
+    @Test
+    void aLeaderThatIsKilledJustAfterAFloodedWindowCostsNoSecondTail() {
+        assertTailCrossesOnce(flooded().with(Fault.Kind.KILL_LEADER, 0, 123, 5, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aHubsReturnStartsNoTailOver(int hub) {
+        assertTailCrossesOnce(flooded().with(Fault.Kind.KILL_HUB, hub, 170, 10, 0));
+    }
+
+    private static Scenario flooded() {
+        return Scenario.calm(new Load(200, 300, 1.1, false, NAME_BYTES), StandingQuery.of(LISTING, 60))
+                .with(Fault.Kind.FLOOD, 0, 70, FLOOD_SECONDS, NAMES_PER_SECOND)
+                .with(Fault.Kind.STARVE, 0, 70, 200, STARVED_BYTES_PER_SECOND);
+    }
+
+    private static void assertTailCrossesOnce(Scenario scenario) {
+        var hubs = new SmallHubs();
+
+        var run = Recording.of(scenario, hubs);
+
+        assertThat(run.seen())
+                .anyMatch(seen -> seen.answer().isFinal()
+                        && seen.answer().rows().count() > NAMES_PER_SECOND * FLOOD_SECONDS * 9 / 10);
+        assertThat(hubs.bytesFromFloodedSite).isLessThan(TAIL_BYTES * 13 / 10);
+    }
+
+    private static final class SmallHubs implements Seams {
+        long bytesFromFloodedSite;
+
+        @Override
+        public HubParts hub(HubParts parts) {
+            return Tampering.replace(parts, Capacity.class, new Capacity(5_000, 2_000_000));
+        }
+
+        @Override
+        public void onSend(String from, String to, byte[] message, long now) {
+            bytesFromFloodedSite += from.equals("s0") ? message.length : 0;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package skycube.site.uplink;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import skycube.cube.Cells;
+import skycube.cube.Key;
+
+/**
+ * Tells whether a window is <em>flooded</em>: it has many groups of a single record, and they are most of its groups. It goes by a
+ * fixed sample of the keys. Strangers who avoid that sample only leave it to the hubs to say that the window is full.
+ */
+final class FloodDetector {
+    /** A flood brings so many in a few seconds. */
+    static final int FLOOD_GROUPS = 50_000;
+
+    private static final int KEYS_PER_SAMPLE = 256;
+
+    /** A window with so many groups in its sample, 16 million in all, is flooded whatever they hold. */
+    private static final int MOST_SAMPLES = 1 << 16;
+
+    /** Smaller tables are most of a site's work, and are no flood's. */
+    private static final int LEAST_GROUPS = 1_000;
+
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+    private final Long2LongOpenHashMap recordsByHash = new Long2LongOpenHashMap(0);
+    private int singles;
+    private boolean isFlooded;
+
+    /** A window stays flooded. */
+    boolean isFlooded() {
+        return isFlooded;
+    }
+
+    void add(Cells groups) {
+        if (isFlooded || groups.size() < LEAST_GROUPS) {
+            return;
+        }
+        var key = new Key();
+        for (int row = 0; row < groups.size(); row++) {
+            key.clear().encoded(groups.keys(), row);
+            long hash = HASHER.hashBytesToLong(key.bytes(), 0, key.length());
+            if (hash % KEYS_PER_SAMPLE == 0) {
+                long before = recordsByHash.addTo(hash, groups.get(row, 0));
+                singles += (before + groups.get(row, 0) == 1 ? 1 : 0) - (before == 1 ? 1 : 0);
+            }
+        }
+        boolean areMostSingle = 3 * singles > 2 * recordsByHash.size();
+        isFlooded = (singles > FLOOD_GROUPS / KEYS_PER_SAMPLE && areMostSingle) || recordsByHash.size() > MOST_SAMPLES;
+    }
+}

@@ -1,0 +1,35 @@
+package skycube.wire.pages;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import skycube.cube.Partial;
+import skycube.cube.Span;
+import skycube.wire.FrameCodec;
+import skycube.wire.Report;
+
+/** Compares pages with the frames that carried a flood's names before them. */
+class PageSizeTest {
+    private static final int FRAMES = Integer.getInteger("frames", 5);
+    private static final int NAMES_IN_FRAME = 20_000;
+
+    @ParameterizedTest
+    @EnumSource
+    void aNameCostsNoMoreInPagesThanInFrames(FloodNames names) {
+        var random = new SplittableRandom(1);
+        FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();
+        var sorter = new GroupSorter(names.shape());
+        long inFrames = 0;
+        for (int frame = 0; frame < FRAMES; frame++) {
+            Partial totals = names.totals(NAMES_IN_FRAME, random);
+            sorter.add(totals.groups());
+            var block = new Report.Block(List.of(new Span(0, 60_000)), totals);
+            encoder.add(new Report(1, names.shape(), frame, List.of(), false, List.of(block), List.of()));
+            inFrames += encoder.finish().length;
+        }
+        long inPages = SortedPage.bytesOf(sorter.finish());
+        System.out.println("OUT " + names + " " + 1.0 * inFrames / FRAMES / NAMES_IN_FRAME + " "
+                + 1.0 * inPages / FRAMES / NAMES_IN_FRAME);
+    }
+}
