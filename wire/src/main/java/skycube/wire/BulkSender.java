@@ -40,6 +40,13 @@ public final class BulkSender {
         }
     }
 
+    /** Lets the budget draw its conclusions from a message that is overdue. */
+    public void noteWait(Now now) {
+        if (!inFlight.isEmpty()) {
+            budget.onWaiting(inFlight.getFirst().flight, now);
+        }
+    }
+
     public long unconfirmedBytes() {
         return sentBytes - takenBytes;
     }

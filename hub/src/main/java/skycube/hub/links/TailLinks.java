@@ -26,18 +26,21 @@ public final class TailLinks {
         peer = connections.peer();
     }
 
-    /**
-     * The way to fetch by. There is none while the site's log is refused.
-     *
-     * @param mayUsePeer whether to go through the other hub if that one leads the site
-     */
-    public Optional<Way> wayTo(String site, boolean mayUsePeer, Now now) {
-        return sites.find(site).filter(receiver -> receiver.fork().isEmpty()).flatMap(receiver -> {
-            boolean followsPeer = !receiver.leads() && (receiver.isRelayed() || peer.relays(now));
-            return wayThroughPeer(site)
-                    .filter(_ -> mayUsePeer && followsPeer)
-                    .or(() -> connections.sessionOf(site).map(session -> new Way(site, session, false)));
-        });
+    /** There is none while the site's log is refused. */
+    public Optional<Way> directWay(String site) {
+        return sites.find(site)
+                .filter(receiver -> receiver.fork().isEmpty())
+                .flatMap(_ -> connections.sessionOf(site))
+                .map(session -> new Way(site, session, false));
+    }
+
+    /** That is through the other hub if it leads the site or has been delivering, unless the link between the hubs is full. */
+    public Optional<Way> bestWay(String site, boolean isPeerDelivering, Now now) {
+        return sites.find(site)
+                .filter(receiver ->
+                        receiver.isRelayed() || ((isPeerDelivering || !receiver.leads()) && peer.relays(now)))
+                .flatMap(_ -> wayThroughPeer(site))
+                .or(() -> directWay(site));
     }
 
     public Optional<Way> wayThroughPeer(String site) {

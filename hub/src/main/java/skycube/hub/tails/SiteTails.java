@@ -24,6 +24,9 @@ final class SiteTails {
     /** After a page that could not be taken, as one from a leader whose first frame has yet to come. */
     private static final long PAUSE_MILLIS = 2_000;
 
+    /** The pages that are under way cross again after a change of way, so the other hub stays the way while it delivers. */
+    private static final long DELIVERING_MILLIS = 15_000;
+
     private record Arrival(TailFetch fetch, TailPage page) {}
 
     private final String site;
@@ -38,6 +41,7 @@ final class SiteTails {
     private TailRequests ofPeer = new TailRequests();
     private Optional<TailLinks.Way> peersWay = Optional.empty();
     private long pausedAt = Now.LONG_AGO;
+    private long peersPageAt = Now.LONG_AGO;
 
     SiteTails(String site, TailStore store, TailLinks links) {
         this.site = site;
@@ -82,6 +86,7 @@ final class SiteTails {
     /** Stores the pages that have come. */
     void storeArrivals(Consumer<TailId> onWhole, Now now) {
         for (Arrival arrival : arrivals) {
+            peersPageAt = arrival.fetch.isThroughPeer() ? now.elapsed() : peersPageAt;
             arrival.fetch.tailOf(arrival.page).ifPresent(id -> {
                 if (!store.append(id, arrival.fetch.keyBefore(id, arrival.page), arrival.page.piece())) {
                     arrival.fetch.withdraw(id);
@@ -109,7 +114,9 @@ final class SiteTails {
                     .distinct()
                     .filter(id -> !store.isWhole(id))
                     .limit(TailsWanted.MOST_REQUESTS)
-                    .forEach(id -> links.wayTo(site, !forPeer.contains(id), now)
+                    .forEach(id -> (forPeer.contains(id)
+                                    ? links.directWay(site)
+                                    : links.bestWay(site, now.since(peersPageAt) < DELIVERING_MILLIS, now))
                             .ifPresent(way -> byWay.computeIfAbsent(way, _ -> new ArrayList<>())
                                     .add(id)));
         }

@@ -38,6 +38,10 @@ final class TailFetch {
         this.way = way;
     }
 
+    boolean isThroughPeer() {
+        return way.isThroughPeer();
+    }
+
     boolean isIdle() {
         return asked.isEmpty() && !hasNews;
     }

@@ -217,10 +217,6 @@ final class WindowTotalsTest {
         assertThat(windowTotals.outgrows(100)).isTrue();
     }
 
-
-
-
-
     private void reportPressed(int site) {
         Partial block = Partial.empty(SHAPE);
         block.groups().set(block.groups().row(new Key().text("name" + site)), 0, 1);
@@ -238,7 +234,7 @@ final class WindowTotalsTest {
     }
 
     private void apply(Update update) {
-        windowTotals.apply(List.of(update),  WorkerPool.NONE, this::write);
+        windowTotals.apply(List.of(update), WorkerPool.NONE, this::write);
         windowTotals.rewriteIfLong(Long.MAX_VALUE, this::write);
     }
 

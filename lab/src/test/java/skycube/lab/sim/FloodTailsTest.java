@@ -71,6 +71,7 @@ class FloodTailsTest {
 
         @Override
         public void onSend(String from, String to, byte[] message, long now) {
+
             bytesFromFloodedSite += from.equals("s0") ? message.length : 0;
         }
     }

@@ -77,16 +77,13 @@ class HubCapacityTest {
 
     @Test
     @Execution(CONCURRENT)
-    void sitesKeepTheirBacklogsToTheHubsPaceAndTheirRefreshesDoNotWaitForIt() {
+    void tailsDoNotWaitForThePaceOfFramesAndThoseKeepToIt() {
         var run = Recording.of(flooded(StandingQuery.of(LISTING, 60)), hubsOf(new Capacity(BOARD_KEYS, 15_000)));
+        var inFrames = Recording.of(flooded(StandingQuery.of(LISTING, 60)), hubsOf(new Capacity(1_000_000, 9_000)));
 
-        // About 1 MB is left at second 120. A link would carry that in under a second.
-        long finalAt = run.seen().stream()
-                .filter(seen -> seen.answer().isFinal() && seen.answer().rows().count() > 70_000)
-                .findFirst()
-                .orElseThrow()
-                .second();
-        assertThat(finalAt).isBetween(150L, 220L);
+        // About 1 MB is left at second 120. A link carries that in under a second.
+        assertThat(secondOfLargeFinal(run)).isLessThan(130);
+        assertThat(secondOfLargeFinal(inFrames)).isBetween(150L, 220L);
     }
 
     @Test
@@ -132,7 +129,9 @@ class HubCapacityTest {
         Scenario scenario = Scenario.calm(new Load(400, 20_000, 1.1, false, 12), StandingQuery.of(LISTING, 10))
                 .with(FLOOD, 0, 20, 10, 3_000)
                 .with(FLOOD, 1, 20, 10, 3_000)
-                .with(OUTAGE, 2, 21, 14, 0);
+                .with(OUTAGE, 2, 21, 14, 0)
+                .with(STARVE, 0, 30, 60, 15_000)
+                .with(STARVE, 1, 30, 60, 15_000);
 
         var run = Recording.of(scenario, hubsOf(new Capacity(BOARD_KEYS, 9_000)));
 
@@ -169,6 +168,14 @@ class HubCapacityTest {
                 seams);
 
         assertThat(readAlone).hasValueLessThan(owedWindows / 4);
+    }
+
+    private static long secondOfLargeFinal(Recording run) {
+        return run.seen().stream()
+                .filter(seen -> seen.answer().isFinal() && seen.answer().rows().count() > 70_000)
+                .findFirst()
+                .orElseThrow()
+                .second();
     }
 
     private static boolean isInCrew() {

@@ -20,7 +20,7 @@ import skycube.wire.TailRequests;
 /** What one hub wants of this site's tails, and the pages that are on their way to it. */
 final class TailConnection {
     /** Pages that are stuck for so long give their room back, so that they cannot hold up the frames to the other hub. */
-    private static final long STALL_MILLIS = 3_000;
+    private static final long STALL_MILLIS = 8_000;
 
     private final LinkControl budget;
 
@@ -51,6 +51,8 @@ final class TailConnection {
             sent = new BulkSender(budget);
         } else if (sent.stalledMillis(now) >= STALL_MILLIS) {
             sent.abandon();
+        } else {
+            sent.noteWait(now);
         }
     }
 

@@ -181,7 +181,7 @@ final class FrameSchedulerTest {
         Partial flood = Partial.empty(VIEW.shape());
         for (int name = 0; name < 100_000; name++) {
             // With one record each they would cross in a tail, and not in frames.
-flood.groups().set(flood.groups().row(keyOf(random.nextLong())), 0, 2);
+            flood.groups().set(flood.groups().row(keyOf(random.nextLong())), 0, 2);
         }
         var cube = new SealedCube(windows.stream().collect(Collectors.toMap(window -> window, _ -> flood)));
         var feed = new FrameScheduler(

@@ -1,6 +1,7 @@
 package skycube.wire.pages;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import skycube.cube.Cells;
 import skycube.cube.Key;
@@ -42,7 +43,7 @@ public final class GroupSorter {
                 writer.add(key.bytes(), key.length(), table, row);
             }
         }
-        runs.add(writer.finish());
+        runs.add(writer.finish(range.to()));
         bytes += writer.bytes();
         if (bytes / 2 > maxBytes) {
             mergeRuns();
@@ -76,9 +77,9 @@ public final class GroupSorter {
         for (; hasMore && writer.bytes() < maxBytes; hasMore = merged.advance()) {
             writer.add(merged.key(), merged.keyLength(), merged.totals(), 0);
         }
+        range = hasMore ? new KeyRange(range.from(), Arrays.copyOf(merged.key(), merged.keyLength())) : range;
         runs.clear();
-        runs.add(writer.finish());
+        runs.add(writer.finish(range.to()));
         bytes = writer.bytes();
-        range = hasMore ? new KeyRange(range.from(), runs.getFirst().getLast().end()) : range;
     }
 }

@@ -12,10 +12,18 @@ final class KeyEncoder {
 
     private static final int LEAST_COMMON_COUNT = 4;
 
+    /** A shorter word costs no more to spell than to number. */
+    private static final int LEAST_NUMBERED_BYTES = 4;
+
     private final PageWords words;
     private final ByteWriter[] streams;
     private final int commonCount;
     private final Keys templates = new Keys();
+    private final Keys numbered = new Keys();
+
+    /** By stream. */
+    private final int[] lastNumbers;
+
     private final ByteWriter template = new ByteWriter();
 
     /** The words that are the present key's holes. */
@@ -26,6 +34,7 @@ final class KeyEncoder {
     KeyEncoder(PageWords words, ByteWriter[] streams) {
         this.words = words;
         this.streams = streams;
+        lastNumbers = new int[streams.length];
         commonCount = Math.max(LEAST_COMMON_COUNT, words.keys() / COMMON_DIVISOR);
     }
 
@@ -50,7 +59,7 @@ final class KeyEncoder {
                 int hole = words.start(nextWord);
                 template.varint(hole - at).raw(words.text(), at, hole - at);
                 at = words.end(nextWord);
-                template.varint(at - hole);
+                template.varint(PageFormat.NUMBERED_HOLE + (isNumbered(nextWord) ? 0 : at - hole));
                 holes.add(nextWord);
             }
         }
@@ -70,14 +79,36 @@ final class KeyEncoder {
     private void writeHoles(int differsAt, int byteBefore) {
         byte[] text = words.text();
         for (int hole = 0; hole < holes.size(); hole++) {
+            int later = holes.size() - 1 - hole;
+            if (isNumbered(holes.getInt(hole))) {
+                writeNumber(holes.getInt(hole), PageFormat.wordIdsOfHole(later));
+                continue;
+            }
             int from = Math.max(words.start(holes.getInt(hole)), differsAt);
             int to = words.end(holes.getInt(hole));
             if (from == differsAt && from < to) {
                 streams[PageFormat.STEPS].oneByte(text[from++] - byteBefore);
             }
             if (from < to) {
-                streams[PageFormat.holeWithLater(holes.size() - 1 - hole)].raw(text, from, to - from);
+                streams[PageFormat.lettersOfHole(later)].raw(text, from, to - from);
             }
+        }
+    }
+
+    private boolean isNumbered(int word) {
+        return words.count(word) >= LEAST_COMMON_COUNT && words.end(word) - words.start(word) >= LEAST_NUMBERED_BYTES;
+    }
+
+    private void writeNumber(int word, int stream) {
+        int known = numbered.size();
+        int length = words.end(word) - words.start(word);
+        int number = numbered.add(words.text(), words.start(word), length);
+        int id = number == known ? 1 : number == lastNumbers[stream] ? 0 : number + 2;
+        lastNumbers[stream] = number;
+        streams[stream].oneByte(id);
+        streams[PageFormat.HIGH_WORD_IDS].varint(id >>> 8);
+        if (number == known) {
+            streams[PageFormat.NEW_WORDS].varint(length).raw(words.text(), words.start(word), length);
         }
     }
 }

@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
 /**
  * Some thousands of groups, as {@link PageFormat} packs them.
  *
- * @param end the least byte string that is greater than all its keys
+ * @param end greater than all its keys, and no greater than the run's next key
  */
 public record SortedPage(byte[] end, byte[] bytes) {
     /** It has no groups. */

@@ -1,5 +1,6 @@
 package skycube.wire.pages;
 
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -22,6 +23,7 @@ enum FloodNames {
                     .text(Long.toString(random.nextLong() >>> 4, 36) + victim(random))
                     .text("/")
             : new Key().text("www" + victim(random)).text("/search/" + Long.toString(random.nextLong() >>> 1, 36))),
+    BASE_64(random -> new Key().text(Base64.getUrlEncoder().encodeToString(noise(15, random)) + ".victim.example")),
     UUIDS(random -> new Key().text("/api/orders/" + new UUID(random.nextLong(), random.nextLong()) + "/items")),
     QUERY_STRINGS(random -> new Key()
             .text("/img/%d.jpg?width=%d&session=%x&cb=%d"
@@ -68,6 +70,12 @@ enum FloodNames {
                         ".dapiru.com",
                         ".zehova.com")
                 .get(random.nextInt(8));
+    }
+
+    private static byte[] noise(int length, RandomGenerator random) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
     }
 
     private static String word(RandomGenerator random) {

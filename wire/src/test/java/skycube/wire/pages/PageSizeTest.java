@@ -1,5 +1,7 @@
 package skycube.wire.pages;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,12 +13,12 @@ import skycube.wire.Report;
 
 /** Compares pages with the frames that carried a flood's names before them. */
 class PageSizeTest {
-    private static final int FRAMES = Integer.getInteger("frames", 5);
+    private static final int FRAMES = 20;
     private static final int NAMES_IN_FRAME = 20_000;
 
     @ParameterizedTest
     @EnumSource
-    void aNameCostsNoMoreInPagesThanInFrames(FloodNames names) {
+    void onlyNamesMadeOfWordsCostMoreInPagesThanInFrames(FloodNames names) {
         var random = new SplittableRandom(1);
         FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();
         var sorter = new GroupSorter(names.shape());
@@ -29,7 +31,8 @@ class PageSizeTest {
             inFrames += encoder.finish().length;
         }
         long inPages = SortedPage.bytesOf(sorter.finish());
-        System.out.println("OUT " + names + " " + 1.0 * inFrames / FRAMES / NAMES_IN_FRAME + " "
-                + 1.0 * inPages / FRAMES / NAMES_IN_FRAME);
+
+        // Each page spells its vocabulary anew, which the frames of a chain did once.
+        assertThat(inPages).isLessThanOrEqualTo(names == FloodNames.WORDS ? inFrames * 3 / 2 : inFrames);
     }
 }
