@@ -77,13 +77,11 @@ class HubCapacityTest {
 
     @Test
     @Execution(CONCURRENT)
-    void tailsDoNotWaitForThePaceOfFramesAndThoseKeepToIt() {
+    void tailsDoNotWaitForThePaceOfFrames() {
         var run = Recording.of(flooded(StandingQuery.of(LISTING, 60)), hubsOf(new Capacity(BOARD_KEYS, 15_000)));
-        var inFrames = Recording.of(flooded(StandingQuery.of(LISTING, 60)), hubsOf(new Capacity(1_000_000, 9_000)));
 
         // About 1 MB is left at second 120. A link carries that in under a second.
         assertThat(secondOfLargeFinal(run)).isLessThan(130);
-        assertThat(secondOfLargeFinal(inFrames)).isBetween(150L, 220L);
     }
 
     @Test

@@ -1,8 +1,5 @@
 package skycube.site.uplink;
 
-import skycube.site.views.TooCostlyException;
-import skycube.wire.OrderMessage.TooCostly;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +14,9 @@ import skycube.cube.aggregate.ExactValues;
 import skycube.site.Cube;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.RollUpPendingException;
+import skycube.site.views.TooCostlyException;
 import skycube.wire.OrderMessage.Gone;
+import skycube.wire.OrderMessage.TooCostly;
 import skycube.wire.TailMessage.TailPage;
 import skycube.wire.TailMessage.TailPiece;
 import skycube.wire.TailMessage.TailRequest;
@@ -151,8 +150,9 @@ final class TailSender {
             hubs.forEach(hub ->
                     hub.send(new Gone(load.request().view(), load.request().window()), now));
         } else if (failure instanceof TooCostlyException) {
-hubs.forEach(hub -> hub.send(new TooCostly(load.request().view(), load.request().window()), now));
-} else if (!(failure instanceof RollUpPendingException)) {
+            hubs.forEach(hub ->
+                    hub.send(new TooCostly(load.request().view(), load.request().window()), now));
+        } else if (!(failure instanceof RollUpPendingException)) {
             LOG.warn("The cube could not give a tail of {}: {}", load.request().window(), failure.toString());
         }
     }

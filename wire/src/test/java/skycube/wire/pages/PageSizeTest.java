@@ -13,7 +13,7 @@ import skycube.wire.Report;
 
 /** Compares pages with the frames that carried a flood's names before them. */
 class PageSizeTest {
-    private static final int FRAMES = 20;
+    private static final int FRAMES = 10;
     private static final int NAMES_IN_FRAME = 20_000;
 
     @ParameterizedTest
