@@ -1,9 +1,11 @@
 package skycube.wire.pages;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Shape;
-import skycube.wire.Plain;
 
 /**
  * The bytes of a {@link SortedPage}. A key is a <em>template</em> with <em>holes</em>: the words that are rare in the page are
@@ -82,7 +84,7 @@ final class PageFormat {
                 out.raw(plain, 0, plain.length);
                 continue;
             }
-            byte[] byMatches = Plain.compress(plain);
+            byte[] byMatches = Zstd.compress(plain, 1);
             byte[] byFrequencies = ByteEntropy.encode(plain);
             boolean hasMatches = byMatches.length <= byFrequencies.length;
             out.flag(hasMatches).bytes(hasMatches ? byMatches : byFrequencies);
@@ -101,8 +103,12 @@ final class PageFormat {
     }
 
     private static byte[] unpackStream(ByteReader in, int length) {
-        return in.flag()
-                ? Plain.decompress(in.bytes(), length)
-                : ByteEntropy.decode(new ByteReader(in.bytes()), length);
+        try {
+            return in.flag()
+                    ? Zstd.decompress(in.bytes(), length)
+                    : ByteEntropy.decode(new ByteReader(in.bytes()), length);
+        } catch (ZstdException e) {
+            throw new CorruptException("a page cannot be unpacked", e);
+        }
     }
 }

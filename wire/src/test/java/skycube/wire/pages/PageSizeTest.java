@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import skycube.cube.Partial;
@@ -12,8 +14,9 @@ import skycube.wire.FrameCodec;
 import skycube.wire.Report;
 
 /** Compares pages with the frames that carried a flood's names before them. */
+@Execution(ExecutionMode.CONCURRENT)
 class PageSizeTest {
-    private static final int FRAMES = 10;
+    private static final int FRAMES = 20;
     private static final int NAMES_IN_FRAME = 20_000;
 
     @ParameterizedTest
