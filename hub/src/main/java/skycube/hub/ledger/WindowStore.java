@@ -14,7 +14,6 @@ import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Fold;
 import skycube.cube.Keys;
 import skycube.cube.Now;
 import skycube.cube.Place;

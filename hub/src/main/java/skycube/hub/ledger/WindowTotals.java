@@ -18,7 +18,6 @@ import skycube.cube.Shape;
 import skycube.hub.ledger.Entries.Entry;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.BlockTotals;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
