@@ -26,7 +26,7 @@ public record Standing(String name, String sql, long windowMillis, long slideMil
     public static List<Standing> register(List<Api> hubs, List<Query> queries)
             throws IOException, InterruptedException {
         var registered = new ConcurrentHashMap<String, Standing>();
-        var slots = new Semaphore(32);
+        var slots = new Semaphore(128); // As many as `skycube query apply` has under way.
         try (var tasks = new Tasks()) {
             for (int index = 0; index < queries.size(); index++) {
                 Query query = queries.get(index);
