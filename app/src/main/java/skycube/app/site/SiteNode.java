@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import skycube.app.Clock;
@@ -84,6 +85,7 @@ final class SiteNode {
         var disk = new NodeDisk(node.data().path());
         Spill spill = SpillCollector.start(node.data().path(), disk::bytesForSpill);
         cube = new SiteCube(cubeParts(spill));
+        cube.waitWith(millis -> new CompletableFuture<>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
         cube.evaluateWith(new DuckDbScalars(new DuckDbPool(DuckDbScalars.LIMITS)));
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());

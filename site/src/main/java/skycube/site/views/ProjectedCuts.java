@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import skycube.cube.Partial;
 import skycube.cube.aggregate.Projection;
@@ -37,8 +38,9 @@ final class ProjectedCuts {
     /**
      * @param cut for each view with expressions, it has the increments of that view's source
      * @param projections those of all such views, by their ids
+     * @param timer it gives a future that completes after so many milliseconds
      */
-    Cut project(Cut cut, Map<Long, Projection> projections) {
+    Cut project(Cut cut, Map<Long, Projection> projections, LongFunction<CompletableFuture<?>> timer) {
         for (long view : new ArrayList<>(feeds.keySet())) {
             if (!cut.increments().containsKey(view) && feeds.remove(view) instanceof ProjectedFeed broken) {
                 broken.giveUp();
@@ -47,7 +49,7 @@ final class ProjectedCuts {
         if (projections.isEmpty()) {
             return cut;
         }
-        startAndWait(cut, projections);
+        startAndWait(cut, projections, timer);
         var increments = new TreeMap<>(cut.increments());
         feeds.forEach(
                 (view, feed) -> increments.compute(view, (_, _) -> feed.take().orElse(null)));
@@ -66,11 +68,11 @@ final class ProjectedCuts {
         feeds.clear();
     }
 
-    private void startAndWait(Cut cut, Map<Long, Projection> projections) {
+    private void startAndWait(Cut cut, Map<Long, Projection> projections, LongFunction<CompletableFuture<?>> timer) {
         var awaited = new ArrayList<CompletableFuture<?>>();
         projections.forEach((view, projection) -> {
             if (cut.increments().get(view) instanceof SortedMap<Long, Partial> ofSource) {
-                awaited.add(feeds.computeIfAbsent(view, _ -> feedOf(projection)).start(ofSource));
+                awaited.add(feeds.computeIfAbsent(view, _ -> feedOf(projection)).start(ofSource, timer));
             }
         });
         awaited.forEach(CompletableFuture::join);

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import skycube.cube.Partial;
@@ -39,7 +39,7 @@ final class ProjectedFeed {
     }
 
     /** Starts on a cut's increments, and returns what the cut is to wait for. */
-    CompletableFuture<?> start(SortedMap<Long, Partial> ofSource) {
+    CompletableFuture<?> start(SortedMap<Long, Partial> ofSource, LongFunction<CompletableFuture<?>> timer) {
         if (ofSource.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
@@ -53,7 +53,7 @@ final class ProjectedFeed {
             projected.replaceAll((_, partial) -> projection.apply(partial));
             increments.complete(projected);
         });
-        return increments.handle((_, _) -> true).completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS);
+        return CompletableFuture.anyOf(increments.handle((_, _) -> true), timer.apply(waitMillis));
     }
 
     /** Whether it is at work on an earlier cut, or rests. */

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -107,6 +108,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private volatile BooleanSupplier knowsAllQueries = () -> false;
     private volatile Supplier<RollUpDimensions> rollUpDimensions = () -> RollUpDimensions.ALL;
     private volatile Scalar.Evaluator evaluator = Scalar.Evaluator.NONE;
+    private volatile LongFunction<CompletableFuture<?>> timer = CompletableFuture::completedFuture;
     private volatile long logPosition;
     private volatile long memoryBytes;
     private volatile Silence silence = Silence.NONE;
@@ -231,6 +233,15 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     /**
+     * Lets a cut wait a moment for expressions. Without it, a view that has any is behind in each cut that brings it records.
+     *
+     * @param timer it gives a future that completes after so many milliseconds
+     */
+    public void waitWith(LongFunction<CompletableFuture<?>> timer) {
+        this.timer = timer;
+    }
+
+    /**
      * Lets this node total overdue records for the views of {@link #keepFor}, so that they can expire although a hub still
      * needs their windows.
      *
@@ -281,7 +292,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         });
         inbox.wake();
         return projectedCuts.project(
-                new Cut(latestCut.position(), latestCut.sealedBefore(), cut.get()), views.projections());
+                new Cut(latestCut.position(), latestCut.sealedBefore(), cut.get()), views.projections(), timer);
     }
 
     @Override
