@@ -3,7 +3,7 @@ package skycube.app.link;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.function.Supplier;
-import skycube.site.log.Tunnel;
+import skycube.site.log.port.Tunnel;
 import skycube.wire.Connection;
 
 /**

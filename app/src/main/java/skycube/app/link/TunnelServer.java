@@ -7,7 +7,7 @@ import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.Socket;
 import javax.net.ssl.SSLSocket;
-import skycube.site.log.Tunnel;
+import skycube.site.log.port.Tunnel;
 
 /** Connects to a hub for a leader that cannot, and passes the link's bytes on unread. See {@link TunnelDialer}. */
 public final class TunnelServer {

@@ -11,7 +11,7 @@ import skycube.site.log.state.Outcomes;
 /** Bounds the memory of the batches that are on their way into the log, and the time that their senders wait. */
 final class Admission {
 
-    /** Futures, a gRPC call and the like. */
+    /** Futures, a call to the leader and the like. */
     private static final int OVERHEAD_BYTES = 2_048;
 
     private static final Refusal UNCONFIRMED =

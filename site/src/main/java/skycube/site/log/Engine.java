@@ -28,7 +28,7 @@ final class Engine implements Raft.User {
     private final CheckpointFile checkpoints;
     private final Surroundings surroundings;
     private final Function<Raft.User, Raft.Parts> parts;
-    private final TunnelPort tunnelPort;
+
     private final SpareRoom spareRoom;
     private final Consumer<Throwable> onFatal;
     private final AtomicBoolean isDead = new AtomicBoolean();
@@ -42,11 +42,10 @@ final class Engine implements Raft.User {
             CheckpointFile checkpoints,
             Surroundings surroundings,
             Function<Raft.User, Raft.Parts> parts,
-            TunnelPort tunnelPort,
             SpareRoom spareRoom,
             Consumer<Throwable> onFatal) {
         this.spareRoom = spareRoom;
-        this.tunnelPort = tunnelPort;
+
         this.replica = replica;
         this.checkpoints = checkpoints;
         this.surroundings = surroundings;
@@ -76,10 +75,7 @@ final class Engine implements Raft.User {
         if (raft != null || isDead.get()) {
             return;
         }
-        if (ranOutOfRoom && surroundings.isDiskFull().getAsBoolean() && !spareRoom.release()) {
-            tunnelPort.open();
-        } else {
-            tunnelPort.close();
+        if (!ranOutOfRoom || !surroundings.isDiskFull().getAsBoolean() || spareRoom.release()) {
             start();
         }
     }
@@ -139,7 +135,6 @@ final class Engine implements Raft.User {
     void close() throws IOException {
         isDead.set(true);
         stop();
-        tunnelPort.close();
     }
 
     private synchronized void start() throws IOException {

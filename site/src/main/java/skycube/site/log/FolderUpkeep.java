@@ -19,6 +19,7 @@ final class FolderUpkeep {
     }
 
     void recover() throws IOException {
+        parts.port.open(parts.config.self().host(), parts.config.self().port());
         parts.engine.tend();
         parts.recovery.poll(condition.fullDisks(), parts.surroundings.now());
         pollSettings();

@@ -10,6 +10,8 @@ import skycube.cube.Schema;
 import skycube.site.PaneSource;
 import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
+import skycube.site.log.port.NodeTls;
+import skycube.site.log.port.PeerDialer;
 import skycube.site.log.state.SiteSettings;
 
 /**
@@ -45,7 +47,11 @@ public record LogConfig(
         RollUpSource rollUp,
         Consumer<Throwable> onFatal) {
     /** A node, and the address of its log port. */
-    public record Member(String name, String host, int port) {}
+    public record Member(String name, String host, int port) {
+        public PeerDialer dialer(NodeTls tls) {
+            return new PeerDialer(tls, name, host, port);
+        }
+    }
 
     public LogConfig {
         members = List.copyOf(members);

@@ -8,9 +8,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import skycube.cube.Now;
 import skycube.site.ingest.Attempts;
+import skycube.site.log.port.LogPort;
+import skycube.site.log.port.NodeTls;
+import skycube.site.log.port.Purpose;
+import skycube.site.log.port.Tunnel;
 import skycube.site.log.raft.Hint;
 import skycube.site.log.raft.Incarnations;
-import skycube.site.log.raft.NodeTls;
 import skycube.site.log.raft.Raft;
 import skycube.site.log.raft.RollbackGuard;
 import skycube.site.log.state.SiteClock;
@@ -32,6 +35,7 @@ final class LogParts {
     final Deadlines deadlines = new Deadlines();
     final SiteClock clock = new SiteClock();
     final Proposer proposer = new Proposer(this::proposeEntry);
+    final LogPort port;
     final Peers peers;
     final Attempts attempts;
     final SegmentFolder segments;
@@ -51,8 +55,10 @@ final class LogParts {
         this.surroundings = surroundings;
         long fieldsDigest = FieldAgreement.digest(config.schema());
         var tls = new NodeTls(config.keys(), config.trust());
+        port = new LogPort(tls, config.node());
+        port.offer(Purpose.TUNNEL, Tunnel.service(tunnels));
         peers = new Peers(config.others().stream()
-                .map(member -> new PeerNode(member, fieldsDigest, tls, clock, surroundings::now))
+                .map(member -> new PeerNode(member.dialer(tls), fieldsDigest, deadlines, clock, surroundings::now))
                 .toList());
         attempts = new Attempts(
                 config.node(),
@@ -91,10 +97,9 @@ final class LogParts {
                         tls,
                         gate,
                         incarnations,
-                        PeerCall.service(calls, tunnels),
-                        PeerCall.FORWARD.method,
+                        port,
+                        PeerCall.service(calls),
                         user),
-                new TunnelPort(config.self(), tls, tunnels),
                 new SpareRoom(config.folder()),
                 config.onFatal());
         recovery = new Recovery(config, engine, replica, gate, membership, segments, segmentRepairer, peers.all());

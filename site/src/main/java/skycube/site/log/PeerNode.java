@@ -2,13 +2,14 @@ package skycube.site.log;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
-import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
-import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,8 +20,11 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.site.PaneSource;
 import skycube.site.RollUpSource;
-import skycube.site.log.raft.NodeTls;
-import skycube.site.log.raft.RecipientCheck;
+import skycube.site.log.port.CallChannel;
+import skycube.site.log.port.FailedAtPeerException;
+import skycube.site.log.port.PeerDialer;
+import skycube.site.log.port.Tunnel;
+import skycube.site.log.port.WrongPeerException;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteClock;
 import skycube.site.log.state.SiteSettings;
@@ -58,7 +62,9 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
 
     private final String name;
     private final long fieldsDigest;
-    private final ManagedChannel channel;
+    private final PeerDialer dialer;
+    private final List<CallChannel> lanes;
+    private final Deadlines deadlines;
     private final SiteClock clock;
     private final Supplier<Now> time;
     private volatile @Nullable Heard heard;
@@ -69,16 +75,19 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
     private volatile String trouble = "it has not answered";
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
     private long askedAt = Now.LONG_AGO;
-    private long dialledAt;
+
     private boolean wasAway;
 
-    PeerNode(LogConfig.Member member, long fieldsDigest, NodeTls tls, SiteClock clock, Supplier<Now> time) {
-        this.name = member.name();
+    PeerNode(PeerDialer dialer, long fieldsDigest, Deadlines deadlines, SiteClock clock, Supplier<Now> time) {
+        this.name = dialer.node();
         this.fieldsDigest = fieldsDigest;
-        this.channel = tls.channel(member.host(), member.port(), RecipientCheck.addressTo(name));
+        this.dialer = dialer;
+        this.lanes = Stream.of(PeerCall.Lane.values())
+                .map(_ -> new CallChannel(dialer))
+                .toList();
+        this.deadlines = deadlines;
         this.clock = clock;
         this.time = time;
-        this.dialledAt = time.get().elapsed();
     }
 
     String name() {
@@ -141,14 +150,9 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
         attention = wanted;
         boolean isAway = silence(now) >= REDIAL_MILLIS;
         if (asking.isDone() && now.since(askedAt) >= wanted.pollMillis) {
-            if (isAway && now.since(dialledAt) >= REDIAL_MILLIS) {
-                dialledAt = now.elapsed();
-                channel.enterIdle();
-            }
-            channel.resetConnectBackoff();
+
             askedAt = now.elapsed();
-            asking = PeerCall.STATUS
-                    .make(channel, request.encode())
+            asking = make(PeerCall.STATUS, request.encode())
                     .thenApply(Status::decode)
                     .thenAccept(status -> onStatus(status, now, request.tip(), history))
                     .exceptionally(this::onSilence);
@@ -162,7 +166,7 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
     }
 
     CompletableFuture<byte[]> forward(byte[] command) {
-        return PeerCall.FORWARD.make(channel, command);
+        return make(PeerCall.FORWARD, command);
     }
 
     /** It may have been replaced half way, which its checksum then shows. */
@@ -181,7 +185,7 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
         try {
             return ask(PeerCall.SEGMENT, new ByteWriter().varint(segment).varint(offset));
         } catch (IOException e) {
-            if (PeerCall.hasFailedAtPeer(e)) {
+            if (e.getCause() instanceof FailedAtPeerException) {
                 return new byte[0];
             }
             throw e;
@@ -208,30 +212,34 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
     }
 
     CompletableFuture<byte[]> configure(SiteSettings changes) {
-        return PeerCall.CONFIGURE.make(channel, changes.write(new ByteWriter()).toArray());
+        return make(PeerCall.CONFIGURE, changes.write(new ByteWriter()).toArray());
     }
 
     CompletableFuture<ReadIndex.Report> readIndexReport() {
-        return PeerCall.READ_INDEX.make(channel, new byte[0]).thenApply(ReadIndex.Report::decode);
+        return make(PeerCall.READ_INDEX, new byte[0]).thenApply(ReadIndex.Report::decode);
     }
 
     CompletableFuture<Boolean> hasAttemptFailed(long id) {
-        return PeerCall.ATTEMPT
-                .make(channel, new ByteWriter().fixed(id).toArray())
+        return make(PeerCall.ATTEMPT, new ByteWriter().fixed(id).toArray())
                 .thenApply(reply -> new ByteReader(reply).flag());
     }
 
     Tunnel openTunnel() {
-        return Tunnel.open(channel);
+        return Tunnel.open(dialer);
     }
 
     void close() {
-        channel.shutdownNow();
+        lanes.forEach(CallChannel::close);
+    }
+
+    private CompletableFuture<byte[]> make(PeerCall call, byte[] request) {
+        return deadlines.limit(
+                lanes.get(call.lane().ordinal()).call(call.ordinal(), request), call.patienceFor(request));
     }
 
     private byte[] ask(PeerCall call, ByteWriter request) throws IOException {
         try {
-            return call.make(channel, request.toArray()).join();
+            return make(call, request.toArray()).join();
         } catch (CompletionException e) {
             throw new IOException(name + " did not answer", e.getCause());
         }
@@ -244,20 +252,11 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
         while (root.getCause() != null) {
             root = root.getCause();
         }
-        isWrongNodeOrVersion = root instanceof CorruptException
-                || (root instanceof StatusRuntimeException refused
-                        && refused.getStatus().getCode() == RecipientCheck.WRONG_NODE);
-        trouble = root instanceof StatusRuntimeException refused
-                ? describe(refused)
+        isWrongNodeOrVersion = root instanceof CorruptException || root instanceof WrongPeerException;
+        trouble = root instanceof TimeoutException
+                ? "it does not answer in time"
                 : Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
         return null;
-    }
-
-    private static String describe(StatusRuntimeException refused) {
-        var status = refused.getStatus();
-        return status.getCode() == RecipientCheck.WRONG_NODE
-                ? String.valueOf(status.getDescription())
-                : status.getCode().name();
     }
 
     private void onStatus(Status status, Now asked, LogTip ownTip, LogHistory ownHistory) {

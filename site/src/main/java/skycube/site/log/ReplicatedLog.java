@@ -25,6 +25,7 @@ import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
 import skycube.site.SiteTime;
 import skycube.site.ingest.Attempts;
+import skycube.site.log.port.Tunnel;
 import skycube.site.log.raft.Raft;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.FleetNews;
@@ -264,7 +265,8 @@ public final class ReplicatedLog implements SiteLog {
 
     @Override
     public void close() {
-        try (parts.hint) {
+        try (parts.hint;
+                parts.port) {
             loops.stop();
             parts.peers.all().forEach(PeerNode::close);
             parts.engine.close();

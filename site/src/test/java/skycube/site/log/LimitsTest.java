@@ -7,13 +7,11 @@ import java.net.Socket;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
-import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
-import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,11 +19,18 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import skycube.cube.Disk;
 import skycube.cube.Span;
-import skycube.site.log.raft.NodeTls;
+import skycube.site.log.port.CallChannel;
+import skycube.site.log.port.NodeMessage;
+import skycube.site.log.port.NodeTls;
+import skycube.site.log.port.PeerDialer;
+import skycube.site.log.port.PeerSocket;
+import skycube.site.log.port.Purpose;
 
 /** Real processes run out of disk, memory and patience, and meet strangers. */
 @Execution(ExecutionMode.CONCURRENT)
 class LimitsTest {
+    private static final byte[] STATUS_REQUEST = new StatusRequest("n1", 0, LogTip.NONE).encode();
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
 
@@ -205,17 +210,15 @@ class LimitsTest {
             TestKeys foreign = TestKeys.load(TestKeys.make(folder.resolve("foreign.p12")));
             int port = site.ports[0];
             var friend = new NodeTls(own.keys(), own.trust());
-            site.await("a status", () -> answers(friend.channel("127.0.0.1", port)));
-
-            assertThat(answers(new NodeTls(foreign.keys(), own.trust()).channel("127.0.0.1", port)))
-                    .isFalse();
-            assertThat(answers(new NodeTls(own.keys(), foreign.trust()).channel("127.0.0.1", port)))
-                    .isFalse();
-            assertThat(answers(NettyChannelBuilder.forAddress("127.0.0.1", port)
-                            .proxyDetector(_ -> null)
-                            .usePlaintext()
-                            .build()))
-                    .isFalse();
+            site.await("a status", () -> answers(friend, site));
+            assertThat(answers(new NodeTls(foreign.keys(), own.trust()), site)).isFalse();
+            assertThat(answers(new NodeTls(own.keys(), foreign.trust()), site)).isFalse();
+            try (var plain = new Socket("127.0.0.1", port)) {
+                plain.getOutputStream().write(new byte[] {0, 0, 0, 2, 1, 0, 0, 0, 0, 'n', '0'});
+                assertThat(plain.getInputStream().read())
+                        .as("the end, or an alert of TLS")
+                        .isIn(-1, 21);
+            }
         }
     }
 
@@ -226,17 +229,19 @@ class LimitsTest {
             TestKeys own = TestKeys.load(folder.resolve("keys.p12"));
             var friend = new NodeTls(own.keys(), own.trust());
             site.awaitAllServing();
-            ManagedChannel proven = friend.channel("127.0.0.1", site.ports[0]);
-            site.await("a connection", () -> proven.getState(true) == ConnectivityState.READY);
+            var proven = new PeerSocket();
+            new PeerDialer(friend, "n0", "127.0.0.1", site.ports[0])
+                    .connect(proven, Purpose.CALLS, Duration.ofSeconds(10));
             for (int i = 0; i < 300; i++) {
                 strangers.add(new Socket("127.0.0.1", site.ports[0]));
             }
 
             strangers.getFirst().setSoTimeout(5_000); // A handshake's own time would end only later.
             strangers.getFirst().getInputStream().readAllBytes();
-            assertThat(proven.getState(false)).isEqualTo(ConnectivityState.READY);
-            assertThat(answers(proven)).isTrue();
-            site.await("a status", () -> answers(friend.channel("127.0.0.1", site.ports[0])));
+            proven.write(new NodeMessage(PeerCall.STATUS.ordinal(), STATUS_REQUEST));
+            assertThat(proven.read().result()).isNotEmpty();
+            proven.close();
+            site.await("a status", () -> answers(friend, site));
         } finally {
             for (Socket stranger : strangers) {
                 stranger.close();
@@ -265,13 +270,12 @@ class LimitsTest {
         assertThat(node.logFile()).content().contains("leaves the log until there is room");
     }
 
-    private static boolean answers(ManagedChannel channel) {
-        boolean hasAnswered = PeerCall.STATUS
-                .make(channel, new StatusRequest("n1", 0, LogTip.NONE).encode())
-                .handle((_, failure) -> failure == null)
-                .join();
-        channel.shutdownNow();
-        return hasAnswered;
+    private static boolean answers(NodeTls tls, TestSite site) {
+        try (var channel = new CallChannel(new PeerDialer(tls, "n0", "127.0.0.1", site.ports[0]))) {
+            return channel.call(PeerCall.STATUS.ordinal(), STATUS_REQUEST)
+                    .handle((_, failure) -> failure == null)
+                    .join();
+        }
     }
 
     private static boolean tryToLink(Path name, String target) throws IOException {

@@ -34,6 +34,7 @@ import skycube.site.SiteLog;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
+import skycube.site.log.port.Tunnel;
 import skycube.site.log.state.CopyCheck;
 import skycube.site.log.state.FleetNews;
 import skycube.site.log.state.SiteSettings;

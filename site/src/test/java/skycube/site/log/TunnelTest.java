@@ -13,38 +13,40 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
-import org.apache.ratis.thirdparty.io.grpc.Server;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.site.log.raft.NodeTls;
+import skycube.site.log.port.LogPort;
+import skycube.site.log.port.NodeTls;
+import skycube.site.log.port.PeerDialer;
+import skycube.site.log.port.Purpose;
+import skycube.site.log.port.Tunnel;
 
 @Timeout(60)
 class TunnelTest {
     private final BlockingQueue<Tunnel> served = new LinkedBlockingQueue<>();
-    private Server server;
-    private ManagedChannel channel;
+    private LogPort server;
+    private PeerDialer dialer;
 
     @BeforeEach
     void connect(@TempDir Path folder) throws Exception {
         TestKeys keys = TestKeys.load(TestKeys.make(folder.resolve("keys.p12")));
         var tls = new NodeTls(keys.keys(), keys.trust());
-        server = tls.server("127.0.0.1", 0, PeerCall.tunnelsOnly(served::add)).start();
-        channel = tls.channel("127.0.0.1", server.getPort());
+        server = new LogPort(tls, "far");
+        server.offer(Purpose.TUNNEL, Tunnel.service(served::add));
+        dialer = new PeerDialer(tls, "far", "127.0.0.1", server.open("127.0.0.1", 0));
     }
 
     @AfterEach
-    void disconnect() {
-        channel.shutdownNow();
-        server.shutdownNow();
+    void disconnect() throws IOException {
+        server.close();
     }
 
     @Test
     void aWriterAtEitherEndWaitsForItsReaderAndLosesNothing() throws Exception {
-        Tunnel near = Tunnel.open(channel);
+        Tunnel near = Tunnel.open(dialer);
         Tunnel far = served.take();
 
         assertCarriesWithBackPressure(near, far);
@@ -53,7 +55,7 @@ class TunnelTest {
 
     @Test
     void theOpenerHearsWhyTheOtherEndClosed() throws Exception {
-        Tunnel near = Tunnel.open(channel);
+        Tunnel near = Tunnel.open(dialer);
         served.take().close("the hub refused");
 
         assertThatThrownBy(() -> near.input().read())
@@ -66,14 +68,14 @@ class TunnelTest {
         var open = new ArrayList<Tunnel>();
         var oneHasEnded = new CountDownLatch(1);
         while (open.size() < Tunnel.MAX_SERVED) {
-            open.add(Tunnel.open(channel));
+            open.add(Tunnel.open(dialer));
             served.take().whenEnded(oneHasEnded::countDown);
         }
-        assertThatThrownBy(() -> Tunnel.open(channel).input().read()).hasMessageContaining("already serves");
+        assertThatThrownBy(() -> Tunnel.open(dialer).input().read()).hasMessageContaining("already serves");
 
         open.getFirst().close();
         oneHasEnded.await();
-        Tunnel.open(channel).output().write(7);
+        Tunnel.open(dialer).output().write(7);
         assertThat(served.take().input().read()).isEqualTo(7);
     }
 

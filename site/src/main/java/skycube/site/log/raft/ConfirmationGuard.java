@@ -33,7 +33,7 @@ import org.apache.ratis.server.RaftServer;
  * <p>Each call blocks until its reply is safe to send. Safe for any thread.
  */
 final class ConfirmationGuard {
-    /** The sender has given a request up by then, so a disk that hangs does not collect waiting threads. */
+    /** A request waits no longer for its turn, so a disk that hangs does not collect waiting threads. */
     private static final long STEP_WAIT_SECONDS = 5;
 
     /** A server that closes leaves its writes unfinished for ever, so a wait for one looks up this often. */
@@ -61,9 +61,7 @@ final class ConfirmationGuard {
         boolean isHeartbeat = request.getEntriesCount() == 0;
         // A heartbeat that brings no new term changes neither the term nor the log.
         boolean changesNothing = isHeartbeat && request.getLeaderTerm() <= currentTerm();
-        AppendEntriesReplyProto reply = answer(changesNothing, () -> appendAndSync(usablePart(request)));
-        // The leader looks its request up by this flag, also if none of the entries were taken.
-        return reply.toBuilder().setIsHearbeat(isHeartbeat).build();
+        return answer(changesNothing, () -> appendAndSync(usablePart(request)));
     }
 
     /** A pre-vote promises nothing. */
@@ -98,7 +96,7 @@ final class ConfirmationGuard {
         }
     }
 
-    /** The leader sends the rest again once it notices the gap. */
+    /** The leader sends the rest again. */
     private AppendEntriesRequestProto usablePart(AppendEntriesRequestProto request) {
         if (gate.hasAllRecords()) {
             return request;

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -24,10 +23,10 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
-import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.util.ExitUtils;
 import skycube.site.log.LogConfig.Member;
+import skycube.site.log.port.LogPort;
+import skycube.site.log.port.NodeTls;
 
 /** One run of a Ratis server, from a checkpoint until it is closed. Safe for any thread. */
 public final class Raft implements Closeable {
@@ -46,10 +45,7 @@ public final class Raft implements Closeable {
         void onFailure(Throwable cause);
     }
 
-    /**
-     * @param service what else is served at the log port
-     * @param quickMethod the one of its methods that never waits, and so needs no thread
-     */
+    /** @param calls what else is served at the port while this run lasts */
     public record Parts(
             Member self,
             List<Member> members,
@@ -57,8 +53,8 @@ public final class Raft implements Closeable {
             NodeTls tls,
             RollbackGuard gate,
             Incarnations incarnations,
-            ServerServiceDefinition service,
-            MethodDescriptor<?, ?> quickMethod,
+            LogPort port,
+            LogPort.Service calls,
             User user) {}
 
     /** The indexes of the last entry that is synced, of the last that is committed, and of the last of all. */
@@ -97,8 +93,7 @@ public final class Raft implements Closeable {
                 .setServerId(RaftPeerId.valueOf(parts.self().name()))
                 .setGroup(RaftGroup.valueOf(
                         Settings.GROUP, parts.members().stream().map(Raft::peer).toList()))
-                .setProperties(Settings.of(
-                        parts.folder(), parts.self().host(), parts.self().port()))
+                .setProperties(Settings.of(parts.folder()))
                 .setParameters(parameters(parts))
                 .setStateMachine(machine)
                 .setOption(RaftStorage.StartupOption.RECOVER)
@@ -228,7 +223,7 @@ public final class Raft implements Closeable {
         division.getRaftLog().purge(previous.index());
     }
 
-    /** Drops the connection to a peer, which may be stuck or waiting out a long back-off. It may take seconds. */
+    /** Drops the connection to a peer, which may be stuck. */
     public void reconnect(String peer) {
         server.getServerRpc().handleException(RaftPeerId.valueOf(peer), new IOException("it was unreachable"), true);
     }
@@ -243,18 +238,9 @@ public final class Raft implements Closeable {
         var envelope = new Envelope(parts.incarnations(), gate);
         parameters.put(
                 Transport.GUARD,
-                new Transport.Guard(envelope, elections, votes, this::recordMark),
+                new Transport.Guard(parts, envelope, elections, votes, this::recordMark),
                 Transport.Guard.class);
-        GrpcConfigKeys.TLS.setConf(parameters, parts.tls().forRatis());
-        GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters,
-                (builder, _) -> builder.protocolNegotiator(
-                                new HandshakeLimit(parts.tls().forRatis()))
-                        .addService(parts.service())
-                        .intercept(new RaftInterceptor(envelope))
-                        .intercept(new RecipientCheck(parts.self().name()))
-                        .directExecutor()
-                        .callExecutor(new Threads(parts.quickMethod())));
+
         return parameters;
     }
 

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
@@ -29,20 +28,11 @@ final class Settings {
 
     private Settings() {}
 
-    static RaftProperties of(Path folder, String host, int port) {
+    static RaftProperties of(Path folder) {
         var properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
         properties.set(RaftConfigKeys.Rpc.TYPE_KEY, Transport.Type.class.getName());
-        GrpcConfigKeys.Server.setHost(properties, host);
-        GrpcConfigKeys.Server.setPort(properties, port);
-        // A channel of their own would keep heartbeats from waiting behind entries; that gain was not measured. It is
-        // off, and entries are kept small instead (journal/site-log.md). Try it only if leaders are deposed under load,
-        // and then with the tests of slow disks, since those have only run without it.
-        GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
-        // A forwarded batch travels whole, and 16 MiB of lines may hardly compress.
-        GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf("24MB"));
-        // A follower syncs each request on its own, so small ones that queue there would each add a sync to every wait.
-        GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 1);
+
         setTimes(properties);
         setLog(properties);
         return properties;
@@ -51,10 +41,9 @@ final class Settings {
     private static void setTimes(RaftProperties properties) {
         Rpc.setTimeoutMin(properties, millis(LEAST_ELECTION_MILLIS));
         Rpc.setTimeoutMax(properties, millis(2_000));
-        // A follower that has been silent for this long is tried at each heartbeat only, not in a loop.
-        Rpc.setSlownessTimeout(properties, millis(5_000));
+
         LeaderElection.setLeaderStepDownWaitTime(properties, millis(2_000));
-        Log.Appender.setRetryPolicy(properties, "5ms,10, 250ms," + Integer.MAX_VALUE);
+
         // By default a server that was paused for a minute closes itself, and leaves the process running.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, DAYS));
         // Retries are told apart by the replicated state, so Ratis need not keep replies.

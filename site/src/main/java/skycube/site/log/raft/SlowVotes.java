@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
@@ -12,8 +13,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,9 +108,8 @@ final class SlowVotes {
                 long millis = millisSince(startNanos);
                 leadersExtraMillis = millis < USUAL_MILLIS ? 0 : Math.min(VOTES_PER_ENTRY * millis, MOST_EXTRA_MILLIS);
                 return reply;
-            } catch (StatusRuntimeException e) {
-                if (e.getStatus().getCode() != Status.Code.DEADLINE_EXCEEDED
-                        || millisSince(startNanos) >= LONGEST_WAIT_MILLIS) {
+            } catch (SocketTimeoutException e) {
+                if (millisSince(startNanos) >= LONGEST_WAIT_MILLIS) {
                     throw e;
                 }
             }

@@ -2,39 +2,51 @@ package skycube.site.log.raft;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.grpc.GrpcFactory;
-import org.apache.ratis.grpc.server.GrpcServices;
-import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import skycube.site.log.LogConfig;
+import skycube.site.log.port.Purpose;
 
 /**
- * Ratis's gRPC transport, with the {@link RollbackGuard} applied to this node's own candidacy. Pausing elections will not do for
+ * Carries Ratis's requests over the log port, for one run of Ratis. It also applies the {@link RollbackGuard} to this node's own candidacy. Pausing elections will not do for
  * that: a node that times out while they are paused stays a candidate that never asks for a vote.
  */
-final class Transport implements GrpcServices {
+final class Transport implements RaftServerRpc {
     static final String GUARD = Guard.class.getName();
 
+    private static final Duration VOTE_PATIENCE = Duration.ofSeconds(3);
+    /** A slow disk takes several syncs for a request. A connection to a node that was away is dropped sooner, by {@link Raft#reconnect}. */
+    private static final Duration LEADERS_PATIENCE = Duration.ofSeconds(30);
+
     /** @param beforeSend stores the node's term, and records its mark with the gate */
-    record Guard(Envelope envelope, ElectionWatch elections, SlowVotes votes, Runnable beforeSend) {}
+    record Guard(Raft.Parts parts, Envelope envelope, ElectionWatch elections, SlowVotes votes, Runnable beforeSend) {}
 
     /** Ratis makes it by name. */
     public static final class Type implements RpcType {
@@ -45,38 +57,44 @@ final class Transport implements GrpcServices {
 
         @Override
         public RpcFactory newFactory(Parameters parameters) {
-            Guard guard = parameters.getNonNull(GUARD, Guard.class);
-            return new GrpcFactory(parameters) {
-                @Override
-                public GrpcServices newRaftServerRpc(RaftServer server) {
-                    var confirmations =
-                            new ConfirmationGuard(server, guard.envelope().gate(), guard.votes(), guard.beforeSend());
-                    RaftServer guarded = new GuardedServer(server, confirmations).asRaftServer();
-                    return new Transport((GrpcServicesImpl) super.newRaftServerRpc(guarded), guard);
-                }
-
-                @Override
-                public LogAppender newLogAppender(
-                        RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-                    return new Feeder(server, state, follower, guard);
-                }
-            };
+            return new Factory(this, parameters.getNonNull(GUARD, Guard.class));
         }
     }
 
-    final GrpcServicesImpl grpc;
-    private final Guard guard;
+    private record Factory(RpcType getRpcType, Guard guard) implements ServerFactory {
+        @Override
+        public RaftServerRpc newRaftServerRpc(RaftServer server) {
+            return new Transport(server, guard);
+        }
 
-    private Transport(GrpcServicesImpl grpc, Guard guard) {
-        this.grpc = grpc;
+        @Override
+        public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+            return new Feeder(
+                    server, state, follower, (Transport) server.getRaftServer().getServerRpc());
+        }
+    }
+
+    private final Guard guard;
+    private final RaftService service;
+    private final Map<String, RaftCaller> callers;
+    private final AtomicBoolean isOffered = new AtomicBoolean();
+
+    private Transport(RaftServer server, Guard guard) {
         this.guard = guard;
+        service = new RaftService(
+                guard.envelope(),
+                new ConfirmationGuard(server, guard.envelope().gate(), guard.votes(), guard.beforeSend()));
+        callers = guard.parts().members().stream()
+                .collect(Collectors.toMap(
+                        LogConfig.Member::name,
+                        member -> new RaftCaller(member.dialer(guard.parts().tls()))));
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         guard.elections().onAsking();
         if (!guard.envelope().incarnations().hasJoined()
-                || !RaftInterceptor.admits(guard.envelope().gate(), request)
+                || !RaftService.admits(guard.envelope().gate(), request)
                 || request.getPreVote() && !guard.votes().mayStand()) {
             return RequestVoteReplyProto.newBuilder()
                     .setServerReply(RaftRpcReplyProto.newBuilder()
@@ -94,60 +112,91 @@ final class Transport implements GrpcServices {
 
     private RequestVoteReplyProto send(RequestVoteRequestProto request) throws IOException {
         guard.elections().onAsking();
-        guard.beforeSend().run();
-        return grpc.requestVote(request.toBuilder()
-                .setServerRequest(guard.envelope().address(request.getServerRequest()))
-                .build());
+        return RequestVoteReplyProto.parseFrom(call(
+                RaftService.VOTE, request.getServerRequest(), request.toBuilder()::setServerRequest, VOTE_PATIENCE));
     }
 
     @Override
-    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
-        return grpc.appendEntries(request);
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        return AppendEntriesReplyProto.parseFrom(call(
+                RaftService.APPEND,
+                request.getServerRequest(),
+                request.toBuilder()::setServerRequest,
+                LEADERS_PATIENCE));
     }
 
     @Override
-    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
-        return grpc.installSnapshot(request);
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return InstallSnapshotReplyProto.parseFrom(call(
+                RaftService.INSTALL,
+                request.getServerRequest(),
+                request.toBuilder()::setServerRequest,
+                LEADERS_PATIENCE));
     }
 
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        return grpc.startLeaderElection(request);
+        throw new IOException("a leader never hands its lead to a chosen node");
     }
 
     @Override
     public void handleException(RaftPeerId peer, Exception exception, boolean reconnect) {
-        grpc.handleException(peer, exception, reconnect);
+        if (reconnect) {
+            disconnect(peer);
+        }
     }
 
-    @Override
-    public void notifyNotLeader(RaftGroupId group) {
-        grpc.notifyNotLeader(group);
+    void disconnect(RaftPeerId peer) {
+        Optional.ofNullable(callers.get(peer.toString())).ifPresent(RaftCaller::disconnect);
     }
 
+    /** The members never change, and their addresses are the topology's to say. */
     @Override
-    public void addRaftPeers(Collection<RaftPeer> peers) {
-        grpc.addRaftPeers(peers);
-    }
+    public void addRaftPeers(Collection<RaftPeer> peers) {}
 
     @Override
     public RpcType getRpcType() {
-        return grpc.getRpcType();
+        return new Type();
     }
 
     @Override
     public InetSocketAddress getInetSocketAddress() {
-        return grpc.getInetSocketAddress();
+        return new InetSocketAddress(
+                guard.parts().self().host(), guard.parts().self().port());
+    }
+
+    /** To its peers, a node whose log does not run is unreachable, but for tunnels. */
+    @Override
+    public void start() {
+        isOffered.set(true);
+        guard.parts().port().offer(Purpose.RAFT, service);
+        guard.parts().port().offer(Purpose.CALLS, guard.parts().calls());
     }
 
     @Override
-    public void start() throws IOException {
-        grpc.start();
+    public void close() {
+        if (isOffered.getAndSet(false)) {
+            guard.parts().port().withdraw(Purpose.RAFT);
+            guard.parts().port().withdraw(Purpose.CALLS);
+        }
+        callers.values().forEach(RaftCaller::close);
     }
 
-    @Override
-    public void close() throws IOException {
-        grpc.close();
+    /** The mark is stored first, since a request's term and commit index rest on this node's own disk. */
+    private byte[] call(
+            int kind,
+            RaftRpcRequestProto header,
+            Function<RaftRpcRequestProto, MessageLite.Builder> withHeader,
+            Duration patience)
+            throws IOException {
+        guard.beforeSend().run();
+        String peer = header.getReplyId().toStringUtf8();
+        RaftCaller caller = callers.get(peer);
+        if (caller == null) {
+            throw new IOException("the topology has no node " + peer);
+        }
+        return caller.call(
+                kind, withHeader.apply(guard.envelope().address(header)).build(), patience);
     }
 }

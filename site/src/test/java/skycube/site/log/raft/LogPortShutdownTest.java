@@ -1,21 +1,27 @@
 package skycube.site.log.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
-import org.apache.ratis.thirdparty.io.grpc.Server;
-import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.site.log.TestKeys;
+import skycube.site.log.port.CallChannel;
+import skycube.site.log.port.CallService;
+import skycube.site.log.port.LogPort;
+import skycube.site.log.port.NodeTls;
+import skycube.site.log.port.PeerDialer;
+import skycube.site.log.port.Purpose;
 
-/** A node closes its log port whenever it adopts a checkpoint, while its peers go on dialling. */
+/** A node ends the connections to its log port whenever it adopts a checkpoint, while its peers go on dialling. */
 class LogPortShutdownTest {
     @TempDir
     Path folder;
@@ -27,22 +33,23 @@ class LogPortShutdownTest {
         var tls = new NodeTls(keys.keys(), keys.trust());
         var random = new SplittableRandom(1);
         for (int round = 0; round < 300; round++) {
-            Server port = tls.server(
-                            "127.0.0.1",
-                            0,
-                            ServerServiceDefinition.builder("none").build())
-                    .start();
-            List<ManagedChannel> peers = Stream.generate(() -> tls.channel("127.0.0.1", port.getPort()))
+            var port = new LogPort(tls, "node");
+            port.offer(Purpose.CALLS, new CallService((_, _) -> new CompletableFuture<>()));
+            var dialer = new PeerDialer(tls, "node", "127.0.0.1", port.open("127.0.0.1", 0));
+            List<CompletableFuture<byte[]>> calls = Stream.generate(() -> new CallChannel(dialer).call(0, new byte[0]))
                     .limit(4)
                     .toList();
-            try {
-                peers.forEach(peer -> peer.getState(true));
-                LockSupport.parkNanos(random.nextInt(1 << random.nextInt(19, 24)));
+            LockSupport.parkNanos(random.nextInt(1 << random.nextInt(19, 24)));
+            try (port) {
+                if (round % 2 == 0) {
+                    port.close();
+                } else {
+                    port.withdraw(Purpose.CALLS);
+                }
 
-                assertThat(port.shutdownNow().awaitTermination(60, TimeUnit.SECONDS))
-                        .isTrue();
-            } finally {
-                peers.forEach(ManagedChannel::shutdownNow);
+                assertThat(calls)
+                        .allSatisfy(call -> assertThatThrownBy(() -> call.get(60, TimeUnit.SECONDS))
+                                .hasCauseInstanceOf(IOException.class));
             }
         }
     }

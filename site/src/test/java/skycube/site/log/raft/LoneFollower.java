@@ -19,21 +19,23 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
-import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
-import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
-import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
-import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import skycube.site.log.FreePorts;
 import skycube.site.log.LogConfig.Member;
 import skycube.site.log.TestKeys;
+import skycube.site.log.port.LogPort;
+import skycube.site.log.port.NodeMessage;
+import skycube.site.log.port.NodeTls;
+import skycube.site.log.port.PeerDialer;
+import skycube.site.log.port.PeerSocket;
+import skycube.site.log.port.Purpose;
 
-/** One real Raft server, whose two peers the test plays over gRPC. They never answer its own calls. */
+/** One real Raft server, whose two peers the test plays at its log port. They never answer its own calls. */
 final class LoneFollower implements Raft.User, Closeable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final long PEERS_INCARNATION = 7;
@@ -48,19 +50,24 @@ final class LoneFollower implements Raft.User, Closeable {
     private final ServerSocket peers = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Hint hint;
     private final Incarnations incarnations;
-    private final ManagedChannel channel;
+    private final LogPort port;
+    private final PeerDialer dialer;
 
     /** One connection of the leader of term 1, which is "a". */
-    final class Feed implements StreamObserver<AppendEntriesReplyProto> {
+    final class Feed {
         private final BlockingQueue<Optional<AppendEntriesReplyProto>> replies = new LinkedBlockingQueue<>();
-        private final StreamObserver<AppendEntriesRequestProto> requests =
-                RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(this);
+        private final PeerSocket socket = new PeerSocket();
 
-        Feed send(long first, long last) {
+        Feed() throws IOException {
+            dialer.connect(socket, Purpose.RAFT, PATIENCE);
+            Thread.startVirtualThread(this::readReplies);
+        }
+
+        Feed send(long first, long last) throws IOException {
             return send(first, last, -1);
         }
 
-        Feed send(long first, long last, long committed) {
+        Feed send(long first, long last, long committed) throws IOException {
             var request = AppendEntriesRequestProto.newBuilder()
                     .setServerRequest(headerFrom("a"))
                     .setLeaderTerm(1)
@@ -75,7 +82,7 @@ final class LoneFollower implements Raft.User, Closeable {
                         .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
                                 .setClientId(ClientId.randomId().toByteString())));
             }
-            requests.onNext(request.build());
+            socket.write(new NodeMessage(RaftService.APPEND, request.build().toByteArray()));
             return this;
         }
 
@@ -89,18 +96,16 @@ final class LoneFollower implements Raft.User, Closeable {
             return replies.stream().flatMap(Optional::stream).anyMatch(reply -> reply.getMatchIndex() >= 0);
         }
 
-        @Override
-        public void onNext(AppendEntriesReplyProto reply) {
-            replies.add(Optional.of(reply));
+        private void readReplies() {
+            try (socket) {
+                while (true) {
+                    replies.add(Optional.of(
+                            AppendEntriesReplyProto.parseFrom(socket.read().result())));
+                }
+            } catch (IOException _) {
+                replies.add(Optional.empty());
+            }
         }
-
-        @Override
-        public void onError(Throwable failure) {
-            replies.add(Optional.empty());
-        }
-
-        @Override
-        public void onCompleted() {}
     }
 
     LoneFollower(Path folder, TestKeys keys) throws IOException {
@@ -114,16 +119,10 @@ final class LoneFollower implements Raft.User, Closeable {
         incarnations.join();
         var tls = new NodeTls(keys.keys(), keys.trust());
         var self = new Member("self", "127.0.0.1", FreePorts.next());
+        port = new LogPort(tls, self.name());
+        port.open(self.host(), self.port());
         var parts = new Raft.Parts(
-                self,
-                List.of(self, peer("a"), peer("b")),
-                folder,
-                tls,
-                gate,
-                incarnations,
-                ServerServiceDefinition.builder("none").build(),
-                RaftServerProtocolServiceGrpc.getReadIndexMethod(),
-                this);
+                self, List.of(self, peer("a"), peer("b")), folder, tls, gate, incarnations, port, _ -> {}, this);
         raft = new Raft(parts, EntryId.NONE, new RaftFolder(folder) {
             @Override
             void syncIfSegmentIsNew() throws IOException {
@@ -134,10 +133,10 @@ final class LoneFollower implements Raft.User, Closeable {
             }
         });
         raft.start();
-        channel = tls.channel(self.host(), self.port());
+        dialer = self.dialer(tls);
     }
 
-    Feed feed() {
+    Feed feed() throws IOException {
         return new Feed();
     }
 
@@ -175,20 +174,19 @@ final class LoneFollower implements Raft.User, Closeable {
     @Override
     public void close() throws IOException {
         try (hint;
+                port;
                 raft;
                 peers) {
             disk.complete(null);
-            channel.shutdownNow();
         }
     }
 
     private boolean isGranted(RequestVoteRequestProto request) {
         try {
-            return RaftServerProtocolServiceGrpc.newBlockingStub(channel)
-                    .requestVote(request)
+            return RequestVoteReplyProto.parseFrom(new RaftCaller(dialer).call(RaftService.VOTE, request, PATIENCE))
                     .getServerReply()
                     .getSuccess();
-        } catch (StatusRuntimeException _) {
+        } catch (IOException _) {
             return false;
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
@@ -11,7 +12,6 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.junit.jupiter.api.Test;
 
 class SlowVotesTest {
@@ -25,7 +25,7 @@ class SlowVotesTest {
 
         RequestVoteReplyProto reply = votes.ask(request("slow", false), () -> {
             if (calls.incrementAndGet() == 1) {
-                throw Status.DEADLINE_EXCEEDED.asRuntimeException();
+                throw new SocketTimeoutException();
             }
             return reply(true);
         });

@@ -1,6 +1,6 @@
-package skycube.site.log;
+package skycube.site.log.port;
 
-import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,81 +8,76 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.apache.ratis.thirdparty.io.grpc.CallOptions;
-import org.apache.ratis.thirdparty.io.grpc.Channel;
-import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
-import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.stub.CallStreamObserver;
-import org.apache.ratis.thirdparty.io.grpc.stub.ClientCallStreamObserver;
-import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
-import org.apache.ratis.thirdparty.io.grpc.stub.ClientResponseObserver;
-import org.apache.ratis.thirdparty.io.grpc.stub.ServerCallStreamObserver;
-import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a two-way stream of bytes between two nodes of a site, as a gRPC call at the log port. It does not touch
+ * One end of a two-way stream of bytes between two nodes of a site, over a connection of its own. It does not touch
  * the log, so it also works with a node that lags or has stepped aside. A writer waits while the other end does not
  * read. One thread may read, another write, and any close.
  */
 public final class Tunnel implements Closeable {
-    static final MethodDescriptor<byte[], byte[]> METHOD =
-            PeerCall.describe("TUNNEL", MethodDescriptor.MethodType.BIDI_STREAMING);
 
     /** A node serves this many at once. A leader needs one for each hub, and may have given up some that linger. */
-    static final int MAX_SERVED = 32;
+    public static final int MAX_SERVED = 32;
 
     private static final int CHUNK_BYTES = 16 << 10;
     /** A node that has lost its power closes nothing. A link's two ends each send a pulse far more often than this. */
     private static final long SILENCE_SECONDS = 20;
 
-    /** gRPC delivers one chunk for each that was asked for, so this holds one at most. */
+    /** An ended tunnel keeps its connection for this long, so that the reason reaches the other end. */
+    private static final Executor AFTER_LINGERING =
+            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
+
+    private final PeerSocket socket;
+    // Each of these holds one chunk at most.
     private final Queue<byte[]> arrived = new ArrayDeque<>();
-
+    private final Queue<byte[]> leaving = new ArrayDeque<>();
     private final CompletableFuture<String> endReason = new CompletableFuture<>();
-    private final Events events = new Events();
-    /** Calls into gRPC hold this lock and never the tunnel's own, which gRPC's callbacks take. */
-    private final Object callLock = new Object();
-
-    private volatile @Nullable CallStreamObserver<byte[]> call;
-    private boolean isCallEnded;
     private ByteBuffer unread = ByteBuffer.allocate(0);
 
-    private Tunnel() {}
+    private Tunnel(PeerSocket socket) {
+        this.socket = socket;
+        whenEnded(() -> AFTER_LINGERING.execute(socket::close));
+    }
 
     /** Returns at once. A failure to connect shows when the tunnel is read or written. */
-    static Tunnel open(Channel channel) {
-        var tunnel = new Tunnel();
-        var _ = ClientCalls.asyncBidiStreamingCall(channel.newCall(METHOD, CallOptions.DEFAULT), tunnel.events);
+    public static Tunnel open(PeerDialer dialer) {
+        var tunnel = new Tunnel(new PeerSocket());
+        Thread.ofPlatform().daemon().name("log-tunnel").start(() -> {
+            try {
+                dialer.connect(tunnel.socket, Purpose.TUNNEL, LogPort.HANDSHAKE_TIME);
+                tunnel.socket.limitSilence(Duration.ZERO);
+                tunnel.carry();
+            } catch (IOException e) {
+                tunnel.close(String.valueOf(e.getMessage()));
+            }
+        });
         return tunnel;
     }
 
     /** @param server it must not block */
-    static ServerCallHandler<byte[], byte[]> handler(Consumer<Tunnel> server) {
+    public static LogPort.Service service(Consumer<Tunnel> server) {
         var room = new Semaphore(MAX_SERVED);
-        return ServerCalls.asyncBidiStreamingCall(replies -> {
-            var tunnel = new Tunnel();
-            var call = (ServerCallStreamObserver<byte[]>) replies;
-            call.disableAutoRequest();
-            call.setOnCancelHandler(() -> tunnel.onEnd("the other node closed the tunnel"));
-            tunnel.attach(call);
+        return socket -> {
+            var tunnel = new Tunnel(socket);
             if (room.tryAcquire()) {
                 tunnel.whenEnded(room::release);
                 server.accept(tunnel);
             } else {
                 tunnel.close("that node already serves " + MAX_SERVED + " tunnels");
             }
-            return tunnel.events;
-        });
+            tunnel.carry();
+        };
     }
 
     /** It never reports the end of the stream, but throws with the reason for it. */
@@ -134,27 +129,44 @@ public final class Tunnel implements Closeable {
 
     /** Wakes the reader and the writer. The end that opened the tunnel is told the reason. */
     public void close(String reason) {
-        onEnd(reason);
-        synchronized (callLock) {
-            if (!isCallEnded) {
-                isCallEnded = true;
-                call().onError(Status.ABORTED.withDescription(reason).asException());
+        endReason.complete(reason);
+        wake();
+    }
+
+    /** Receives on the caller's thread and sends on another, until the tunnel has ended. */
+    private void carry() {
+        Thread.ofPlatform().daemon().name("log-tunnel").start(this::sendAll);
+        try {
+            while (true) {
+                onChunk(socket.read().result());
             }
+        } catch (IOException | InterruptedException e) {
+            close(String.valueOf(e.getMessage()));
         }
     }
 
-    private void attach(CallStreamObserver<byte[]> started) {
-        call = started;
-        started.setOnReadyHandler(this::wake);
+    private void sendAll() {
+        try {
+            for (byte[] chunk; (chunk = nextLeaving()) != null; ) {
+                socket.write(new NodeMessage(NodeMessage.DONE, chunk));
+            }
+            socket.write(new NodeMessage(NodeMessage.FAILED, endReason.join().getBytes(UTF_8)));
+        } catch (IOException | InterruptedException e) {
+            close(String.valueOf(e.getMessage()));
+        }
     }
 
-    private CallStreamObserver<byte[]> call() {
-        return requireNonNull(call);
+    /** Null once the tunnel has ended and all is sent. */
+    private synchronized byte @Nullable [] nextLeaving() throws InterruptedException {
+        while (leaving.isEmpty() && !endReason.isDone()) {
+            wait();
+        }
+        notifyAll();
+        return leaving.poll();
     }
 
     private ByteBuffer nextBytes() throws IOException {
         while (!unread.hasRemaining()) {
-            call().request(1);
             unread = ByteBuffer.wrap(takeChunk());
         }
         return unread;
@@ -162,16 +174,14 @@ public final class Tunnel implements Closeable {
 
     private synchronized byte[] takeChunk() throws IOException {
         await(() -> !arrived.isEmpty());
+        notifyAll();
         return arrived.remove();
     }
 
-    private void send(byte[] chunk) throws IOException {
-        await(() -> !endReason.isDone() && call().isReady());
-        synchronized (callLock) {
-            if (!isCallEnded) {
-                call().onNext(chunk);
-            }
-        }
+    private synchronized void send(byte[] chunk) throws IOException {
+        await(() -> !endReason.isDone() && leaving.isEmpty());
+        leaving.add(chunk);
+        notifyAll();
     }
 
     private synchronized void await(BooleanSupplier condition) throws IOException {
@@ -193,36 +203,13 @@ public final class Tunnel implements Closeable {
         notifyAll();
     }
 
-    private synchronized void onChunk(byte[] chunk) {
-        arrived.add(chunk);
-        notifyAll();
-    }
-
-    private void onEnd(String reason) {
-        endReason.complete(reason);
-        wake();
-    }
-
-    private final class Events implements ClientResponseObserver<byte[], byte[]> {
-        @Override
-        public void beforeStart(ClientCallStreamObserver<byte[]> starting) {
-            starting.disableAutoRequestWithInitial(0);
-            attach(starting);
+    private synchronized void onChunk(byte[] chunk) throws InterruptedException {
+        while (!arrived.isEmpty() && !endReason.isDone()) {
+            wait();
         }
-
-        @Override
-        public void onNext(byte[] chunk) {
-            onChunk(chunk);
-        }
-
-        @Override
-        public void onError(Throwable failure) {
-            onEnd(String.valueOf(failure.getMessage()));
-        }
-
-        @Override
-        public void onCompleted() {
-            onEnd("the other node closed the tunnel");
+        if (!endReason.isDone()) {
+            arrived.add(chunk);
+            notifyAll();
         }
     }
 }

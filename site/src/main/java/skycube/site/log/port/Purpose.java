@@ -1,0 +1,10 @@
+package skycube.site.log.port;
+
+/** What a connection carries. Its first message has the ordinal as its kind, and the name of the node that it is meant for. */
+public enum Purpose {
+    /** Raft's requests, each answered before the next is read. */
+    RAFT,
+    /** The calls of a {@link CallChannel}. */
+    CALLS,
+    TUNNEL
+}
