@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ record RecordsApi(
         Intake intake,
         Attempts attempts,
         Runnable requireServing,
+        Consumer<Call> nameLeader,
         Supplier<SiteLog.Expected> expect) {
     /** A client that is still sending cannot hear a refusal, so this much more of its body is read and dropped. */
     private static final long MAX_DRAINED_BYTES = 64 << 20;
@@ -74,6 +76,7 @@ record RecordsApi(
 
     /** @param formats tells the format from the media type, or throws a 415 */
     void serve(Call call, Function<String, Format> formats, Replier replier) throws IOException, InterruptedException {
+        nameLeader.accept(call);
         if (ProducerHeaders.isNamed(call)) {
             Reply reply = replier.replyTo(take(call, formats, null));
             call.reply(200, reply.contentType, reply.body);

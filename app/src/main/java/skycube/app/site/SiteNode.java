@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,7 @@ import skycube.app.Node;
 import skycube.app.SpillCollector;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.PageRequest;
+import skycube.app.http.Call;
 import skycube.app.http.Problem;
 import skycube.app.http.Routes;
 import skycube.app.http.Routes.Access;
@@ -63,6 +66,7 @@ final class SiteNode {
     private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final Node node;
+    private final Map<String, String> urlsByNode = new HashMap<>();
     private final Schema schema;
     private final LinkLoop loop = new LinkLoop();
     /** The cube must exist before the log, but needs its records, possibly before {@code open} has returned. */
@@ -82,6 +86,10 @@ final class SiteNode {
     SiteNode(Node node, ConfirmedSchema confirmed) throws IOException {
         this.node = node;
         schema = node.topology().schema();
+        node.site()
+                .nodes()
+                .forEach(each -> urlsByNode.put(
+                        each.name(), node.topology().url(each.http()).toString()));
         var disk = new NodeDisk(node.data().path());
         Spill spill = SpillCollector.start(node.data().path(), disk::bytesForSpill);
         cube = new SiteCube(cubeParts(spill));
@@ -119,7 +127,7 @@ final class SiteNode {
     }
 
     Routes routes() {
-        var records = new RecordsApi(this::member, intake, log.attempts(), this::role, log::expect);
+        var records = new RecordsApi(this::member, intake, log.attempts(), this::role, this::nameLeader, log::expect);
         var barrier = new ReadBarrier(log, progress);
         var export = new ExportApi(this::member, schema, log.records(), barrier);
         var sql = new SqlApi(schema, this::member, log::fleetNews, log::catalog, cube, barrier, pages);
@@ -166,6 +174,11 @@ final class SiteNode {
             case FOLLOWER -> "follower";
             case NOT_SERVING -> throw new Problem(503, health.detail() + "; try another node of the site");
         };
+    }
+
+    /** A producer that sends to the leader spares the site the forwarding of its batches. */
+    private void nameLeader(Call call) {
+        log.leader().map(urlsByNode::get).ifPresent(url -> call.replyHeader("Skycube-Leader", url));
     }
 
     /** Operators replace the next disk once this succeeds, so it also waits for the roll-up. Saving records does not. */

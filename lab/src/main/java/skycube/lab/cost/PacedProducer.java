@@ -88,7 +88,7 @@ final class PacedProducer {
 
     private void moveTo(@Nullable String leader) {
         node = shared.nodes.stream()
-                .filter(each -> each.name().equals(leader))
+                .filter(each -> each.address().toString().equals(leader))
                 .findFirst()
                 .orElse(node);
     }

@@ -16,6 +16,9 @@ public final class Courier {
     /** What a site may ask for. A longer wait would be somebody's mistake. */
     private static final long MAX_ASKED_MILLIS = 60_000;
 
+    /** The leader may be out of this machine's reach, and each try to move there then costs a timeout. */
+    private static final int REPLIES_BEFORE_MOVING = 3_000;
+
     public interface Destination {
         /** It may leave the request under way, and return its reply at a later call. */
         Reply post(Batch batch) throws InterruptedException;
@@ -28,6 +31,11 @@ public final class Courier {
         /** Tries once. A site that knows no leases says 404. */
         default Reply changeLease(LeaseChange change) throws InterruptedException {
             return new Reply(404, "", 0);
+        }
+
+        /** Whether this node's last reply named that one as the site's leader. */
+        default boolean isLedBy(Destination other) {
+            return false;
         }
 
         /** Another node has judged the batch. Ends what is under way, and forgets how long that took. */
@@ -90,8 +98,9 @@ public final class Courier {
     private final List<Destination> nodes;
     private final Sleeper sleeper;
     private int node;
+    private int repliesSinceFailure = REPLIES_BEFORE_MOVING;
 
-    /** It keeps to a node for as long as that one answers, beginning with the first. */
+    /** It keeps to a node for as long as that one answers, beginning with the first. It moves to the leader, if that is one of them. */
     public Courier(List<Destination> nodes, Sleeper sleeper) {
         this.nodes = nodes;
         this.sleeper = sleeper;
@@ -116,6 +125,7 @@ public final class Courier {
         if (!reply.hasReceipt()) {
             throw new Refusal(Refusal.By.SITE, "the site refused a batch with " + reply.detail());
         }
+        moveToLeader();
         return new Verdict.Receipt(reply.json(), reply.status() == 200);
     }
 
@@ -154,8 +164,10 @@ public final class Courier {
         for (int tries = 1; ; tries++) {
             Reply reply = request.sendTo(nodes.get(node));
             if (!reply.mayPass()) {
+                repliesSinceFailure = Math.min(repliesSinceFailure + 1, REPLIES_BEFORE_MOVING);
                 return new Answer(reply, tries - 1);
             }
+            repliesSinceFailure = 0;
             node = (node + 1) % nodes.size();
             if (tries == mostTries) {
                 return new Answer(reply, tries);
@@ -164,6 +176,16 @@ public final class Courier {
                 LOG.warn("{} has failed {} times, and will be sent again: {}", what, tries, reply.detail());
             }
             sleeper.sleep(pauseAfter(reply, tries));
+        }
+    }
+
+    /** That spares the site the forwarding of each batch. */
+    private void moveToLeader() {
+        if (repliesSinceFailure == REPLIES_BEFORE_MOVING) {
+            nodes.stream()
+                    .filter(nodes.get(node)::isLedBy)
+                    .findFirst()
+                    .ifPresent(leader -> node = nodes.indexOf(leader));
         }
     }
 }

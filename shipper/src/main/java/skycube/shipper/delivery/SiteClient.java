@@ -53,6 +53,7 @@ public final class SiteClient implements Courier.Destination {
     private long patienceMillis;
 
     private @Nullable Attempt oldest;
+    private volatile String leadersUrl = "";
 
     SiteClient(HttpClient http, URI url, String token, Duration timeout) {
         this.http = http;
@@ -141,6 +142,12 @@ public final class SiteClient implements Courier.Destination {
     }
 
     @Override
+    public boolean isLedBy(Courier.Destination other) {
+        return other instanceof SiteClient node
+                && leadersUrl.equalsIgnoreCase(node.url.getScheme() + "://" + node.url.getRawAuthority());
+    }
+
+    @Override
     public void abandon() {
         cancelOldest();
         patienceMillis = 0;
@@ -180,7 +187,8 @@ public final class SiteClient implements Courier.Destination {
                 startNanos);
     }
 
-    private static Courier.Reply replyOf(HttpResponse<String> reply) {
+    private Courier.Reply replyOf(HttpResponse<String> reply) {
+        leadersUrl = reply.headers().firstValue("Skycube-Leader").orElse("");
         String retryAfter = reply.headers().firstValue("Retry-After").orElse("");
         long waitMillis = retryAfter.matches("\\d{1,6}") ? 1_000 * Long.parseLong(retryAfter) : 0;
         return new Courier.Reply(reply.statusCode(), reply.body(), waitMillis);

@@ -12,16 +12,6 @@ import java.util.function.Function;
 
 /** The leader's queue of commands, merged into few entries. Its users bound what they put in. */
 final class Proposer {
-    /** Entries are at least this far apart unless they are full: see {@code journal/site-log.md} for the trade-off. */
-    static final long PACE_MILLIS = Long.getLong("skycube.log.paceMillis", 40);
-
-    /**
-     * The more commands shared the last entry, the longer the wait for the next: a lone producer would only be slowed by
-     * it, while many save the most. The longest still leaves slack to one that sends ten batches a second.
-     */
-    private static final long PACE_MILLIS_PER_COMMAND = PACE_MILLIS / 2;
-
-    private static final long MAX_PACE_MILLIS = PACE_MILLIS * 7 / 4;
 
     /** What a command adds to a parcel besides its bytes, at most. */
     private static final int FRAMING_BYTES = 8;
@@ -35,7 +25,8 @@ final class Proposer {
     private final Deque<Proposal> queue = new ArrayDeque<>();
     private final Function<byte[], CompletableFuture<byte[]>> raft;
     private long parcelId = new SecureRandom().nextLong();
-    private long dueNanos = System.nanoTime();
+    private final EntryPace pace = new EntryPace();
+    private long proposedAtNanos = System.nanoTime();
     private long queuedBytes;
 
     Proposer(Function<byte[], CompletableFuture<byte[]>> raft) {
@@ -47,7 +38,9 @@ final class Proposer {
         var proposal = new Proposal(command, new CompletableFuture<>());
         queue.add(proposal);
         queuedBytes += proposal.bytes();
-        if (queue.size() == 1 || queuedBytes > RaftEntries.PIECE_BYTES) {
+        long paceBefore = pace.millis();
+        pace.onQueued(queue.size(), millisSince(proposedAtNanos));
+        if (queue.size() == 1 || pace.millis() < paceBefore || queuedBytes > RaftEntries.PIECE_BYTES) {
             notifyAll();
         }
         return proposal.outcome();
@@ -56,12 +49,12 @@ final class Proposer {
     /** Waits for commands, and proposes one parcel. One thread calls it. */
     void turn() throws InterruptedException {
         List<Proposal> parcel = gather();
-        long paceMillis = Math.clamp(parcel.size() * PACE_MILLIS_PER_COMMAND, PACE_MILLIS, MAX_PACE_MILLIS);
-        dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(paceMillis);
+        long startNanos = System.nanoTime();
         List<byte[]> entries = RaftEntries.pack(
                 ++parcelId, parcel.stream().map(Proposal::command).toList());
         List<CompletableFuture<byte[]>> replies = entries.stream().map(raft).toList();
         replies.getLast().thenApply(RaftEntries::split).whenComplete((outcomes, failure) -> {
+            onCommitted(millisSince(startNanos));
             for (int i = 0; i < parcel.size(); i++) {
                 if (failure == null && i < outcomes.size()) {
                     parcel.get(i).outcome().complete(outcomes.get(i));
@@ -79,8 +72,8 @@ final class Proposer {
         while (queue.isEmpty()) {
             wait();
         }
-        while (queuedBytes <= RaftEntries.PIECE_BYTES && dueNanos - System.nanoTime() > 0) {
-            TimeUnit.NANOSECONDS.timedWait(this, dueNanos - System.nanoTime());
+        while (queuedBytes <= RaftEntries.PIECE_BYTES && millisSince(proposedAtNanos) < pace.millis()) {
+            wait(Math.max(1, pace.millis() - millisSince(proposedAtNanos)));
         }
         var parcel = new ArrayList<Proposal>();
         int bytes = 0;
@@ -89,6 +82,19 @@ final class Proposer {
             parcel.add(queue.remove());
         } while (!queue.isEmpty() && bytes + queue.element().bytes() <= RaftEntries.PIECE_BYTES);
         queuedBytes -= bytes;
+        proposedAtNanos = System.nanoTime();
+        pace.onProposed(parcel.size());
         return parcel;
+    }
+
+    private synchronized void onCommitted(long tookMillis) {
+        pace.onCommitted(tookMillis);
+        if (!queue.isEmpty() && millisSince(proposedAtNanos) >= pace.millis()) {
+            notifyAll();
+        }
+    }
+
+    private static long millisSince(long nanos) {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
     }
 }

@@ -210,6 +210,11 @@ public final class ReplicatedLog implements SiteLog {
         return parts.store;
     }
 
+    /** The node that leads, as far as this one knows. Cheap. */
+    public Optional<String> leader() {
+        return parts.engine.raft().flatMap(Raft::leader);
+    }
+
     /** Those of the leader, while that is another node and this one has caught up with it. */
     public Optional<PaneSource> leadersPanes() {
         return parts.recovery.caughtUp().flatMap(parts.recovery::leader).map(PaneSource.class::cast);

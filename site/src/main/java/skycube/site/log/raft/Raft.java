@@ -30,8 +30,8 @@ import skycube.site.log.port.NodeTls;
 
 /** One run of a Ratis server, from a checkpoint until it is closed. Safe for any thread. */
 public final class Raft implements Closeable {
-    /** Heartbeats queue behind entries, so even a starved node must get one across well within an election timeout. */
-    public static final int MAX_ENTRY_BYTES = 384 << 10;
+    /** Heartbeats queue behind entries, so even a starved node must get one across well within an election timeout. From half a megabyte on, the collector would also give each entry a region of its own. */
+    public static final int MAX_ENTRY_BYTES = 500 << 10;
 
     /** Whoever gives the entries their meaning. */
     public interface User {
