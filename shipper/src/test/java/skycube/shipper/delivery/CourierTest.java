@@ -19,7 +19,9 @@ class CourierTest {
     private final Deque<Reply> replies = new ArrayDeque<>();
     private final List<Integer> asked = new ArrayList<>();
     private final List<Long> pauses = new ArrayList<>();
-    private final Courier courier = new Courier(List.of(node(0), node(1), node(2)), pauses::add);
+    private final List<Courier.Destination> nodes = List.of(node(0), node(1), node(2));
+    private final Courier courier = new Courier(nodes, pauses::add);
+    private Courier.Destination leader;
 
     @Test
     void itLeavesAnAbsentNodeAtOnceAndStaysWithTheOneThatAnswers() throws InterruptedException {
@@ -39,6 +41,16 @@ class CourierTest {
         deliver(SAVED);
 
         assertThat(asked).containsExactly(0, 0, 1, 1, 1);
+    }
+
+    @Test
+    void itMovesToTheLeaderButDoesNotReturnSoonToOneThatItCannotReach() throws InterruptedException {
+        leader = nodes.get(2);
+        deliver(SAVED);
+        deliver(Reply.none("no route"), SAVED);
+        deliver(SAVED);
+
+        assertThat(asked).containsExactly(0, 2, 0, 0);
     }
 
     @Test
@@ -74,6 +86,11 @@ class CourierTest {
 
     private Courier.Destination node(int number) {
         return new Courier.Destination() {
+            @Override
+            public boolean isLedBy(Courier.Destination other) {
+                return other == leader;
+            }
+
             @Override
             public Reply post(Batch batch) {
                 asked.add(number);

@@ -152,7 +152,7 @@ final class Engine implements Raft.User {
     }
 
     private boolean isCheckpointDue() {
-        Replica.Summary now = replica.summary();
+        Replica.Summary now = replica.summaryAfterEntry();
         // A node that starts is judged by the epochs in its checkpoint, so a new one is saved at once.
         return now.history() != checkpointed.history()
                 || now.appliedBytes() - checkpointed.appliedBytes() >= surroundings.checkpointBytes()

@@ -1,9 +1,13 @@
 package skycube.site.log;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
 
 /** The recurring work on a node's folder: checkpoints, repairs, and the small files that note its state. Each has its own thread. */
 final class FolderUpkeep {
+    private static final long CHECKPOINT_POLL_MILLIS = 500;
+
     private final LogParts parts;
     private final NodeCondition condition;
     private final MemberNames names;
@@ -27,7 +31,8 @@ final class FolderUpkeep {
     }
 
     /** A node that has stepped aside writes nothing, and deletes the records that have expired without it. */
-    void tendFiles() throws IOException {
+    void tendFiles() throws IOException, InterruptedException {
+        var _ = parts.epochsBegun.tryAcquire(CHECKPOINT_POLL_MILLIS, MILLISECONDS);
         if (!parts.gate.isAside()) {
             parts.engine.checkpointIfDue();
             if (!condition.isDiskFull() && parts.membership.haveAllJoined()) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import skycube.cube.Now;
@@ -35,6 +36,9 @@ final class LogParts {
     final Deadlines deadlines = new Deadlines();
     final SiteClock clock = new SiteClock();
     final Proposer proposer = new Proposer(this::proposeEntry);
+    /** It gets a permit for each epoch that is applied, whose checkpoint is due at once. */
+    final Semaphore epochsBegun = new Semaphore(0);
+
     final LogPort port;
     final Peers peers;
     final Attempts attempts;
@@ -70,9 +74,10 @@ final class LogParts {
         segmentRepairer = new SegmentRepairer(store, segments, peers::sourcesOfRecords, peers::keptFrom);
         sealer = new Sealer(config, proposer, TICK);
         replica = new Replica(
-                config.schema(),
-                (producer, batch) -> sealer.onBatch(producer, batch, siteNow()),
-                config.listener()::discardFrom);
+                config.schema(), (producer, batch) -> sealer.onBatch(producer, batch, siteNow()), sealedBefore -> {
+                    config.listener().discardFrom(sealedBefore);
+                    epochsBegun.release();
+                });
 
         hint = new Hint(surroundings.hints(), config.folder());
         copies = new CopyDetector(config.folder());

@@ -89,6 +89,11 @@ final class Replica {
         return summary;
     }
 
+    /** It waits for the entry that is being applied. */
+    synchronized Summary summaryAfterEntry() {
+        return summary;
+    }
+
     /** Unlike the summary, it has a seal before the listener hears of it. */
     LogMark newestMark() {
         return newestMark.get();

@@ -288,7 +288,7 @@ public final class ReplicatedLog implements SiteLog {
         loops.start("log-recovery", tick, upkeep::recover);
         loops.start("log-ticker", tick, new SealTicker(parts, condition, commands)::tick);
         loops.start("log-proposer", Duration.ZERO, parts.proposer::turn);
-        loops.start("log-checkpoints", tick.multipliedBy(5), upkeep::tendFiles);
+        loops.start("log-checkpoints", Duration.ZERO, upkeep::tendFiles);
         loops.start("log-deadlines", tick.multipliedBy(2), parts.deadlines::enforce);
         loops.start("log-receipts", tick.dividedBy(2), commands::releaseReceipts);
         loops.start("log-disk-watch", DiskWatch.INTERVAL, condition::watchDisk);
