@@ -1,5 +1,6 @@
 package skycube.site;
 
+import java.util.List;
 import java.util.function.Consumer;
 import skycube.cube.Booked;
 import skycube.cube.Span;
@@ -13,6 +14,16 @@ public interface Records {
      * @throws LostRecordsException if one of them has been given up
      */
     void scan(Span span, long throughPosition, Consumer<Booked> reader);
+
+    /** A part of a scan, which any thread may read. */
+    interface Piece {
+        void scan(Consumer<Booked> reader);
+    }
+
+    /** The batches that {@link #scan} hands over, in pieces that can be read side by side. */
+    default List<Piece> pieces(Span span, long throughPosition) {
+        return List.of(reader -> scan(span, throughPosition, reader));
+    }
 
     /** The position of the first seal at or beyond that time, which must have been sealed. The same on every node.
      * It is right only for the times that the {@link #horizon} knows. */

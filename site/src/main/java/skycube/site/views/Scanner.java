@@ -2,6 +2,7 @@ package skycube.site.views;
 
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -24,12 +25,21 @@ final class Scanner {
         }
     }
 
+    private static final long SMALL_BATCH_BYTES = 16 << 10;
+
     private final Supplier<Records> records;
+    private final int threads;
+    /** All scans share these, so that looking back leaves cores to the log and the live totals. */
+    private final TaskLane helpers;
+
     private final long scratchBytes;
     private final long gatheredBytes;
     private final LongAdder scannedMillis = new LongAdder();
 
-    Scanner(Supplier<Records> records, CubeSettings settings) {
+    /** @param executor see {@link SiteCube.Parts} */
+    Scanner(Supplier<Records> records, CubeSettings settings, Executor executor) {
+        this.threads = settings.threads();
+        this.helpers = new TaskLane(executor, threads - 1);
         this.records = records;
         this.scratchBytes = settings.scratchBytes();
         this.gatheredBytes = settings.gatheredBytes();
@@ -41,35 +51,71 @@ final class Scanner {
 
     /** @throws ExpiredException if records may have been missing, in which case what was handed over is worthless */
     void tallies(Scan scan, List<BoundView> views, Consumer<Tallies> reader) {
-        var aggregator = new Aggregator(
-                views.stream().map(BoundView::view).toList(),
-                Grain.MINUTE.millis,
-                gatheredBytes,
-                new Aggregator.Overflow(scratchBytes, reader));
-        batches(scan, batch -> aggregator.add(batch, scan.span));
-        aggregator.drain().forEach(reader);
+        total(sink -> batches(scan, sink), scan.span, views, scratchBytes, reader);
     }
 
     /** Hands over each batch that has records of the scan, and perhaps others. It fails as {@link #tallies} does. */
     void batches(Scan scan, Consumer<Booked> reader) {
         requireKept(scan.span);
-        records.get().scan(scan.span, scan.throughPosition, batch -> {
-            requireWanted(scan.isAbandoned);
-            reader.accept(batch);
-        });
-        requireKept(scan.span);
-        scannedMillis.add(scan.span.length());
+        records.get().scan(scan.span, scan.throughPosition, whileWanted(scan, reader));
+        finish(scan);
     }
 
+    /** Several threads may scan, but they call the reader one at a time. It fails as {@link #tallies} does. */
     void chunks(Scan scan, List<BoundView> views, BiConsumer<BoundView, Chunk> reader) {
-        tallies(scan, views, tallies -> {
-            for (int view = 0; view < views.size(); view++) {
-                SliceTally tally = tallies.byView()[view];
-                if (tally != null) {
-                    reader.accept(views.get(view), tally.toChunk());
+        requireKept(scan.span);
+        List<Records.Piece> pieces = records.get().pieces(scan.span, scan.throughPosition);
+        long bytesEach = scratchBytes / Math.clamp(pieces.size(), 1, threads);
+        ParallelScan.run(
+                pieces,
+                helpers,
+                threads,
+                share -> total(
+                        sink -> share.scan(whileWanted(scan, sink)),
+                        scan.span,
+                        views,
+                        bytesEach,
+                        tallies -> handOver(tallies, views, reader)));
+        finish(scan);
+    }
+
+    private void total(
+            Records.Piece batches, Span span, List<BoundView> views, long maxBytes, Consumer<Tallies> reader) {
+        var aggregator = new Aggregator(
+                views.stream().map(BoundView::view).toList(),
+                Grain.MINUTE.millis,
+                gatheredBytesFor(views),
+                new Aggregator.Overflow(maxBytes, reader));
+        batches.scan(batch -> aggregator.add(batch, span));
+        aggregator.drain().forEach(reader);
+    }
+
+    /** Joining batches costs a lookup of each of their texts, which a single view does not repay. */
+    private long gatheredBytesFor(List<BoundView> views) {
+        return views.size() > 1 ? gatheredBytes : Math.min(gatheredBytes, SMALL_BATCH_BYTES);
+    }
+
+    private static void handOver(Tallies tallies, List<BoundView> views, BiConsumer<BoundView, Chunk> reader) {
+        for (int view = 0; view < views.size(); view++) {
+            if (tallies.byView()[view] instanceof SliceTally tally) {
+                Chunk chunk = tally.toChunk();
+                synchronized (reader) {
+                    reader.accept(views.get(view), chunk);
                 }
             }
-        });
+        }
+    }
+
+    private static Consumer<Booked> whileWanted(Scan scan, Consumer<Booked> reader) {
+        return batch -> {
+            requireWanted(scan.isAbandoned);
+            reader.accept(batch);
+        };
+    }
+
+    private void finish(Scan scan) {
+        requireKept(scan.span);
+        scannedMillis.add(scan.span.length());
     }
 
     static void requireWanted(BooleanSupplier isAbandoned) {

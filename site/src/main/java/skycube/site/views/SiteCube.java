@@ -126,7 +126,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
 
     public SiteCube(Parts parts) {
         this.parts = parts;
-        scanner = new Scanner(parts.records, parts.settings);
+        scanner = new Scanner(parts.records, parts.settings, parts.executor);
         Scalar.Evaluator present =
                 (scalar, use, rows, isAbandoned) -> evaluator.evaluate(scalar, use, rows, isAbandoned);
         var scalars = new ScalarCache(present, parts.settings.scalarBytes(), parts.elapsedMillis);

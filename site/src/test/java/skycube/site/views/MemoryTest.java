@@ -73,7 +73,7 @@ class MemoryTest {
     }
 
     private void assertHandedOverInParts(List<View> views) {
-        var scanner = new Scanner(() -> rig.records, Rig.plain().withLimits(MEMORY_BYTES, 2));
+        var scanner = new Scanner(() -> rig.records, Rig.plain().withLimits(MEMORY_BYTES, 2), Runnable::run);
         var slice = new Span(START, START + 5_000);
         rig.cube.keep(Set.copyOf(views));
         rig.runTasks();

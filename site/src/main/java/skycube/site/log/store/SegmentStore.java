@@ -92,17 +92,25 @@ public final class SegmentStore implements Archive {
 
     @Override
     public void scan(Span span, long throughPosition, Consumer<Booked> reader) {
-        for (Part part : parts(span, throughPosition)) {
-            var frames = new StretchReader(folder, part.name(), part.stretch(), throughPosition);
-            for (Found found; (found = frames.next(frame -> frame.mayTouch(span))) != null; ) {
-                if (found.batch() != null) {
-                    BatchFrame frame = found.frame();
-                    var booked = new Booked(
-                            frame.position(), frame.sealedBefore(), BatchCodec.decode(schema, found.batch()));
-                    if (span.contains(frame.firstSlice())
-                            || Footprint.of(booked).touches(span)) {
-                        reader.accept(booked);
-                    }
+        pieces(span, throughPosition).forEach(piece -> piece.scan(reader));
+    }
+
+    @Override
+    public List<Piece> pieces(Span span, long throughPosition) {
+        return parts(span, throughPosition).stream()
+                .<Piece>map(part -> reader -> scan(part, span, throughPosition, reader))
+                .toList();
+    }
+
+    private void scan(Part part, Span span, long throughPosition, Consumer<Booked> reader) {
+        var frames = new StretchReader(folder, part.name(), part.stretch(), throughPosition);
+        for (Found found; (found = frames.next(frame -> frame.mayTouch(span))) != null; ) {
+            if (found.batch() != null) {
+                BatchFrame frame = found.frame();
+                var booked = new Booked(
+                        frame.position(), frame.sealedBefore(), BatchCodec.decodeOnDemand(schema, found.batch()));
+                if (span.contains(frame.firstSlice()) || Footprint.of(booked).touches(span)) {
+                    reader.accept(booked);
                 }
             }
         }

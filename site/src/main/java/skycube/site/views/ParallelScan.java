@@ -1,0 +1,83 @@
+package skycube.site.views;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import skycube.site.Records;
+
+/**
+ * Shares the pieces of one scan between its caller and some helpers. The caller takes pieces too, and never waits for a helper that
+ * has not begun, so the scan also ends if the helpers are busy or run on the caller's own thread.
+ */
+final class ParallelScan {
+    /** What each thread does, once. */
+    interface Worker {
+        /** @param share hands over the batches of all the pieces that fall to this thread */
+        void work(Records.Piece share);
+    }
+
+    private final Queue<Records.Piece> left;
+    private final Worker worker;
+    private int helpersAtWork;
+    private volatile @Nullable RuntimeException failure;
+
+    private ParallelScan(List<Records.Piece> pieces, Worker worker) {
+        this.left = new ConcurrentLinkedQueue<>(pieces);
+        this.worker = worker;
+    }
+
+    /** Returns, or throws the first failure, once no thread works on the scan any more. */
+    static void run(List<Records.Piece> pieces, Executor helpers, int threads, Worker worker) {
+        var scan = new ParallelScan(pieces, worker);
+        for (int helper = 1; helper < Math.min(threads, pieces.size()); helper++) {
+            helpers.execute(scan::help);
+        }
+        scan.work();
+        scan.awaitHelpers();
+    }
+
+    private void help() {
+        synchronized (this) {
+            if (left.isEmpty()) {
+                return;
+            }
+            helpersAtWork++;
+        }
+        work();
+        synchronized (this) {
+            helpersAtWork--;
+            notifyAll();
+        }
+    }
+
+    private void work() {
+        try {
+            worker.work(reader -> {
+                for (Records.Piece piece; (piece = left.poll()) != null; ) {
+                    piece.scan(reader);
+                }
+            });
+        } catch (RuntimeException e) {
+            failure = Objects.requireNonNullElse(failure, e);
+            left.clear();
+        }
+    }
+
+    private synchronized void awaitHelpers() {
+        try {
+            while (helpersAtWork > 0) {
+                wait();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("interrupted during a scan");
+        }
+        if (failure instanceof RuntimeException first) {
+            throw first;
+        }
+    }
+}
