@@ -1,7 +1,5 @@
 package skycube.cube;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +32,7 @@ public final class BatchCodec {
     private static final int TEXTS = 1;
     private static final int MAX_RECORDS = 1 << 24;
     private static final int MAX_TEXT_BYTES = 1 << 28;
-    private static final int ZSTD_LEVEL = 1;
+
     private static final int USUAL_RECORD_BYTES = 24;
 
     private BatchCodec() {}
@@ -111,9 +109,7 @@ public final class BatchCodec {
         }
         Packing.write(numbers, size, out);
         int length = offsets[texts.entries()] - offsets[0];
-        byte[] frame = new byte[(int) Zstd.compressBound(length)];
-        int used = (int) Zstd.compressByteArray(frame, 0, frame.length, texts.bytes(), offsets[0], length, ZSTD_LEVEL);
-        out.varint(used).raw(frame, 0, used);
+        out.bytes(PooledZstd.compress(texts.bytes(), offsets[0], length));
     }
 
     private static Packed readIntegers(int size, ByteReader in, byte[] bytes) {
@@ -132,7 +128,7 @@ public final class BatchCodec {
                 length,
                 () -> new Batch.Texts(
                         entries,
-                        decompress(bytes, frame, frameLength, length),
+                        PooledZstd.decompress(bytes, frame, frameLength, length),
                         offsets,
                         unpackCodes(codes, size, entries)));
     }
@@ -160,16 +156,6 @@ public final class BatchCodec {
             codes[record] = (int) within(packed.get(record), 0, entries - 1);
         }
         return codes;
-    }
-
-    private static byte[] decompress(byte[] bytes, int frame, int frameLength, int length) {
-        byte[] text = new byte[length];
-        try {
-            expect("length of text", length, Zstd.decompressByteArray(text, 0, length, bytes, frame, frameLength));
-        } catch (ZstdException e) {
-            throw new CorruptException("a batch's text does not decompress: " + e.getMessage(), e);
-        }
-        return text;
     }
 
     private static int checksum(byte[] bytes) {

@@ -1,6 +1,5 @@
 package skycube.cube.aggregate;
 
-import com.github.luben.zstd.Zstd;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.KeyList;
 import skycube.cube.Partial;
+import skycube.cube.PooledZstd;
 import skycube.cube.Shape;
 
 /**
@@ -28,7 +28,6 @@ import skycube.cube.Shape;
  */
 public record Chunk(byte[] totals, byte[] values) {
     private static final int MIN_PACKED_BYTES = 256;
-    private static final int ZSTD_LEVEL = 1;
 
     /** Hears of one cell of a distribution. */
     interface CellReader {
@@ -153,7 +152,7 @@ public record Chunk(byte[] totals, byte[] values) {
     }
 
     private static byte[] pack(byte[] plain) {
-        byte[] body = plain.length < MIN_PACKED_BYTES ? plain : Zstd.compress(plain, ZSTD_LEVEL);
+        byte[] body = plain.length < MIN_PACKED_BYTES ? plain : PooledZstd.compress(plain, 0, plain.length);
         return new ByteWriter().varint(plain.length).raw(body, 0, body.length).toArray();
     }
 
@@ -161,6 +160,6 @@ public record Chunk(byte[] totals, byte[] values) {
         var in = new ByteReader(packed);
         int size = in.below(Integer.MAX_VALUE);
         byte[] body = in.raw(in.remaining());
-        return size < MIN_PACKED_BYTES ? body : Zstd.decompress(body, size);
+        return size < MIN_PACKED_BYTES ? body : PooledZstd.decompress(body, 0, body.length, size);
     }
 }
