@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +65,10 @@ final class ThreeCubes {
     private long position = 1;
 
     private final Records watchedRecords = (Records) Proxy.newProxyInstance(
-            Records.class.getClassLoader(), new Class<?>[] {Records.class}, (_, method, arguments) -> {
+            Records.class.getClassLoader(), new Class<?>[] {Records.class}, (watched, method, arguments) -> {
+                if (method.getName().equals("pieces")) {
+                    return InvocationHandler.invokeDefault(watched, method, arguments); // It calls scan.
+                }
                 if (method.getName().equals("scan")) {
                     Runnable once = duringNextScan;
                     duringNextScan = () -> {};
