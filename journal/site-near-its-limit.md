@@ -1,0 +1,36 @@
+# Bringing a site nearer its hardware's limit
+
+**The problem.** A record cost a warm site's three nodes 3,900 ns over plain HTTP, and half of that was replication. From measured parts the roofline is about 600 ns:
+receiving 110, parsing 165, encoding 90, two TLS copies 50, syncs 45, totalling 100 and wake-ups 40. The cluster benchmark hid part of the cost, since it has short lines, no
+HTTPS and few producers. `bin/skycube site-cost` has all three.
+
+## What changed
+
+"Trial" is the gain of a throw-away patch by itself, switched on and off in one warm site of the last release. It is not a measurement of this code.
+
+| change | trial | why this form |
+| --- | ---: | --- |
+| Blocking TLS sockets in place of gRPC | −12% | A feeder writes and reads on its own thread. All of gRPC went, so that each guard exists once. Ratis's Netty transport has no TLS, and its data streaming doubled an entry's cost. |
+| A busy leader tells of a commit with the next entry | not tried | gRPC's feeder sent a second request for each entry. A follower now applies up to 130 ms later under load. Receipts come from the leader, and do not wait for that. |
+| Entries up to 90 ms apart | −17% | At 170 ms receipts took 350 ms at p99. A fixed 90 ms would let a producer with ten batches a second gain only a ninth on the clock, so `EntryPace` keeps 40 ms for a backlog. |
+| Entries of up to 500 kB | with the above | 90 ms of 200,000 records a second fit. A megabyte has deposed starved leaders, and is a humongous object in a heap of 2 GB. |
+| Producers move to the leader | −12% | It is a header, since the body of a receipt must be the same when a batch is repeated. |
+| No limits on the optimising compiler at sites | −11% | It costs about a CPU-minute more of warm-up. Hubs keep their limit on inlining. |
+| zstd's contexts are used again | none seen | Making them was 1% of the profile with forty producers. |
+| Segments are scanned side by side | 2 to 4 times faster | The caller scans too, so the simulator needs no thread. All scans share three helpers. Only the columns in use are unpacked, and one view's batches are not joined. |
+
+## What went wrong
+
+- `powerLossThatTearsTheTailOnAllThreeLosesNothing` failed once on the new transport. It destroys record files that it takes for unsynced, but the first epoch's checkpoint, which a poll
+  wrote up to 500 ms late, had come after the first batches and synced them. That checkpoint is now written when the epoch is applied. The test is unchanged, and can still lose that race on a starved machine.
+- Six tests of the cubes failed after the parallel scan, because their proxy injected faults only into `scan`. It now reaches `pieces` too.
+
+## What is left
+
+The last release's profile with HTTPS and forty producers, in ms of CPU a second of 1,067: reading the body through TLS 82, `TextDictionary` 77, zstd 57, the rest of parsing about 60, and `Samples` 43.
+
+- **Binary batches** (trial: −27%). A body would hold the fields' names and `BatchCodec`'s bytes. One that is unusual in any way can be turned into lines, as OTLP is, so that no rule is written twice.
+  If it also names the hash of the lines that it was made from, the shipper can convert as it sends, and fall back to lines, without a change to its state.
+- **The ahead-of-time cache** (trial: −19% in the first minute). `bin/dist` would train it. Its name should hold a checksum of the jars, since the JVM runs a stale one silently.
+- **A parser that learns a line's shape** (trial: −2%), sorted segments, and events in place of the remaining polls.
+- **An earlier roll-up** changes `Horizon.afterSeal`, which is replicated state, and costs a young site the 740 ns a record that an old one pays. It wants the cheaper pass over sorted segments first.
