@@ -3,9 +3,9 @@ package skycube.site.views;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Phaser;
 import org.jspecify.annotations.Nullable;
 import skycube.site.Records;
 
@@ -22,7 +22,9 @@ final class ParallelScan {
 
     private final Queue<Records.Piece> left;
     private final Worker worker;
-    private int helpersAtWork;
+    /** The caller, and each helper that has begun. */
+    private final Phaser atWork = new Phaser(1);
+
     private volatile @Nullable RuntimeException failure;
 
     private ParallelScan(List<Records.Piece> pieces, Worker worker) {
@@ -37,21 +39,18 @@ final class ParallelScan {
             helpers.execute(scan::help);
         }
         scan.work();
-        scan.awaitHelpers();
+        scan.atWork.arriveAndAwaitAdvance();
+        if (scan.failure instanceof RuntimeException first) {
+            throw first;
+        }
     }
 
     private void help() {
-        synchronized (this) {
-            if (left.isEmpty()) {
-                return;
-            }
-            helpersAtWork++;
+        atWork.register();
+        if (!left.isEmpty()) {
+            work();
         }
-        work();
-        synchronized (this) {
-            helpersAtWork--;
-            notifyAll();
-        }
+        atWork.arriveAndDeregister();
     }
 
     private void work() {
@@ -64,20 +63,6 @@ final class ParallelScan {
         } catch (RuntimeException e) {
             failure = Objects.requireNonNullElse(failure, e);
             left.clear();
-        }
-    }
-
-    private synchronized void awaitHelpers() {
-        try {
-            while (helpersAtWork > 0) {
-                wait();
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException("interrupted during a scan");
-        }
-        if (failure instanceof RuntimeException first) {
-            throw first;
         }
     }
 }
