@@ -72,10 +72,13 @@ final class LargeFinalBuilder {
     }
 
     /**
-     * Merges the answer from what {@link MergeInput#of} takes. If there is no room for another merge, the answer comes back by
+     * Merges the answer if all that it takes has come. If there is no room for another merge, the answer comes back by
      * {@link #nextToMerge}.
      */
     void merge(PendingAnswer pending, WindowTotals totals, Roll roll) {
+        if (!roll.contributions().stream().allMatch(site -> MergeInput.hasAllOf(pending, site, tails.store()))) {
+            return;
+        }
         if (mayBegin(pending) && hasRoomToMerge()) {
             MergeInput input = MergeInput.of(pending, totals, roll.contributions(), tails.store());
             var rows = new MergedRows(pending.sharedPlan(), input, outputBytes);

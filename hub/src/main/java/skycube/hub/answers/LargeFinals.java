@@ -139,8 +139,7 @@ final class LargeFinals {
                 .isPresent()) {
             tails.discard(id);
         }
-        boolean isLacking =
-                MergeInput.needsTail(pending, site) && !tails.store().isWhole(id);
+        boolean isLacking = !MergeInput.hasAllOf(pending, site, tails.store());
         if (isLacking) {
             tails.want(id, Steering.totalOf(site, 0));
         }

@@ -45,7 +45,12 @@ record MergeInput(List<Panel> panels, Map<StoredRun, TailId> tails) {
         return site.caps() != null || (pending.sharedPlan().hasPercentiles() && Steering.totalOf(site, 0) > 0);
     }
 
-    /** All sites must be complete, and the store must have the whole tail of each that {@link #needsTail}. */
+    static boolean hasAllOf(PendingAnswer pending, SiteContribution site, TailStore store) {
+        return site.isComplete()
+                && (!needsTail(pending, site) || store.isWhole(new TailId(site.site(), pending.mergedWindowId())));
+    }
+
+    /** The hub must {@linkplain #hasAllOf have all} of each site. */
     static MergeInput of(PendingAnswer pending, WindowTotals totals, List<SiteContribution> sites, TailStore store) {
         var input = new MergeInput(new ArrayList<>(), new HashMap<>());
         for (List<SiteContribution> panel :

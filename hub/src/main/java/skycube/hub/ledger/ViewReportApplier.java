@@ -53,7 +53,7 @@ final class ViewReportApplier {
     private final List<Filed> reports = new ArrayList<>();
     private final Map<Span, List<Pending>> byWindow = new LinkedHashMap<>();
     private final Set<Span> pressed = new HashSet<>();
-    private final Set<Span> changed = new HashSet<>();
+
     private final List<WindowId> grown = new ArrayList<>();
 
     ViewReportApplier(long view, Shared shared) {
@@ -127,7 +127,7 @@ final class ViewReportApplier {
                 shared.windowCache.discardAsLost(id, shared.changes);
                 windowTotals = shared.windowCache.findOrAdd(id, next.shape, shared.changes);
             }
-            changed.add(id.window());
+
             updates.add(next.update);
         }
         applyAndCharge(windowTotals, updates);
@@ -172,7 +172,7 @@ final class ViewReportApplier {
 
     /** That one site has finished a window changes little while another is still pressed for room. */
     private News newsOf(Gist gist, BitSet sites) {
-        gist.named.retainAll(changed);
+
         boolean unfinished = gist.unfinished || (!gist.named.isEmpty() && pressed.containsAll(gist.named));
         return new News(view, sites, new TreeSet<>(gist.named), unfinished, gist.grownFrom);
     }

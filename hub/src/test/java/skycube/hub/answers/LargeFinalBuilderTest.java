@@ -206,6 +206,22 @@ final class LargeFinalBuilderTest {
     }
 
     @Test
+    void nothingIsFinalWhileATailIsUnfinished() {
+        var sorter = new GroupSorter(SHAPE);
+        sorter.add(totalsOf(hits(600)).groups());
+        report("fra", OLD, true, hits(10));
+        tails.store()
+                .append(
+                        tailOf("fra"),
+                        new byte[0],
+                        new TailPiece(SEAL, sorter.finish().getFirst(), false));
+
+        assemble("fra");
+
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
+    }
+
+    @Test
     void aTailWithABadPageMakesNoAnswerAndIsDeleted() {
         var failures = new ArrayList<String>();
         workerPool.workerPool().onWindowFailure((_, failure) -> failures.add(failure.getMessage()));

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import skycube.hub.model.Capacity;
 import skycube.hub.model.HubParts;
 import skycube.lab.sim.judge.Question;
@@ -39,9 +39,9 @@ class FloodTailsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void aHubsReturnStartsNoTailOver(int hub) {
-        assertTailCrossesOnce(flooded().with(Fault.Kind.KILL_HUB, hub, 170, 10, 0));
+    @CsvSource({"KILL_HUB, 0", "KILL_HUB, 1", "WIPE_HUB, 1"})
+    void aHubsReturnStartsNoTailOver(Fault.Kind fault, int hub) {
+        assertTailCrossesOnce(flooded().with(fault, hub, 170, 10, 0));
     }
 
     private static Scenario flooded() {

@@ -77,6 +77,20 @@ class HubCapacityTest {
 
     @Test
     @Execution(CONCURRENT)
+    void sitesKeepTheBacklogsInTheirFramesToTheHubsPaceAndTheirRefreshesDoNotWaitForIt() {
+        Scenario scenario = flooded(StandingQuery.of(LISTING, 60))
+                .with(OUTAGE, 0, 65, 57, 0)
+                .with(OUTAGE, 1, 65, 57, 0)
+                .with(OUTAGE, 2, 65, 57, 0);
+
+        var run = Recording.of(scenario, hubsOf(new Capacity(1_000_000, 15_000)));
+
+        // About 1 MB is left at second 122. A link would carry that in under a second.
+        assertThat(secondOfLargeFinal(run)).isBetween(150L, 220L);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void tailsDoNotWaitForThePaceOfFrames() {
         var run = Recording.of(flooded(StandingQuery.of(LISTING, 60)), hubsOf(new Capacity(BOARD_KEYS, 15_000)));
 

@@ -48,6 +48,10 @@ final class SendPolicy {
         return Stream.concat(sieves.stream(), Stream.of(own)).toList();
     }
 
+    boolean listsAll() {
+        return listsAll;
+    }
+
     Collection<Name> watched() {
         return watched;
     }

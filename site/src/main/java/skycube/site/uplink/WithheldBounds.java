@@ -81,15 +81,15 @@ final class WithheldBounds {
         }
     }
 
-    Withheld bounds(boolean pressed) {
-        if (!pressed || !coarsener.coarsens() || saturated) {
+    Withheld bounds(boolean pressed, boolean withCoarse) {
+        if (!withCoarse || !coarsener.coarsens() || saturated) {
             return new Withheld(caps.clone(), totals.clone(), pressed, null);
         }
         coarse = coarse != null ? coarse : largestCoarse();
         var copy = new Cells(shape.folds());
         copy.addAll(coarse.cells());
         boolean fits = copy.memoryBytes() <= Status.MAX_DETAIL_BYTES / 4;
-        return new Withheld(caps.clone(), totals.clone(), true, fits ? new Coarse(copy, coarse.caps()) : null);
+        return new Withheld(caps.clone(), totals.clone(), pressed, fits ? new Coarse(copy, coarse.caps()) : null);
     }
 
     private Coarse largestCoarse() {

@@ -36,6 +36,7 @@ final class Withholding {
     private final BitSet grown = new BitSet();
 
     private int groups;
+    private boolean namesVictims;
     /** Once present, all that is withheld is only in here, and no group can be taken out. */
     private @Nullable WithheldSummary summary;
 
@@ -50,6 +51,11 @@ final class Withholding {
     /** For reading. A row that counts no records withholds nothing, unless it {@link #hasDeferred}. */
     Cells cells() {
         return unsent.groups();
+    }
+
+    /** From now on its bounds have the largest coarse groups, even while the link has room. */
+    void nameVictims() {
+        namesVictims = true;
     }
 
     GroupSizes sizes() {
@@ -196,7 +202,7 @@ final class Withholding {
     Withheld bounds(boolean pressed, boolean mayBeLoose) {
         return groups() == 0 || hasDeferred()
                 ? quickBounds()
-                : survey(mayBeLoose).bounds(pressed);
+                : survey(mayBeLoose).bounds(pressed, pressed || namesVictims);
     }
 
     /** Loose and pressed {@link #bounds} without coarse groups, which seldom take a pass over all rows. */
@@ -205,7 +211,7 @@ final class Withholding {
         if (groups() == 0) {
             return summary == null ? null : summary.bounds();
         }
-        Withheld merged = survey(true).bounds(false);
+        Withheld merged = survey(true).bounds(false, false);
         var all = new WithheldSummary(shape);
         all.add(merged.caps(), merged.totals());
         deferred.addBoundsTo(all);
