@@ -78,6 +78,7 @@ class FoldingTest {
                 "SELECT ts FROM requests WHERE status = (SELECT max(status) FROM meanings) LIMIT 10",
                 "SELECT * FROM (SELECT * FROM requests) AS virtual_table WHERE 1 <> 1",
                 "SELECT left(path, 3) AS prefix, meaning, count(*) AS n FROM requests r JOIN meanings m ON r.status = m.status GROUP BY ALL ORDER BY n DESC, 1, 2 LIMIT 5",
+                "SELECT ts, meaning FROM requests LEFT JOIN meanings USING (status) WHERE meaning IS NULL ORDER BY meaning, ts LIMIT 5",
                 "SELECT upper(domain), format_bytes(count(*)), count(*) AS n" + TOP,
                 "SELECT 'top' AS list, domain, count(*) AS n" + TOP + " OFFSET 5",
                 "SELECT upper(domain), n FROM (SELECT domain, count(*) AS n" + TOP + ") ORDER BY 1",

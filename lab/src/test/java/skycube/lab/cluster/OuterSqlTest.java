@@ -179,6 +179,10 @@ class OuterSqlTest {
         String lines =
                 "SELECT upper(path) AS p, bytes FROM requests WHERE site = 's1' AND length(path) % 2 = 0 ORDER BY bytes % 1000 DESC, bytes, p LIMIT 7 OFFSET 2";
         checkRows(ask(east, lines, start), oracle, lines, start);
+        String joined =
+                "SELECT bytes, word FROM requests LEFT JOIN (VALUES (200::BIGINT, 'fine'), (304, 'same')) AS words(status, word) USING (status)"
+                        + " WHERE word IS DISTINCT FROM 'fine' ORDER BY word, bytes LIMIT 5";
+        checkRows(ask(east, joined, start), oracle, joined, start);
         assertThat(ask(east, "SELECT * FROM requests WHERE 1 = 0", start).get("rows"))
                 .isEmpty();
         checkRows(ask(cluster.clients().node("s1-2"), lines, start), oracle, lines, start);

@@ -299,12 +299,10 @@ public final class Cutter {
         if (isStanding) {
             StandingRules.check(selection);
         }
-        if (InlinedLookups.of(selection, read, this::loadLookups).orElse(null) instanceof Selection inlined) {
-            return new AggregationCut(Pushdown.of(read.of(inlined.records())), inlined, parts, this::cutQueries)
-                    .cut(names);
-        }
+        Optional<Selection> inlined = InlinedLookups.of(selection, read, this::loadLookups);
+        Read source = inlined.map(Selection::records).map(read::of).orElse(read);
         return selection.aggregates()
-                ? new AggregationCut(Pushdown.of(read), selection, parts, this::cutQueries).cut(names)
-                : new ListingCut(read, selection, this::cutQueries).cut(parts);
+                ? new AggregationCut(Pushdown.of(source), inlined.orElse(selection), parts, this::cutQueries).cut(names)
+                : new ListingCut(source, inlined.orElse(selection), this::cutQueries).cut(parts);
     }
 }

@@ -26,7 +26,7 @@ import skycube.outer.cut.Relation.Records;
 import skycube.outer.cut.Relation.Selection;
 
 /**
- * Writes a small lookup into the query as lists, so that the sites can group by its columns themselves. That pays only for a top list
+ * Writes a small lookup into the query as lists, so that the sites can use its columns themselves. That pays only for log lines, and for a top list
  * that is not grouped by the column that it joins on, which would otherwise send all its groups.
  *
  * @param own the records' column that the join compares. Likewise {@code theirs}
@@ -41,7 +41,9 @@ record InlinedLookups(Read read, JsonNode table, JsonNode own, JsonNode theirs, 
     /** @param loadLookups as for {@link LookupFilters} */
     static Optional<Selection> of(Selection selection, Read read, Predicate<JsonNode> loadLookups) {
         List<Join> joins = read.records().joins();
-        if (!read.sitesCompute() || selection.limit().isEmpty() || joins.size() != 1) {
+        if ((selection.aggregates() && !read.sitesCompute())
+                || selection.limit().isEmpty()
+                || joins.size() != 1) {
             return Optional.empty();
         }
         return Optional.of(joins.getFirst())
