@@ -264,6 +264,9 @@ final class Channel {
                 .mapToInt(increment -> increment.groups().size())
                 .max()
                 .orElse(0);
+        // A hub takes a group in a block for exact, so a window must pass on all of a refresh's slices or none.
+        pending.forEach((slice, increments) ->
+                windows.follower().containing(slice).forEach(outbox -> increments.forEach(outbox::watchForFlood)));
         var panes = new LinkedHashMap<List<Outbox>, List<Partial>>();
         pending.forEach((slice, increments) -> {
             var passing = new ArrayList<Outbox>();
@@ -271,7 +274,7 @@ final class Channel {
                     .map(one -> new IndexedPartial(one, shape))
                     .toList();
             for (Outbox outbox : windows.follower().containing(slice)) {
-                increments.forEach(outbox::watchForFlood);
+
                 if (fits && windows.follower().isReportable(outbox) && outbox.passesOn(groups)) {
                     passing.add(outbox);
                 } else {

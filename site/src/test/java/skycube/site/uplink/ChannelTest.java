@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Demand;
 import skycube.cube.Filter;
@@ -23,6 +24,7 @@ import skycube.cube.View;
 import skycube.site.Cube;
 import skycube.wire.FrameCodec;
 import skycube.wire.OrderMessage.Ask;
+import skycube.wire.Report;
 import skycube.wire.SendThreshold;
 
 final class ChannelTest {
@@ -63,6 +65,33 @@ final class ChannelTest {
         channel.topUp(List.of(outbox), 1_000_000, new Draft(encoder, timer, 1, 1_000_000, 12_000_000), NOW);
 
         assertThat(before - outbox.withheldGroups()).isEqualTo(Draft.MAX_CELLS);
+    }
+
+    /** A hub takes each group that a report names for exact. */
+    @Test
+    void aRefreshInWhoseSecondSliceAFloodShowsNamesNoGroupInPart() {
+        var channel = new Channel(new SealedCube(Map.of(FIRST, flood(0, 0))), VIEW.id(), VIEW, Schema.CDN);
+        channel.demand(List.of(new Demand(VIEW, new Series(60_000, 60_000, 0), 5_000, true, 0, true)), 0);
+        var slices = new TreeMap<>(Map.of(0L, flood(35_000, 0), 5_000L, flood(1, 0)));
+        IntStream.range(0, 35_000)
+                .forEach(name -> slices.get(5_000L)
+                        .groups()
+                        .set(slices.get(5_000L).groups().row(new Key().text("n" + name)), 0, 1));
+        var reports = new ArrayList<Report>();
+
+        for (int frame = 0; frame < 2; frame++) {
+            var cut = new Cube.Cut(frame, 0, Map.of(VIEW.id(), slices));
+            channel.onCut(cut);
+            channel.refresh(cut, 0, 5_000_000, new Draft(encoder, timer, frame, 5_000_000, 5_000_000), NOW);
+            channel.poll(Windows.Room.FOR_ANY, _ -> {}, NOW);
+            reports.addAll(decoder.decode(encoder.finish()).reports());
+        }
+
+        Partial sent = Partial.empty(VIEW.shape());
+        reports.getLast().blocks().forEach(block -> sent.addAll(block.totals()));
+        int inBothSlices = sent.groups().row(slices.get(0L).groups().keys(), 0);
+        assertThat(reports.getLast().statuses().getFirst().withheld()).isNotNull();
+        assertThat(sent.groups().get(inBothSlices, 0)).isIn(0L, 2L);
     }
 
     @Test
