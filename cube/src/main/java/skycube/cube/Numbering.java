@@ -6,11 +6,16 @@ import java.security.SecureRandom;
 public final class Numbering {
     private static final long MULTIPLIER = new SecureRandom().nextLong() | 1;
 
-    private Slab values = new Slab(32);
-    /** Open addressing, two slots to a word. A used slot holds the row plus one. */
-    private Slab slots = new Slab(32);
+    /** Up to so many values are searched one by one, and have no slots. */
+    private static final int FEW = 8;
 
-    private int slotBits = 3;
+    private static final Slab EMPTY = new Slab(0);
+
+    private Slab values = EMPTY;
+    /** Open addressing, two slots to a word. A used slot holds the row plus one. */
+    private Slab slots = EMPTY;
+
+    private int slotBits;
     private int size;
 
     public int size() {
@@ -32,26 +37,34 @@ public final class Numbering {
 
     /** The value's row, or {@link Keys#ABSENT}. */
     public int find(long value) {
-        return rowAt(slotOf(value));
+        if (slotBits > 0) {
+            return rowAt(slotOf(value));
+        }
+        int row = size - 1;
+        while (row != Keys.ABSENT && get(row) != value) {
+            row--;
+        }
+        return row;
     }
 
     /** The value's row, which is {@code size()} if it is new. */
     public int add(long value) {
-        long slot = slotOf(value);
-        if (rowAt(slot) != Keys.ABSENT) {
-            return rowAt(slot);
+        int row = find(value);
+        if (row != Keys.ABSENT) {
+            return row;
         }
-        values = values.atLeast(8L * (size + 1));
+        reserve(size + 1);
         values.setWord(size, value);
-        occupy(slot, size++);
-        reserve(size);
-        return size - 1;
+        if (slotBits > 0) {
+            occupy(slotOf(value), size);
+        }
+        return size++;
     }
 
     /** Makes room for so many values in all, which spares it growing step by step. */
     public void reserve(int count) {
         values = values.atLeast(8L * count);
-        if (count > 1L << (slotBits - 1)) {
+        if (count > FEW && 2L * count > 1L << slotBits) {
             slotBits = 33 - Integer.numberOfLeadingZeros(count - 1);
             slots = new Slab(4L << slotBits);
             for (int row = 0; row < size; row++) {

@@ -13,17 +13,18 @@ import org.jspecify.annotations.Nullable;
  * fill the heap, and the operating system keeps in memory only what it has room for.
  */
 public final class Slab {
-    private static final long OBJECT_BYTES = 80;
+    private static final long OBJECT_BYTES = 48;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final byte @Nullable [] heap;
+    /** It is empty for a slab on the heap. */
     private final MemorySegment segment;
 
     Slab(long bytes) {
         MemorySegment mapped = SlabPlacement.current().map(bytes);
         byte[] array = mapped == null ? new byte[(int) bytes] : null;
         heap = array;
-        segment = mapped != null ? mapped : MemorySegment.ofArray(array);
+        segment = mapped != null ? mapped : MemorySegment.NULL;
     }
 
     long size() {
@@ -95,7 +96,11 @@ public final class Slab {
             return this;
         }
         var larger = new Slab(Math.max(bytes, 2 * size()));
-        MemorySegment.copy(segment, 0, larger.segment, 0, size());
+        MemorySegment.copy(whole(), 0, larger.whole(), 0, size());
         return larger;
+    }
+
+    private MemorySegment whole() {
+        return heap != null ? MemorySegment.ofArray(heap) : segment;
     }
 }

@@ -85,7 +85,11 @@ final class Entries {
     }
 
     private Store.Put put(List<Entry> entries, int endOfKeys) {
-        var out = new ByteWriter();
+        int expectedBytes = 16;
+        for (Entry entry : entries) {
+            expectedBytes += entry.site.length() + entry.body.length + 2;
+        }
+        var out = new ByteWriter(expectedBytes);
         for (Entry entry : entries) {
             out.text(entry.site).varint(endOfKeys - writtenKeys);
             for (; writtenKeys < endOfKeys; writtenKeys++) {

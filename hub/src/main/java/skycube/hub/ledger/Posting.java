@@ -103,7 +103,8 @@ final class Posting {
     }
 
     Entries.Entry piece(int piece) {
-        ByteWriter out = WindowTotals.Kind.POSTING.body();
+        ByteWriter out = WindowTotals.Kind.POSTING.body(
+                64 + (int) Math.min(cellsInPiece(), update.cells()) * (2 + 2 * shape.width()));
         Status status = piece == 0 ? update.status() : null;
         update.chain().write(out);
         out.varint(update.frame()).flag(piece == 0 && voidsCaps).flag(status != null);

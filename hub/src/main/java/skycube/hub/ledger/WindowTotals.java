@@ -38,7 +38,11 @@ public final class WindowTotals {
         LESSON;
 
         ByteWriter body() {
-            return new ByteWriter().oneByte(ordinal());
+            return body(64);
+        }
+
+        ByteWriter body(int expectedBytes) {
+            return new ByteWriter(expectedBytes).oneByte(ordinal());
         }
     }
 
