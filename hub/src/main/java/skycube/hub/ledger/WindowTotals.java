@@ -65,6 +65,7 @@ public final class WindowTotals {
     private int open;
     private long siteTotalsBytes;
     private long objectBytes;
+    private long bytesWhenLastGrown;
     private long siteTotalsHeapBytes;
 
     WindowTotals(WindowId id, Shape shape) {
@@ -124,6 +125,13 @@ public final class WindowTotals {
 
     long memoryBytes() {
         return keys.memoryBytes() + siteTotalsBytes;
+    }
+
+    /** Whether its memory has grown by an eighth since this last said so. */
+    boolean hasGrownSinceLastAsked() {
+        boolean hasGrown = memoryBytes() > bytesWhenLastGrown + bytesWhenLastGrown / 8;
+        bytesWhenLastGrown = hasGrown ? memoryBytes() : bytesWhenLastGrown;
+        return hasGrown;
     }
 
     /** About what it takes of the heap at present. Its larger tables may have spilled. */

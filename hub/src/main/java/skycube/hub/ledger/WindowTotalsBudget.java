@@ -51,10 +51,11 @@ final class WindowTotalsBudget {
         full.remove(id);
     }
 
-    /** Whether withholding from it would save anything. Any thread may ask. */
+    /** Whether withholding from it would save anything. Limiting weighs all windows, so a middling one waits until it has grown again. */
     boolean isWorthLimiting(WindowTotals windowTotals) {
         return !full.contains(windowTotals.id())
-                && (hasManyGroups(windowTotals) || windowTotals.memoryBytes() > SMALL_BYTES);
+                && (hasManyGroups(windowTotals)
+                        || (windowTotals.memoryBytes() > SMALL_BYTES && windowTotals.hasGrownSinceLastAsked()));
     }
 
     /**

@@ -14,7 +14,6 @@ import skycube.wire.Frame;
 import skycube.wire.NumberedCells;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
-import skycube.wire.Report.Status;
 
 /**
  * Bounds the time and the disk that applying one frame takes, counted in bytes copied. The codec bounds only what a frame decodes to, but a block
@@ -104,15 +103,18 @@ final class FrameLimit {
     }
 
     private static long bytesOf(Report report) {
-        var windows = new TreeSet<Span>();
-        for (Status status : report.statuses()) {
-            windows.add(status.window());
-        }
-        for (Block block : report.blocks()) {
-            windows.addAll(block.windows());
-        }
         long bytesOfWindow = WINDOW_BYTES + HISTOGRAM_BYTES * report.shape().distributions();
-        return Fold.add(totalsBytesOf(report), REPORT_BYTES + windows.size() * bytesOfWindow);
+        return Fold.add(totalsBytesOf(report), REPORT_BYTES + windowsOf(report) * bytesOfWindow);
+    }
+
+    private static int windowsOf(Report report) {
+        if (report.statuses().isEmpty() && report.blocks().size() == 1) {
+            return report.blocks().getFirst().windows().size();
+        }
+        var windows = new TreeSet<Span>();
+        report.statuses().forEach(status -> windows.add(status.window()));
+        report.blocks().forEach(block -> windows.addAll(block.windows()));
+        return windows.size();
     }
 
     private static long totalsBytesOf(Report report) {
