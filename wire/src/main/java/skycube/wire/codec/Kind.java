@@ -15,6 +15,10 @@ enum Kind {
     MIN,
     MAX;
 
+    boolean isAmount() {
+        return this == SUM || this == MIN || this == MAX;
+    }
+
     /** The kind whose values this one's may repeat. */
     Kind echoes() {
         return this == LISTED_COUNT || this == FIRST_COUNT ? COUNT : this;

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Codes the values of one measure in one lane. Views repeat one another: they count the same records of the same key. So a larger value
  * first says whether it is the one that this key last had in any lane at this position. If not, a {@link Forecast} codes it.
+ * An amount may also repeat that of as many records at an earlier position, as the bytes of a static file do.
  */
 final class ValueCoder {
     static final int ECHO_CONTEXTS = 16;
@@ -34,7 +35,7 @@ final class ValueCoder {
     void beginTable(Occasion occasion) {
         forecast = memory.forecast(kind, roster);
         leastEcho = kind == Kind.BUCKET || roster.size() == 1 || roster.isLarge() ? LEAST_RARE_ECHO : LEAST_ECHO;
-        tableCue = Odds.of(kind.echoes().ordinal(), occasion.position());
+        tableCue = Odds.of(kind.echoes().ordinal(), kind.isAmount() ? 0 : occasion.position());
     }
 
     /**

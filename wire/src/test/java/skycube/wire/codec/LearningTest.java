@@ -93,6 +93,21 @@ final class LearningTest {
         assertThat(bytes).isLessThan(30);
     }
 
+    @Test
+    void theSizesOfStaticFilesCrossOnlyOnce() {
+        long[] sizes = random.longs(200, 1L << 30, 1L << 31).toArray();
+        Report first = Tables.report(
+                Tables.SUMS,
+                cells -> IntStream.range(0, sizes.length).forEach(file -> {
+                    Tables.add(cells, names.get(file), 1);
+                    cells.set(file, 1, sizes[file]);
+                }));
+        link.send(List.of(first));
+
+        var later = new Report(first.view(), first.shape(), 2, List.of(), false, first.blocks(), List.of());
+        assertThat(bytes(link, later)).isLessThan(sizes.length);
+    }
+
     private void warmUp(Link link) {
         for (int block = 0; block < 40; block++) {
             link.send(List.of(counts(1)));
