@@ -47,6 +47,7 @@ paths:
         description: Up to 16 MiB once decoded.
         content:
           application/x-ndjson: {}
+          application/x-skycube-batch: {}
           application/json: {schema: {type: array, items: {type: object}}}
       responses:
         "200":

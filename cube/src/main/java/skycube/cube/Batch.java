@@ -32,6 +32,11 @@ public record Batch(int size, long[] times, List<Values> columns) {
      * {@code bytes[offsets[e], offsets[e + 1])}, or {@link NullText}. No two entries are equal.
      */
     public record Texts(int entries, byte[] bytes, int[] offsets, int[] codes) implements Values {
+        /** For a batch from outside, which may break that rule. */
+        public boolean areEntriesDistinct() {
+            return TextDictionary.areDistinct(this);
+        }
+
         public String text(int record) {
             int entry = codes[record];
             return new String(bytes, offsets[entry], offsets[entry + 1] - offsets[entry], UTF_8);

@@ -37,7 +37,14 @@ public final class BatchCodec {
 
     private BatchCodec() {}
 
+    /** A batch from {@link #decodeOnDemand} gives the bytes that it came from, at no cost. */
     public static byte[] encode(Batch batch) {
+        if (batch.columns() instanceof PackedColumns packed
+                && packed.source() instanceof PackedColumns.Source source
+                && source.times() == batch.times()
+                && source.times().length == batch.size()) {
+            return source.bytes();
+        }
         if (batch.size() > MAX_RECORDS) {
             throw new IllegalArgumentException("a batch holds at most 2^24 records, not " + batch.size());
         }
@@ -68,9 +75,7 @@ public final class BatchCodec {
      */
     public static Batch decodeOnDemand(Schema schema, byte[] bytes) {
         var in = new ByteReader(bytes);
-        expect("magic", MAGIC, in.oneByte());
-        expect("version", VERSION, in.oneByte());
-        int size = in.below(MAX_RECORDS + 1);
+        int size = readSize(in);
         int fields = in.count();
         int required = schema.fields().stream()
                 .filter(field -> !field.isOptional())
@@ -94,7 +99,18 @@ public final class BatchCodec {
             columns.add(isText ? readTexts(size, in, bytes) : readIntegers(size, in, bytes));
         }
         expect("bytes after the last field", Integer.BYTES, in.remaining());
-        return new Batch(size, times, new PackedColumns(columns));
+        return new Batch(size, times, new PackedColumns(columns, new PackedColumns.Source(bytes, times)));
+    }
+
+    /** How many records the bytes claim to hold, which bounds what decoding them allocates besides text. */
+    public static int sizeOf(byte[] bytes) {
+        return readSize(new ByteReader(bytes));
+    }
+
+    private static int readSize(ByteReader in) {
+        expect("magic", MAGIC, in.oneByte());
+        expect("version", VERSION, in.oneByte());
+        return in.below(MAX_RECORDS + 1);
     }
 
     private static void writeTexts(Batch.Texts texts, int size, ByteWriter out) {
@@ -118,7 +134,7 @@ public final class BatchCodec {
     }
 
     private static Packed readTexts(int size, ByteReader in, byte[] bytes) {
-        int entries = in.below(MAX_RECORDS + 1);
+        int entries = in.below(Math.max(size, bytes.length) + 1);
         int[] offsets = unpackOffsets(Packing.read(entries, in, bytes), entries);
         int length = offsets[entries];
         Packing codes = Packing.read(size, in, bytes);

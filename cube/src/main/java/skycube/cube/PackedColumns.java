@@ -4,6 +4,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A batch's columns, each unpacked or joined when it is first asked for. Safe for any thread. */
 final class PackedColumns extends AbstractList<Batch.Values> {
@@ -13,11 +14,26 @@ final class PackedColumns extends AbstractList<Batch.Values> {
     private final List<Supplier<Batch.Values>> columns = new ArrayList<>();
     private long textBytes;
 
+    private final @Nullable Source source;
+
+    /** The bytes from which the columns and those times were decoded. */
+    record Source(byte[] bytes, long[] times) {}
+
     PackedColumns(List<Packed> packed) {
+        this(packed, null);
+    }
+
+    PackedColumns(List<Packed> packed, @Nullable Source source) {
+        this.source = source;
         for (Packed column : packed) {
             columns.add(column.unpack());
             textBytes += column.textBytes();
         }
+    }
+
+    @Nullable
+    Source source() {
+        return source;
     }
 
     long textBytes() {

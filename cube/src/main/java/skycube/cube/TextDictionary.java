@@ -2,6 +2,7 @@ package skycube.cube;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.security.SecureRandom;
 import java.util.Arrays;
 
@@ -34,6 +35,16 @@ final class TextDictionary {
         }
         slots[at] = (long) hash << 32 | (entries + 1);
         return append(text, from, to - from);
+    }
+
+    /** Two texts whose 64 bits of hash are equal count as equal, so it errs only towards false, and next to never. */
+    static boolean areDistinct(Batch.Texts texts) {
+        var hashes = new LongOpenHashSet(texts.entries(), 0.4f);
+        int[] offsets = texts.offsets();
+        for (int entry = 0; entry < texts.entries(); entry++) {
+            hashes.add(HASHER.hashBytesToLong(texts.bytes(), offsets[entry], offsets[entry + 1] - offsets[entry]));
+        }
+        return hashes.size() == texts.entries();
     }
 
     Batch.Texts toTexts(int[] codes) {

@@ -23,6 +23,16 @@ import skycube.cube.Schema;
 public final class SchemaFormat {
     private SchemaFormat() {}
 
+    public static byte[] encode(Schema schema) {
+        var out = new ByteWriter();
+        write(schema, out);
+        return out.toArray();
+    }
+
+    public static Schema decode(byte[] bytes) {
+        return read(new ByteReader(bytes));
+    }
+
     /** Equal for two nodes if every column means the same to both for that site's records. */
     public static long digest(Schema schema, String site) {
         var out = new ByteWriter().text(site);

@@ -42,6 +42,7 @@ import skycube.shipper.format.LineFormat;
 import skycube.shipper.format.NginxFormat;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.refusal.WhenUnsure;
+import skycube.site.ingest.BinaryBodyMaker;
 
 @Command(
         name = "ship",
@@ -205,7 +206,9 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
         SSLContext tls = authority == null ? null : Tls.forClients(authority);
         return new SendOptions(
                 nodes,
-                some -> new Courier(SiteClient.connect(some, token, tls), Thread::sleep),
+                some -> new Courier(
+                        SiteClient.connect(some, token, tls, schema -> new BinaryBodyMaker(schema)::convert),
+                        Thread::sleep),
                 !noLease,
                 oldLines,
                 resendRejected);

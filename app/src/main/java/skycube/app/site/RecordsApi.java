@@ -19,6 +19,7 @@ import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.ingest.Attempts;
+import skycube.site.ingest.BinaryBody;
 import skycube.site.ingest.BodyException;
 import skycube.site.ingest.Encoding;
 import skycube.site.ingest.Format;
@@ -33,7 +34,7 @@ record RecordsApi(
         Intake intake,
         Attempts attempts,
         Runnable requireServing,
-        Consumer<Call> nameLeader,
+        Consumer<Call> adviseProducer,
         Supplier<SiteLog.Expected> expect) {
     /** A client that is still sending cannot hear a refusal, so this much more of its body is read and dropped. */
     private static final long MAX_DRAINED_BYTES = 64 << 20;
@@ -76,7 +77,7 @@ record RecordsApi(
 
     /** @param formats tells the format from the media type, or throws a 415 */
     void serve(Call call, Function<String, Format> formats, Replier replier) throws IOException, InterruptedException {
-        nameLeader.accept(call);
+        adviseProducer.accept(call);
         if (ProducerHeaders.isNamed(call)) {
             Reply reply = replier.replyTo(take(call, formats, null));
             call.reply(200, reply.contentType, reply.body);
@@ -148,6 +149,7 @@ record RecordsApi(
     private static int statusOf(BodyException.Reason reason) {
         return switch (reason) {
             case MALFORMED -> 400;
+            case NEEDS_LINES -> 415;
             case BROKEN_OFF -> 408;
             case TOO_LARGE -> 413;
             case TIME_UNKNOWN -> 503;
@@ -158,6 +160,7 @@ record RecordsApi(
     private static Format formatOf(String mediaType) {
         return switch (mediaType) {
             case "application/x-ndjson", "application/ndjson", "application/jsonl" -> Format.NDJSON;
+            case BinaryBody.MEDIA_TYPE -> Format.BINARY;
             case "application/json" -> Format.JSON_ARRAY;
             default ->
                 throw new Problem(

@@ -38,6 +38,7 @@ import skycube.duckdb.DuckDbPool;
 import skycube.site.NodeDisk;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
+import skycube.site.ingest.BinaryBodyMaker;
 import skycube.site.ingest.Intake;
 import skycube.site.ingest.ServicePeriodCheck;
 import skycube.site.log.ForeignLogException;
@@ -127,7 +128,8 @@ final class SiteNode {
     }
 
     Routes routes() {
-        var records = new RecordsApi(this::member, intake, log.attempts(), this::role, this::nameLeader, log::expect);
+        var records =
+                new RecordsApi(this::member, intake, log.attempts(), this::role, this::adviseProducer, log::expect);
         var barrier = new ReadBarrier(log, progress);
         var export = new ExportApi(this::member, schema, log.records(), barrier);
         var sql = new SqlApi(schema, this::member, log::fleetNews, log::catalog, cube, barrier, pages);
@@ -176,8 +178,11 @@ final class SiteNode {
         };
     }
 
-    /** A producer that sends to the leader spares the site the forwarding of its batches. */
-    private void nameLeader(Call call) {
+    /** A producer spares the site the forwarding of its batches if it sends to the leader, and the parsing if it knows the schema. */
+    private void adviseProducer(Call call) {
+        if (call.header("Skycube-Wants-Schema") != null) {
+            call.replyHeader("Skycube-Schema", BinaryBodyMaker.offerOf(schema));
+        }
         log.leader().map(urlsByNode::get).ifPresent(url -> call.replyHeader("Skycube-Leader", url));
     }
 

@@ -11,7 +11,10 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Batch;
+import skycube.cube.Schema;
 import skycube.lab.client.Api;
+import skycube.site.ingest.BinaryBody;
 
 /** A named producer that sends ten batches a second. One that has fallen behind sends up to half a second's records at once. */
 final class PacedProducer {
@@ -55,9 +58,15 @@ final class PacedProducer {
     private void send(long fromMillis, long millis) throws IOException {
         int records = recordsIn(millis);
         body.clear();
-        for (int record = 0; record < records; record++) {
-            shared.pool.writeLine(nextRecord++, fromMillis + millis * record / records, body);
+        if (shared.phase.isBinary()) {
+            Batch batch = shared.pool.from(nextRecord).batch(records, fromMillis, fromMillis + millis);
+            body.put(new BinaryBody(batch, nextRecord).encode(BinaryBody.digestOf(Schema.CDN)));
+        } else {
+            for (int record = 0; record < records; record++) {
+                shared.pool.writeLine(nextRecord + record, fromMillis + millis * record / records, body);
+            }
         }
+        nextRecord += records;
         long sentAt = System.nanoTime();
         JsonNode receipt = post();
         if (receipt.path("saved").asInt() != records) {
@@ -70,7 +79,8 @@ final class PacedProducer {
     /** The JDK's blocking client takes a fraction of the CPU of its newer one. */
     private JsonNode post() throws IOException {
         HttpURLConnection call = node.connect("/v1/records");
-        call.setRequestProperty("Content-Type", "application/x-ndjson");
+        call.setRequestProperty(
+                "Content-Type", shared.phase.isBinary() ? BinaryBody.MEDIA_TYPE : "application/x-ndjson");
         call.setRequestProperty("Skycube-Producer", name);
         call.setRequestProperty("Skycube-Sequence", Long.toString(++sequence));
         call.setDoOutput(true);

@@ -8,12 +8,12 @@ import skycube.app.Failure;
  *
  * @param followsLeader whether a producer moves to the node that its receipts name. Otherwise the producers stay spread over all three.
  */
-record Phase(String name, int producers, boolean followsLeader) {
+record Phase(String name, int producers, boolean followsLeader, boolean isBinary) {
     static Phase parse(String text) {
-        if (!text.matches("[1-9]\\d{0,3}(,leader)?")) {
+        if (!text.matches("[1-9]\\d{0,3}(,leader)?(,binary)?")) {
             throw new Failure("expected a phase such as 4 or 40,leader, found " + text);
         }
         List<String> words = List.of(text.split(","));
-        return new Phase(text, Integer.parseInt(words.getFirst()), words.contains("leader"));
+        return new Phase(text, Integer.parseInt(words.getFirst()), words.contains("leader"), words.contains("binary"));
     }
 }

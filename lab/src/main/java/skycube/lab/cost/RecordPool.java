@@ -8,10 +8,12 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import skycube.lab.client.Api;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Request;
+import skycube.lab.traffic.Source;
 import skycube.lab.traffic.Traffic;
 
 /**
@@ -46,8 +48,9 @@ final class RecordPool {
     }
 
     /** The records repeat, so any number names one. */
-    Request request(long number) {
-        return requests[(int) (number % RECORDS)];
+    Source from(long number) {
+        var next = new AtomicLong(number);
+        return _ -> requests[(int) (next.getAndIncrement() % RECORDS)];
     }
 
     void writeLine(long number, long timeMillis, ByteBuffer out) {

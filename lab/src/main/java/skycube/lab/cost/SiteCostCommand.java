@@ -70,7 +70,8 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
 
     @Parameters(
             paramLabel = "PHASE",
-            description = "A number of producers. Add ,leader if they are to follow the leader. Default: 4 40.")
+            description =
+                    "A number of producers. Add ,leader if they are to follow the leader, and ,binary for binary batches. Default: 4 40.")
     private List<String> phaseNames = List.of("4", "40");
 
     private final LongAdder saved = new LongAdder();

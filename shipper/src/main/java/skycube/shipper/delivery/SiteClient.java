@@ -33,6 +33,8 @@ public final class SiteClient implements Courier.Destination {
     /** A site takes an earlier time for one in seconds, and refuses it. */
     private static final long EARLIEST_MILLIS = 1_000_000_000_000L;
 
+    private static final String BINARY = "application/x-skycube-batch";
+
     private record Answered(Courier.Reply reply, long tookMillis) {
         /** A late 503 comes from a node that was paused or had no quorum, and says nothing of the way. */
         long patienceMillis() {
@@ -45,6 +47,7 @@ public final class SiteClient implements Courier.Destination {
     private final HttpClient http;
     private final URI url;
     private final String token;
+    private final BinaryOffer offer;
     private final long usualTimeoutMillis;
     /**
      * Twice what the last request took to end, so that a way that is known to be slow does not carry each batch several
@@ -56,6 +59,11 @@ public final class SiteClient implements Courier.Destination {
     private volatile String leadersUrl = "";
 
     SiteClient(HttpClient http, URI url, String token, Duration timeout) {
+        this(http, url, token, timeout, new BinaryOffer(_ -> BinaryOffer.NONE));
+    }
+
+    private SiteClient(HttpClient http, URI url, String token, Duration timeout, BinaryOffer offer) {
+        this.offer = offer;
         this.http = http;
         this.url = url;
         this.token = token;
@@ -63,13 +71,23 @@ public final class SiteClient implements Courier.Destination {
     }
 
     public static List<Courier.Destination> connect(List<URI> nodes, String token, @Nullable SSLContext tls) {
+        return connect(nodes, token, tls, _ -> BinaryOffer.NONE);
+    }
+
+    /** These clients send binary batches to a node that offers to take them. */
+    public static List<Courier.Destination> connect(
+            List<URI> nodes,
+            String token,
+            @Nullable SSLContext tls,
+            Function<String, BinaryOffer.Converter> converters) {
         var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
         if (tls != null) {
             http.sslContext(tls);
         }
         HttpClient shared = http.build();
         return nodes.stream()
-                .<Courier.Destination>map(node -> new SiteClient(shared, recordsOf(node), token, TIMEOUT))
+                .<Courier.Destination>map(
+                        node -> new SiteClient(shared, recordsOf(node), token, TIMEOUT, new BinaryOffer(converters)))
                 .toList();
     }
 
@@ -162,11 +180,16 @@ public final class SiteClient implements Courier.Destination {
 
     private Attempt send(Batch batch) {
         var request = HttpRequest.newBuilder(url)
-                .header("Content-Type", "application/x-ndjson")
-                .header("Content-Encoding", "zstd")
                 .header("Skycube-Producer", batch.producer())
-                .header("Skycube-Site", batch.site())
-                .POST(HttpRequest.BodyPublishers.ofByteArray(batch.body()));
+                .header("Skycube-Site", batch.site());
+        offer.convert(batch)
+                .ifPresentOrElse(
+                        binary -> request.header("Content-Type", BINARY)
+                                .POST(HttpRequest.BodyPublishers.ofByteArray(binary)),
+                        () -> request.header("Content-Type", "application/x-ndjson")
+                                .header("Content-Encoding", "zstd")
+                                .header("Skycube-Wants-Schema", "1")
+                                .POST(HttpRequest.BodyPublishers.ofByteArray(batch.body())));
         return send(request, batch.sequence(), batch.sentThroughMillis());
     }
 
@@ -189,6 +212,14 @@ public final class SiteClient implements Courier.Destination {
 
     private Courier.Reply replyOf(HttpResponse<String> reply) {
         leadersUrl = reply.headers().firstValue("Skycube-Leader").orElse("");
+        reply.headers().firstValue("Skycube-Schema").ifPresent(offer::onOffered);
+        if (reply.statusCode() != 200
+                && reply.request().headers().allValues("Content-Type").contains(BINARY)) {
+            offer.withdraw();
+            if (reply.statusCode() == 415) {
+                return Courier.Reply.none(url + " wants this batch as lines");
+            }
+        }
         String retryAfter = reply.headers().firstValue("Retry-After").orElse("");
         long waitMillis = retryAfter.matches("\\d{1,6}") ? 1_000 * Long.parseLong(retryAfter) : 0;
         return new Courier.Reply(reply.statusCode(), reply.body(), waitMillis);

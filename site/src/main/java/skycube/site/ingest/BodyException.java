@@ -6,6 +6,8 @@ import java.io.IOException;
 public final class BodyException extends IOException {
     public enum Reason {
         MALFORMED,
+        /** A {@link BinaryBody} cannot be saved whole. */
+        NEEDS_LINES,
         TOO_LARGE,
         /** The connection failed or fell silent part of the way through. */
         BROKEN_OFF,

@@ -102,6 +102,10 @@ public final class Intake {
                     ? unnamed.save(submission, body.hash(), log)
                     : log.apply(submission).join();
             if (outcome instanceof Receipt receipt) {
+                if (request.format() == Format.BINARY
+                        && (receipt.rejectedCount() > 0 || receipt.parseAgainIn() != null)) {
+                    throw BinaryBody.refusal("it was saved before, without some of them");
+                }
                 savedRecords.add(receipt.saved());
                 lateRecords.add(receipt.late());
                 uncountedRecords.add(receipt.uncounted());
@@ -129,14 +133,19 @@ public final class Intake {
             SiteTime now = clock.get();
             Sequence sequence = request.sequence();
             var copy = new BodyCopy(body, share);
-            Parsed parsed = parse(request.format().toLines(sequence == null ? body : copy, schema, share), now);
+            BinaryBody binary =
+                    request.format() == Format.BINARY ? BinaryBody.read(body.readAllBytes(), schema, now, share) : null;
+            Parsed parsed = binary != null
+                    ? new Parsed(binary.batch(), List.of(), 0, List.of())
+                    : parse(request.format().toLines(sequence == null ? body : copy, schema, share), now);
             decodedBytes.add(body.length());
             rejectedLines.add(parsed, sequence == null ? request.peer() : sequence.producer(), now.millis());
-            Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), body.hash());
-            var context = new ParseContext(now.millis(), request.format().ordinal());
+            long hash = binary != null ? binary.hash() : body.hash();
+            Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), hash);
+            var context = new ParseContext(now.millis(), (binary != null ? Format.NDJSON : request.format()).ordinal());
             var submission =
                     new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context);
-            return new ReadBody(submission.withRenewal(renewalOf(request, now)), parsed, body.hash(), copy);
+            return new ReadBody(submission.withRenewal(renewalOf(request, now)), parsed, hash, copy);
         } catch (BodyException e) {
             throw e;
         } catch (IOException e) {
