@@ -8,10 +8,12 @@ from time import sleep
 
 import probes
 from cluster import nodes_of
+from farewells import farewells
 from features import features
 from links import spawn
 from queries import QUERIES, TOP_HUNDREDS
 from record import HOMES, HUBS, REGIONS, Subject, now
+from thresholds import thresholds
 from traffic import drifting, flat, flood, hostile, monolith, risers, rivals, seesaw, skewed, sprawl, terraces
 
 COSTLY = ("paths", "paths-bounded", "top-paths", "top-bytes", "domains", "domains-bounded", "percentiles",
@@ -666,5 +668,6 @@ def outage(world):
 
 
 USUAL = (features, arrears, lulls, dominoes, handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm,
-         partitions, flooded, years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm)
+         partitions, flooded, years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm,
+         farewells, thresholds)
 SCENARIOS = {each.__name__: each for each in (*USUAL, outage)}

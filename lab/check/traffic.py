@@ -139,6 +139,8 @@ def record_of(shape, chance, site, ts, serial):
     else:
         measures = int(chance.lognormvariate(9, 1.5)), int(chance.lognormvariate(chance.choice((6, 6, 11)), 0.7))
     domain, path = shape(chance, site, ts, serial)
+    if hasattr(shape, "values"):
+        return ts, domain, path, *shape.values(chance, site, ts, domain)
     if getattr(shape, "has_heavy_paths", False) and path.endswith("7"):
         measures = 300 * measures[0], measures[1]
     return ts, domain, path, chance.choice(STATUSES), *measures
