@@ -20,7 +20,7 @@ final class EntryMap {
     static final EntryMap EMPTY = new EntryMap(TreePMap.empty(), 0, new Step(0, null, 0));
 
     /** After this many steps the earlier ones are forgotten, and one comparison goes through all entries. */
-    private static final int STEPS_KEPT = 4_096;
+    private static final int STEPS_KEPT = 256;
 
     /** Steps are compared by identity. */
     private static final class Step {
