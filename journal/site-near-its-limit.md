@@ -15,12 +15,15 @@ HTTPS and few producers. `bin/skycube site-cost` has all three.
 | Entries up to 90 ms apart | −17% | At 170 ms receipts took 350 ms at p99. A fixed 90 ms would let a producer with ten batches a second gain only a ninth on the clock, so `EntryPace` keeps 40 ms for a backlog. |
 | Entries of up to 500 kB | with the above | 90 ms of 200,000 records a second fit. A megabyte has deposed starved leaders, and is a humongous object in a heap of 2 GB. |
 | Producers move to the leader | −12% | It is a header, since the body of a receipt must be the same when a batch is repeated. |
-| No limits on the optimising compiler at sites | −11% | It costs about a CPU-minute more of warm-up. Hubs keep their limit on inlining. |
+| Binary batches from the shipper | −27% | The body names the hash of its lines, so the shipper converts as it sends and can fall back to lines, with no change to its state. Only lines are ever rejected one by one, so no rule is written twice. |
 | zstd's contexts are used again | none seen | Making them was 1% of the profile with forty producers. |
 | Segments are scanned side by side | 2 to 4 times faster | The caller scans too, so the simulator needs no thread. All scans share three helpers. Only the columns in use are unpacked, and one view's batches are not joined. |
 
 ## What went wrong
 
+- **Lifting the limits on the optimising compiler** gained 11% in the trial, on a site that had long been warm. It was committed, and reverted: side by side, once, on four busy cores, with eight producers
+  and short lines, a record cost 5,455, 3,697, 2,576 and 2,771 ns in the four stretches of the first 200 s, against 4,710, 3,230, 2,394 and 2,582 with the limits. A node that restarts at peak needs that CPU
+  most. Try it again with the ahead-of-time cache.
 - `powerLossThatTearsTheTailOnAllThreeLosesNothing` failed once on the new transport. It destroys record files that it takes for unsynced, but the first epoch's checkpoint, which a poll
   wrote up to 500 ms late, had come after the first batches and synced them. That checkpoint is now written when the epoch is applied. The test is unchanged, and can still lose that race on a starved machine.
 - Six tests of the cubes failed after the parallel scan, because their proxy injected faults only into `scan`. It now reaches `pieces` too.
@@ -29,8 +32,8 @@ HTTPS and few producers. `bin/skycube site-cost` has all three.
 
 The last release's profile with HTTPS and forty producers, in ms of CPU a second of 1,067: reading the body through TLS 82, `TextDictionary` 77, zstd 57, the rest of parsing about 60, and `Samples` 43.
 
-- **Binary batches** (trial: −27%). A body would hold the fields' names and `BatchCodec`'s bytes. One that is unusual in any way can be turned into lines, as OTLP is, so that no rule is written twice.
-  If it also names the hash of the lines that it was made from, the shipper can convert as it sends, and fall back to lines, without a change to its state.
+- **Many small producers.** With forty, zstd takes 97 ms of CPU a second to compress small dictionaries, and most of the rest is Jetty's work for each request.
+- **A Java client** for binary batches, with retries. Only the encoder exists.
 - **The ahead-of-time cache** (trial: −19% in the first minute). `bin/dist` would train it. Its name should hold a checksum of the jars, since the JVM runs a stale one silently.
 - **A parser that learns a line's shape** (trial: −2%), sorted segments, and events in place of the remaining polls.
 - **An earlier roll-up** changes `Horizon.afterSeal`, which is replicated state, and costs a young site the 740 ns a record that an old one pays. It wants the cheaper pass over sorted segments first.
