@@ -46,3 +46,9 @@ The traffic repeated a million records, which favours the codec. A query's bytes
 | the 50 largest subnets, by a regular expression and a lookup | 1,150 | 80,400 |
 | the 20 largest subnets | 76 | 4,540 |
 | the worst of the other 19 | 1,750 | 11,800 |
+
+## A wrong answer from an inlined lookup
+
+`InlinedLookups` looked for second partners only when it wrote out one of the lookup's columns. A query with a LIMIT that used none of them lost its join, so a record with two partners counted once, in finals too.
+That was on the trunk for 50 minutes, from b333d44b. `RandomSqlUnderFaultsTest` found it, in two runs of two. The unit oracle had missed it, because its only lookup with repeated keys had no version and was never inlined.
+A standing query keeps its cut, so one of that form from those builds must be registered again.

@@ -167,3 +167,6 @@ SELECT left(path, 3) AS prefix, meaning, count(*) AS n FROM requests r JOIN mean
 SELECT domain, meaning, count(m.status) AS n, count(*) FROM requests r LEFT JOIN meanings m ON m.status = r.status AND m.status > 200 WHERE meaning IS NULL OR bytes > 0 GROUP BY ALL ORDER BY n DESC, 1, 2 LIMIT 9
 SELECT meaning, count(*) AS n FROM requests r LEFT JOIN meanings m ON m.status = r.status AND bytes > 9 GROUP BY ALL ORDER BY n DESC, 1 LIMIT 9
 SELECT path, meaning, count(*) AS n FROM requests r LEFT JOIN (SELECT status // 100 * 100 AS s, meaning FROM meanings) ON s = r.status GROUP BY ALL ORDER BY n DESC, 1, 2 LIMIT 9
+SELECT domain, count(*) AS n FROM requests JOIN (SELECT status // 100 * 100 AS status FROM meanings) m USING (status) GROUP BY domain ORDER BY n DESC, domain LIMIT 3
+SELECT domain, count(*) AS n FROM requests LEFT JOIN (SELECT status // 100 * 100 AS status FROM meanings) m USING (status) GROUP BY domain ORDER BY n DESC, domain LIMIT 3
+SELECT count(*) AS n FROM requests LEFT JOIN (SELECT status // 100 * 100 AS s FROM meanings) m ON s = status AND bytes > 9 LIMIT 3

@@ -52,6 +52,8 @@ record InlinedLookups(Read read, JsonNode table, JsonNode own, JsonNode theirs, 
                 .flatMap(join -> linkOf(join.node(), read))
                 .filter(link -> selection.groups().stream().noneMatch(group -> same(group, link.own)))
                 .filter(link -> !contains(link.table, node -> is(node, "COLLATE")) && loadLookups.test(link.table))
+                // A second partner doubles a record, even if none of the lookup's columns is used.
+                .filter(link -> link.keysWith(link.theirs).isPresent())
                 .flatMap(link -> link.applyTo(selection));
     }
 
@@ -93,8 +95,17 @@ record InlinedLookups(Read read, JsonNode table, JsonNode own, JsonNode theirs, 
         return namesOf(node).size() == 2 && namesOf(node).getFirst().equals(aliasOf(table));
     }
 
-    /** The lookup's column as an expression over the record. It is empty if a record could find two partners. */
+    /** The lookup's column as an expression over the record. */
     private Optional<JsonNode> valueOf(JsonNode column) {
+        return keysWith(column)
+                .map(rows -> "SELECT (%s)[list_position(%s, x)]".formatted(listOf(rows, 1), listOf(rows, 0)))
+                .filter(sql -> sql.length() <= MAX_CHARACTERS)
+                .map(sql -> rewrite(
+                        read.engine().parse(sql).at("/select_list/0"), node -> is(node, "COLUMN_REF") ? own : null));
+    }
+
+    /** Each key of the lookup with its value in that column. It is empty if a record could find two partners. */
+    private Optional<ResultTable> keysWith(JsonNode column) {
         JsonNode condition = allOf(Lists.concat(partners, List.of(read.engine().template("_0 IS NOT NULL", theirs))));
         String pairs = read.engine().print(with(selectFrom(List.of(theirs, column), table), "where_clause", condition));
         return read.engine()
@@ -103,11 +114,7 @@ record InlinedLookups(Read read, JsonNode table, JsonNode own, JsonNode theirs, 
                         && rows.stream().map(List::getFirst).distinct().count() == rows.size()
                         && rows.columns().stream().allMatch(one -> one.type().matches("VARCHAR|BIGINT"))
                         && read.typeOf(own)
-                                .equals(Optional.of(rows.columns().getFirst().type())))
-                .map(rows -> "SELECT (%s)[list_position(%s, x)]".formatted(listOf(rows, 1), listOf(rows, 0)))
-                .filter(sql -> sql.length() <= MAX_CHARACTERS)
-                .map(sql -> rewrite(
-                        read.engine().parse(sql).at("/select_list/0"), node -> is(node, "COLUMN_REF") ? own : null));
+                                .equals(Optional.of(rows.columns().getFirst().type())));
     }
 
     /** A list in JSON is one node of the syntax tree, however long it is. */
