@@ -36,6 +36,8 @@ Byte counts here are exact. **Times are rough:** they are thread CPU on four cor
 | … 2,000 records a second (8) | 200 | -1.0% |
 | … every second (5) | 1,963 | +0.3% |
 | 4,000 queries (7) | 1,306 | -2.4% |
+| the listing with a million domains, second minute | 2,072 | -2.8% |
+| the listing in a flood, second minute | 5,175 | +0.1% |
 | a real access log, top paths, a minute | 6.0 | 6.1 kB |
 
 The few constants were chosen on these same recordings. Sweeping them moved the bytes by under 0.6%.
@@ -54,6 +56,8 @@ Next would be interleaved rANS, which needs the encoder to buffer a frame, and r
 - **A loop of its own for the symbols,** with the coder's state in local variables and all tables in one array, gained nothing: 258 ms against 245. It is not in the product.
 - **No echoes in histograms** cost 1.8% with 4,000 queries. At one site, many views count the same records.
 - **Echoes of small values at any price.** Values also repeat by chance, and saying so took Poisson counts just over the test's 6% above their entropy. The encoder now uses echoes only in a batch where most hit.
+- **The old budget of 40 MiB** held fewer keys, since each now has its length. A bounded listing of a million domains grew by 43%, so the budget is 44 MiB.
+- **Contexts of their own for each lane's new keys** gained nothing, and piled up as queries came and went.
 - **Echoes only at one position** made the real log's top paths 15% larger. Most paths there are static files, whose sums repeat over time. Only the real log showed that clearly.
 
 ## Not built: fleet-wide numbers

@@ -153,12 +153,16 @@ final class Lane {
         if (!grows) {
             return;
         }
-        int own = Odds.of(Odds.of(Odds.of(id.view(), id.regime()), id.leftOut()), id.table());
         long keys = 1
                 + memory.odds.number(
-                        coder, NEW_KEYS, Odds.of(own, NEW_KEYS), draft.keys().size() - 1);
+                        coder,
+                        NEW_KEYS,
+                        Odds.of(NEW_KEYS, Integer.numberOfLeadingZeros(roster.size()) / 2),
+                        draft.keys().size() - 1);
         Coder.require(keys > 0 && keys <= Integer.MAX_VALUE, "too many keys");
         coder.spend(keys);
+        // Lanes that are alike share their contexts, so that views which come and go leave none behind.
+        int own = Odds.of(Odds.of(Math.min(0, id.table()), roster.columns), Long.numberOfLeadingZeros(keys) / 4);
         Names names = memory.names;
         int firstNewName = names.size();
         long most = Math.min(Integer.MAX_VALUE, keys * roster.columns);
