@@ -86,7 +86,7 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
         int shown = Math.min(plan.limit().orElse(MOST_WATCHED), MOST_WATCHED);
         int[] leaders = result.leaders(DEPTH * shown);
         int[] candidates = result.exact() ? new int[0] : result.undecided();
-        var exclusion = new Exclusion(plan, result);
+        var exclusion = new Exclusion(plan, result, totals);
         Optional<Limit> limit = new LimitSearch(plan, exclusion, totals).best(groups, leaders);
         if (plan.limit().isEmpty()
                 && leaders.length > CROWD

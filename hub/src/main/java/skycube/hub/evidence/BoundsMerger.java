@@ -62,13 +62,13 @@ public final class BoundsMerger {
         pruning = new RatioPruning(plan, panels, this.windowKeys.size());
     }
 
-    /** Returns the plan's result. The {@link #groups} then lack those that a relative cap keeps out of it. */
-    public Result evaluate() {
+    /** Returns the plan's result, given the window's totals by measure. The {@link #groups} then lack those that a relative cap keeps out of it. */
+    public Result evaluate(long[] totals) {
         Result result = plan.evaluate(groups);
         if (result.exact() || pruning.isEmpty()) {
             return result;
         }
-        groups = pruning.prune(joined, result);
+        groups = pruning.prune(joined, result, totals);
         return plan.evaluate(groups);
     }
 

@@ -1,5 +1,6 @@
 package skycube.hub.evidence;
 
+import java.util.Arrays;
 import java.util.List;
 import skycube.cube.Buckets;
 import skycube.cube.Fold;
@@ -18,8 +19,10 @@ public final class Exclusion {
     private final Shape shape;
     private final Result result;
     private final Groups.Bounds anyGroup;
+    private final long mostNulls;
 
-    public Exclusion(Plan plan, Result result) {
+    /** @param totals of the window, by measure. No group has more nulls than the window, which mostly has none. */
+    public Exclusion(Plan plan, Result result, long[] totals) {
         this.plan = plan;
         this.result = result;
         shape = plan.view().shape();
@@ -28,6 +31,9 @@ public final class Exclusion {
                 shape.folds().stream()
                         .mapToLong(fold -> fold == Fold.MIN ? 0 : Fold.UNBOUNDED)
                         .toArray());
+        int firstNulls = Shape.widthBeforeNulls(shape.folds());
+        System.arraycopy(totals, firstNulls, anyGroup.high(), firstNulls, shape.width() - firstNulls);
+        mostNulls = Arrays.stream(totals, firstNulls, shape.width()).max().orElse(0);
     }
 
     /** Whether a group is out if that slot of {@link Groups} is at most so much. */
@@ -63,7 +69,7 @@ public final class Exclusion {
         List<Plan.Percentile> percentiles = plan.percentiles();
         for (int i = 0; i < percentiles.size(); i++) {
             Plan.Percentile percentile = percentiles.get(i);
-            long count = Math.max(1, group.low()[percentile.counter()]);
+            long count = Math.max(1, group.low()[percentile.counter()] - mostNulls);
             if (percentile.distribution() == values.distribution() && most <= count - percentile.rank(count)) {
                 group.high()[shape.width() + i] = Buckets.high(values.bucket());
             }

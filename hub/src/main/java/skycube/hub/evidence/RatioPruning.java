@@ -46,7 +46,7 @@ final class RatioPruning {
     }
 
     /** Returns the groups without those that are out of that result of theirs. Their rows stay, but count no records. */
-    Groups prune(Joined joined, Result result) {
+    Groups prune(Joined joined, Result result, long[] totals) {
         Groups groups = joined.groups();
         long[][] low = groups.low().clone();
         low[0] = low[0].clone();
@@ -56,7 +56,7 @@ final class RatioPruning {
             List<RatioBound> byPanel = entry.getValue();
             long mostSize =
                     byPanel.stream().mapToLong(RatioBound::mostSize).max().orElseThrow();
-            var exclusion = new RatioExclusion(entry.getKey(), new Exclusion(plan, result), mostSize);
+            var exclusion = new RatioExclusion(entry.getKey(), new Exclusion(plan, result, totals), mostSize);
             long[] sizes = groups.low()[entry.getKey().per()];
             for (int row : undecided) {
                 double excess = byPanel.get(joined.panel(row)).excessOf(joined.sourceRow(row));
