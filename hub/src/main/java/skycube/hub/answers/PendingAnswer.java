@@ -9,6 +9,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.asks.Focus.Blur;
 import skycube.hub.asks.Steering.Haste;
+import skycube.hub.asks.SteeringGate;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.model.Lookup;
 import skycube.wire.OrderMessage.Ask;
@@ -30,6 +31,7 @@ final class PendingAnswer {
     private final MergeProgress merge = new MergeProgress();
     private final PeerInquiry inquiry;
     private SiteAsks asks = SiteAsks.NONE;
+    private final SteeringGate steering = new SteeringGate();
     private Haste haste = Haste.NONE;
 
     /** Whether its last evaluation came too early to be final. */
@@ -86,6 +88,10 @@ final class PendingAnswer {
 
     Haste haste() {
         return haste;
+    }
+
+    SteeringGate steering() {
+        return steering;
     }
 
     /** False once it is final, given up, or no longer asked. */

@@ -26,11 +26,20 @@ final class SiteAdvisor {
     private final WindowStore windowStore;
     private final LinkState links;
     private final WorkerPool workerPool;
+    /** When a site that takes this hub's orders was last found to have none, as in a new chain. */
+    private long newestChainAt = Now.LONG_AGO;
 
     SiteAdvisor(WindowStore windowStore, LinkState links, WorkerPool workerPool) {
         this.windowStore = windowStore;
         this.links = links;
         this.workerPool = workerPool;
+    }
+
+    /** Comes before each round of advice. */
+    void noteNewChains(Now now) {
+        for (SiteReceiver receiver : links.sites().active()) {
+            newestChainAt = receiver.leads() && receiver.orders().takeIsNew() ? now.elapsed() : newestChainAt;
+        }
     }
 
     /**
@@ -45,15 +54,21 @@ final class SiteAdvisor {
         return new Advice(
                 one,
                 haste,
-                one.evaluation().wishes(one.conclusion(), haste),
+                one.evaluation()
+                        .wishes(
+                                one.conclusion(),
+                                haste,
+                                (wishes, withholding) ->
+                                        pending.steering().passes(wishes, withholding, newestChainAt, now)),
                 one.evaluation().asks(one.conclusion(), pending.missedFrames().isSharpened(now), overflows, mergeAsks));
     }
 
     /** Passes the wishes on to the sites that take this hub's orders. */
     void steer(List<Advice> advice, Now now) {
+        List<Advice> news = advice.stream().filter(one -> !one.wishes.isEmpty()).toList();
         workerPool.forEach(
                 links.sites().active().stream().filter(SiteReceiver::leads).toList(), receiver -> {
-                    for (Advice one : advice) {
+                    for (Advice one : news) {
                         if (one.wishes.get(receiver.site().name()) instanceof Steering.Wish wish) {
                             receiver.orders().steer(wish, now);
                         }

@@ -33,6 +33,15 @@ public final class OrderBook {
     /** At least what the names in {@link #asked} take. */
     private long askedBytes;
 
+    private boolean isNew = true;
+
+    /** Returns true once. The site then needs every wish again. */
+    public boolean takeIsNew() {
+        boolean wasNew = isNew;
+        isNew = false;
+        return wasNew;
+    }
+
     public void steer(Steering.Wish wish, Now now) {
         var rhythm = new Rhythm(wish.windowId().view(), wish.windowId().window().length());
         StandingOrders orders = standing.computeIfAbsent(rhythm, _ -> new StandingOrders(rhythm.view, rhythm.length));

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import skycube.cube.Fold;
 import skycube.cube.Name;
@@ -48,53 +47,84 @@ public final class Steering {
             List<Name> inexact,
             boolean withholds,
             boolean awaited,
-            List<SendThreshold> ahead) {}
+            List<SendThreshold> ahead) {
+        boolean isHasty() {
+            return awaited || !ahead.isEmpty();
+        }
+
+        Wish of(SiteContribution site, List<Name> notCurrent) {
+            return new Wish(plan, windowId, sieves, records, watch, notCurrent, site.caps() != null, awaited, ahead);
+        }
+    }
+
+    /** Decides whether the panels' wishes are worth a visit to each site. See {@link SteeringGate#passes}. */
+    public interface Gate {
+        boolean passes(List<Wish> byPanel, long withholdingSites);
+    }
 
     private static final int MOST_REMINDERS = 100;
 
     private Steering() {}
 
-    /** By site, for those that have an open window. */
+    /** By site: for all that have the window open if the gate lets the wishes pass, and else for those that need a reminder. */
     public static Map<String, Wish> of(
-            WindowId id, Plan plan, BoundsMerger evidence, Result result, Focus focus, Haste haste) {
-        var wishes = new TreeMap<String, Wish>();
+            WindowId id, Plan plan, BoundsMerger evidence, Result result, Focus focus, Haste haste, Gate gate) {
         var names = new HashMap<String, List<Name>>();
         for (int row : focus.watch()) {
             names.computeIfAbsent(evidence.contributions(row).getFirst().site(), _ -> new ArrayList<>())
                     .add(evidence.name(row));
         }
-        Map<String, List<Name>> inexact = inexactOf(evidence, focus);
-        for (List<SiteContribution> panel : evidence.panels()) {
+        List<List<SiteContribution>> panels = evidence.panels();
+        var byPanel = new ArrayList<Wish>();
+        for (List<SiteContribution> panel : panels) {
             List<SendThreshold> sieves = sievesFor(plan, panel, result, focus);
-            List<SendThreshold> ahead = switch (haste) {
-                case NONE, MAKE_WAY -> List.of();
-                case SEND_AHEAD ->
-                    focus.limit().stream()
-                            .filter(limit -> !limit.isRelative())
-                            .map(limit -> shareOf(plan, panel, limit.measure(), limit.narrow()))
-                            .toList();
-                case LOWER_CAPS -> sieves.isEmpty() ? List.of(SendThreshold.OPEN) : sieves;
-            };
-            long records = panel.stream()
-                    .mapToLong(contribution -> totalOf(contribution, 0))
-                    .sum();
-            var watch = new Watch(names.getOrDefault(panel.getFirst().site(), List.of()));
-            panel.stream()
-                    .filter(contribution -> !contribution.isComplete())
-                    .forEach(contribution -> wishes.put(
-                            contribution.site(),
-                            new Wish(
-                                    plan.fingerprint(),
-                                    id,
-                                    sieves,
-                                    records,
-                                    watch,
-                                    inexact.getOrDefault(contribution.site(), List.of()),
-                                    contribution.caps() != null,
-                                    haste == Haste.MAKE_WAY,
-                                    ahead)));
+            byPanel.add(new Wish(
+                    plan.fingerprint(),
+                    id,
+                    sieves,
+                    panel.stream().mapToLong(site -> totalOf(site, 0)).sum(),
+                    new Watch(names.getOrDefault(panel.getFirst().site(), List.of())),
+                    List.of(),
+                    withholdingIn(panel) > 0,
+                    haste == Haste.MAKE_WAY,
+                    aheadFor(plan, panel, focus, haste, sieves)));
+        }
+        boolean passes = gate.passes(
+                byPanel, panels.stream().mapToLong(Steering::withholdingIn).sum());
+        return bySite(panels, byPanel, passes, inexactOf(evidence, focus));
+    }
+
+    private static Map<String, Wish> bySite(
+            List<List<SiteContribution>> panels,
+            List<Wish> byPanel,
+            boolean isForAll,
+            Map<String, List<Name>> inexact) {
+        var wishes = new HashMap<String, Wish>();
+        for (int panel = 0; (isForAll || !inexact.isEmpty()) && panel < panels.size(); panel++) {
+            for (SiteContribution site : panels.get(panel)) {
+                if (!site.isComplete() && (isForAll || inexact.containsKey(site.site()))) {
+                    wishes.put(site.site(), byPanel.get(panel).of(site, inexact.getOrDefault(site.site(), List.of())));
+                }
+            }
         }
         return wishes;
+    }
+
+    private static long withholdingIn(List<SiteContribution> panel) {
+        return panel.stream().filter(site -> site.caps() != null).count();
+    }
+
+    private static List<SendThreshold> aheadFor(
+            Plan plan, List<SiteContribution> panel, Focus focus, Haste haste, List<SendThreshold> usual) {
+        return switch (haste) {
+            case NONE, MAKE_WAY -> List.of();
+            case SEND_AHEAD ->
+                focus.limit().stream()
+                        .filter(limit -> !limit.isRelative())
+                        .map(limit -> shareOf(plan, panel, limit.measure(), limit.narrow()))
+                        .toList();
+            case LOWER_CAPS -> usual.isEmpty() ? List.of(SendThreshold.OPEN) : usual;
+        };
     }
 
     /** Returns, by measure, the totals of all the sites' records, sent or not. */
