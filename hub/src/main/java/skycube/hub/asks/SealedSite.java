@@ -31,12 +31,23 @@ record SealedSite(SiteContribution contribution, Shape shape) {
      * fraction stops above a single record, since a flood's keys would all cross below that.
      */
     Optional<SendThreshold> lowered(Limit limit, double part, double fraction) {
+        if (limit.isRelative() && !canReportCap(limit)) {
+            return Optional.empty();
+        }
         double cap =
                 limit.isRelative() ? relativeCap(limit) : (double) withheld().caps()[limit.measure()];
         double amount = Math.min(limit.amountFor(part), Math.max(fraction * cap, oneRecord(limit.measure())));
         SendThreshold threshold = limit.thresholdAt(amount);
         return Optional.of(threshold)
                 .filter(_ -> Math.max(threshold.floor(), threshold.proportion().of(0)) < cap);
+    }
+
+    /** A hub keeps only so many caps, and a site reports none whose numbers are too large to be exact. */
+    private boolean canReportCap(Limit limit) {
+        long most = withheld().caps()[limit.measure() < shape.width() ? limit.measure() : 0];
+        return withheld().relativeCaps().size() < RelativeCap.MAX_COUNT
+                && most < Fold.UNBOUNDED
+                && most / (double) limit.proportion().factor() < Proportion.MAX_OFFSET;
     }
 
     private double relativeCap(Limit limit) {

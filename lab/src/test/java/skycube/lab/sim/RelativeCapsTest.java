@@ -14,6 +14,9 @@ import skycube.lab.sim.judge.Value;
  * small that many hover at a threshold, or lie exactly on it. {@code -Dcaps.from=100 -Dcaps.to=200} runs other seeds.
  */
 class RelativeCapsTest {
+    /** Here a site is asked for a lower cap while its link has room for only some of the groups. */
+    private static final long STARVED_SEED = 147;
+
     private static final List<Question> QUESTIONS = List.of(
             Question.by("domain", Value.ERROR_RATE, Value.HITS).havingAtLeast(0.5),
             Question.by("domain", Value.ERROR_RATE, Value.HITS).havingAtLeast(0.4),
@@ -25,7 +28,9 @@ class RelativeCapsTest {
 
     @Test
     void everyPromiseHoldsThroughRandomFaults() {
-        Stream<Outcome> outcomes = LongStream.rangeClosed(Long.getLong("caps.from", 1), Long.getLong("caps.to", 8))
+        Stream<Outcome> outcomes = LongStream.concat(
+                        LongStream.rangeClosed(Long.getLong("caps.from", 1), Long.getLong("caps.to", 8)),
+                        LongStream.of(STARVED_SEED))
                 .parallel()
                 .mapToObj(seed -> Simulation.run(scenario(seed)));
 

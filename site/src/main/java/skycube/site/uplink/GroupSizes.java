@@ -23,7 +23,7 @@ final class GroupSizes {
     private final IndexedPartial unsent;
     /** By the rows of {@link #unsent}, up to the last that has been sent. */
     private final Totals sent;
-    /** Taking groups out keeps these offsets true, so they last until the next records come. */
+    /** Taking groups out keeps these offsets true, so replies by name need no pass over the table. */
     private final Map<SendThreshold, Double> offsets = new HashMap<>();
 
     /** Nothing is noted until a threshold on growth is applied, since most windows never meet one. */
@@ -39,7 +39,7 @@ final class GroupSizes {
         return isInUse ? sent.memoryBytes() : 0;
     }
 
-    void onGrown() {
+    void forgetOffsets() {
         offsets.clear();
     }
 
@@ -108,7 +108,11 @@ final class GroupSizes {
                 return Double.POSITIVE_INFINITY;
             }
             Proportion proportion = threshold.proportion();
-            offset = Math.max(offset, amount / (double) proportion.factor() - sizeOf(row, threshold));
+            long size = sizeOf(row, threshold);
+            double needed = amount / (double) proportion.factor() - size;
+            // Rounding must not put a group over the threshold that has just held it back, or the hub would ask for
+            // ever.
+            offset = Math.max(offset, amount > proportion.of(size) ? needed : Math.min(needed, proportion.offset()));
         }
         return offset;
     }

@@ -71,11 +71,15 @@ final class Withholding {
         var unmerged = new WithheldSummary(shape);
         deferred.addBoundsTo(unmerged);
         long[] beyond = unmerged.bounds() instanceof Withheld more ? more.caps() : shape.identities();
-        return bounds.with(thresholds.stream()
+        List<RelativeCap> caps = thresholds.stream()
                 .flatMap(threshold -> sizes.capLike(threshold, beyond).stream())
                 .distinct()
                 .limit(RelativeCap.MAX_COUNT)
-                .toList());
+                .toList();
+        if (bounds.pressed()) {
+            sizes.forgetOffsets(); // They must fall as the groups that found no room are sent.
+        }
+        return bounds.with(caps);
     }
 
     /** For reading. */
@@ -236,7 +240,7 @@ final class Withholding {
         cells().merge(row, added, from);
         unsent.mergeBuckets(row, more, from);
         grown.set(row);
-        sizes.onGrown();
+        sizes.forgetOffsets();
         if (survey != null) {
             survey.add(added, from);
         }
