@@ -49,6 +49,7 @@ The flood stays out because refinement no longer halves a cap below one record. 
 | --- | ---: | ---: |
 | skew 0.7, 4 sites at 50,000/s | 198 | 15 |
 | skew 1.3, the same | 63 | 9 |
+| two rules by path over a real access log of 55,460 lines, 4 sites at 3,000/s | 23 | 9 |
 | 60 sites at 7,000/s, so about the total of eight at 50,000/s | | 26 |
 | 60 sites at 50,000/s, with 8 different mixes | 321 | 76 |
 
