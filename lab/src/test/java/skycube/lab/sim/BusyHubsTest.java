@@ -13,7 +13,6 @@ import skycube.hub.model.HubParts;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
-import skycube.testing.KnownBug;
 import skycube.wire.Frame;
 
 /**
@@ -26,9 +25,6 @@ class BusyHubsTest implements Seams {
     private final List<SlowDecoder> decoders = new ArrayList<>();
 
     @Test
-    @KnownBug(
-            value = "the pace that a hub grants does not follow what it can really decode",
-            failsWith = "ANSWERS_ARE_FRESH")
     void aCountDoesNotWaitBehindAFloodsTailAtTheHubs() {
         Scenario scenario = Scenario.calm(
                         new Load(30, 5_000, 1.1, false, 170),

@@ -43,6 +43,9 @@ final class FrameScheduler {
     /** The largest top-up while a hub awaits replies: a tenth of a second on the thinnest link. */
     private static final long MAKING_WAY_BYTES = 25_000;
 
+    /** What one report may take although the {@link FrameCredit} is used up. */
+    private static final long UNCREDITED_BYTES = 6_000;
+
     private static final int MOST_EARLY_ORDERS = 64;
     private static final long EARLY_MILLIS = 5_000;
 
@@ -86,6 +89,7 @@ final class FrameScheduler {
     private long fairBytes;
     private long backlogBytes;
     private long tailBytes;
+    private long creditBytes = Long.MAX_VALUE;
 
     FrameScheduler(Uplink.Parts parts, Now now) {
         this.parts = parts;
@@ -194,6 +198,16 @@ final class FrameScheduler {
         }
     }
 
+    /** If the hubs are late, the windows that already have a backlog leave their small groups to their tails. */
+    void heed(FrameCredit credit) {
+        creditBytes = credit.bytesLeft();
+        if (credit.areHubsLate()) {
+            errands().stream()
+                    .filter(errand -> errand.bytes() > MAKING_WAY_BYTES)
+                    .forEach(errand -> errand.outbox().onFull());
+        }
+    }
+
     /** The next frame is built even if it is empty. */
     void breakSilence() {
         builtAt = Now.LONG_AGO;
@@ -251,7 +265,7 @@ final class FrameScheduler {
                 && (!hasRefreshed || due.element().wantedBytes() < draft.room())) {
             hasRefreshed = true;
             long bytes = Math.min(Math.min(fairBytes, openPace.frameBytes()), Math.max(draft.room(), maxBytes / 2));
-            due.remove().refresh(cut, cutAt, bytes, draft, now);
+            due.remove().refresh(cut, cutAt, withinCredit(bytes), draft, now);
         }
         return hasRefreshed;
     }
@@ -316,6 +330,9 @@ final class FrameScheduler {
                 continue;
             }
             long portion = errand.portion(maxBytes);
+            if (creditBytes <= 0 && portion > MAKING_WAY_BYTES) {
+                continue;
+            }
             if (draft.room() == 0
                     || (!draft.isEmpty() && portion > draft.room())
                     || (onlySmall && portion > maxBytes / 4)) {
@@ -325,12 +342,16 @@ final class FrameScheduler {
                 long wanted = portion < errand.bytes() ? portion : draft.room();
                 long bytes = makesWay ? Math.min(wanted, MAKING_WAY_BYTES) : wanted;
                 bytes = isOpen ? Math.min(bytes, openPace.frameBytes()) : bytes;
-                long spent = errand.channel().topUp(List.of(errand.outbox()), bytes, draft, now);
+                long spent = errand.channel().topUp(List.of(errand.outbox()), withinCredit(bytes), draft, now);
                 pace.spend(spent);
                 openPace.spend(isOpen ? spent : 0);
             }
             backlogBytes -= errand.bytes() - errand.channel().backlogBytes(errand.outbox());
         }
+    }
+
+    private long withinCredit(long bytes) {
+        return Math.min(bytes, Math.max(UNCREDITED_BYTES, creditBytes));
     }
 
     private List<Errand> errands() {

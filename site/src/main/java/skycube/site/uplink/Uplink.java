@@ -132,7 +132,7 @@ public final class Uplink implements Endpoint {
     /** For metrics. Rates are in bytes a second. */
     public record Stats(long bytesSent, long framesSent, long chainsBegun, long linkRate, long backlogBytes) {}
 
-    private record Broadcast(FrameScheduler feed, Delivery delivery, long beganAt) {}
+    private record Broadcast(FrameScheduler feed, Delivery delivery, FrameCredit credit, long beganAt) {}
 
     private final Parts parts;
     private final LinkControl budget;
@@ -249,7 +249,7 @@ public final class Uplink implements Endpoint {
         renewChain(leading.getAsLong(), now);
         try {
             if (broadcast != null) {
-                send(broadcast.feed(), broadcast.delivery(), now);
+                send(broadcast.feed(), broadcast.delivery(), broadcast.credit(), now);
             }
         } catch (Spill.NoRoomException e) {
             // Only the chain's own tables are half changed, and the site can go on saving records without them.
@@ -396,7 +396,10 @@ public final class Uplink implements Endpoint {
                 if (ack.gap() && inChain(ack.chain()).isEmpty()) {
                     hub.abandon(ack.chain());
                 }
-                inChain(ack.chain()).ifPresent(current -> current.delivery().onAck(hub, ack, now));
+                inChain(ack.chain()).ifPresent(current -> {
+                    current.delivery().onAck(hub, ack, now);
+                    current.credit().onAck(ack, now);
+                });
             }
             case Lost(Chain chain) -> {
                 hub.abandon(chain);
@@ -447,7 +450,10 @@ public final class Uplink implements Endpoint {
                     history.abridged(Origin.EPOCHS),
                     storedCheckedEpoch);
             broadcast = new Broadcast(
-                    new FrameScheduler(parts, now), new Delivery(chain, origin, lines, budget, now), now.elapsed());
+                    new FrameScheduler(parts, now),
+                    new Delivery(chain, origin, lines, budget, now),
+                    new FrameCredit(),
+                    now.elapsed());
             passOnDemands(broadcast.feed(), now);
         }
     }
@@ -470,7 +476,7 @@ public final class Uplink implements Endpoint {
         }
     }
 
-    private void send(FrameScheduler feed, Delivery delivery, Now now) {
+    private void send(FrameScheduler feed, Delivery delivery, FrameCredit credit, Now now) {
         delivery.poll(now);
         // Looking over every view takes a while, and what gathers meanwhile shares a frame.
         if (now.since(turnAt) < TURN_MILLIS) {
@@ -486,6 +492,7 @@ public final class Uplink implements Endpoint {
                         .map(HubConnection::flowControl)
                         .toList(),
                 now);
+        feed.heed(credit);
         if (!delivery.hasRoom()) {
             return;
         }
@@ -493,13 +500,14 @@ public final class Uplink implements Endpoint {
                 feed.build(delivery.nextNumber(), delivery.bytesPerSecond(), budget.boldestBytes(), now);
         // A deposed leader's cube may have moved on into the next epoch. The next poll ends the chain.
         if (parts.history().get() == history) {
-            built.ifPresent(frame -> sendFrame(frame, delivery, now));
+            built.ifPresent(frame -> sendFrame(frame, delivery, credit, now));
             bytesSent += turnAt == Now.LONG_AGO ? 0 : tails.send(now);
         }
     }
 
     /** After a large frame there may be more to report, so the next turn comes at once, and tails wait for it. */
-    private void sendFrame(FrameScheduler.Built built, Delivery delivery, Now now) {
+    private void sendFrame(FrameScheduler.Built built, Delivery delivery, FrameCredit credit, Now now) {
+        credit.onSent(built.frame().length);
         FrameMessage.Progress marked = built.progress().with(parts.catalog().newestMark());
         delivery.add(new FrameScheduler.Built(built.frame(), marked), now);
         framesSent++;

@@ -1,0 +1,58 @@
+package skycube.site.uplink;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import skycube.cube.Now;
+import skycube.wire.FrameMessage.Ack;
+
+/**
+ * Limits the bytes of one chain that may wait at the hubs, since every refresh waits behind them. It is twice what a hub has
+ * lately taken in good time. The quicker hub decides, so that a slow one cannot blur the other's answers.
+ */
+final class FrameCredit {
+    /** About a refresh of 400 queries, and a few seconds' work for a hub that is starved of CPU. */
+    private static final long FIRST_BYTES = 25_000;
+
+    /** A slow disk makes each frame wait for up to three seconds, whatever its size. */
+    private static final long LATE_MILLIS = 3_500;
+
+    private static final long MEMORY_MILLIS = 30_000;
+
+    /** The sizes of the frames that no hub has acknowledged, the oldest first. */
+    private final Deque<Integer> unacknowledged = new ArrayDeque<>();
+
+    private long acknowledged;
+    private long unacknowledgedBytes;
+    /** What a frame costs a hub shows in the wait of the next, so the last one proves nothing yet. */
+    private int lastBytes;
+
+    private double provenBytes;
+    private long provenAt;
+    private boolean areHubsLate;
+
+    void onSent(int bytes) {
+        unacknowledged.add(bytes);
+        unacknowledgedBytes += bytes;
+    }
+
+    void onAck(Ack ack, Now now) {
+        for (; acknowledged < ack.next() && !unacknowledged.isEmpty(); acknowledged++) {
+            int bytes = unacknowledged.remove();
+            unacknowledgedBytes -= bytes;
+            areHubsLate = ack.waitedMillis() > LATE_MILLIS;
+            provenBytes = areHubsLate ? 0 : lastBytes + provenBytes / (1 + 1.0 * now.since(provenAt) / MEMORY_MILLIS);
+            provenAt = now.elapsed();
+            lastBytes = areHubsLate ? 0 : bytes;
+        }
+    }
+
+    /** It is 0 or less once the credit is used up. */
+    long bytesLeft() {
+        return FIRST_BYTES + (long) (2 * provenBytes) - unacknowledgedBytes;
+    }
+
+    /** Whether the last frame waited so long that the costliest windows must give way. */
+    boolean areHubsLate() {
+        return areHubsLate;
+    }
+}
