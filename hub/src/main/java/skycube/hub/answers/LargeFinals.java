@@ -91,7 +91,8 @@ final class LargeFinals {
         PendingAnswer pending = one.pending();
         boolean isFull = windowStore.full().contains(pending.windowId());
         if (!one.conclusion().result().exact()
-                && (pending.merge().isNeeded() || (isFull && one.evaluation().needsManyGroups(one.conclusion())))) {
+                && (pending.merge().isNeeded()
+                        || (isFull && one.evaluation().needsManyPercentiles(one.conclusion())))) {
             return Optional.of(pursueMerge(pending, now));
         }
         pending.merge().setGroups(0);

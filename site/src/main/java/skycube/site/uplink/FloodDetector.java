@@ -3,8 +3,11 @@ package skycube.site.uplink;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import skycube.cube.Cells;
+import skycube.cube.Column;
 import skycube.cube.Key;
+import skycube.cube.Shape;
 
 /**
  * Tells whether a window is <em>flooded</em>: it has many groups of a single record, and they are most of its groups. It goes by a
@@ -22,11 +25,33 @@ final class FloodDetector {
     /** Smaller tables are most of a site's work, and are no flood's. */
     private static final int LEAST_GROUPS = 1_000;
 
+    private static final int RECURRENCES = 8;
+
     private static final Hasher64 HASHER = Hashing.komihash5_0();
 
     private final Long2LongOpenHashMap recordsByHash = new Long2LongOpenHashMap(0);
     private int singles;
     private boolean isFlooded;
+
+    /**
+     * Whether the groups are mostly combinations of a few names. Frames spell each name once, and pages would spell it again
+     * and again.
+     */
+    static boolean haveRecurringNames(Cells groups, Shape shape) {
+        var seen = new LongOpenHashSet();
+        var key = new Key();
+        long distinctBytes = 0;
+        for (int row = 0; row < groups.size(); row++) {
+            byte[] bytes = key.clear().encoded(groups.keys(), row).bytes();
+            int at = 0;
+            for (Column.Type type : shape.keys()) {
+                int length = Key.skip(type, bytes, at) - at;
+                distinctBytes += seen.add(HASHER.hashBytesToLong(bytes, at, length)) ? length : 0;
+                at += length;
+            }
+        }
+        return RECURRENCES * distinctBytes < groups.keys().keyBytes();
+    }
 
     /** A window stays flooded. */
     boolean isFlooded() {
