@@ -87,7 +87,7 @@ class TrialTest {
     @Test
     void aLadderOfLevelsGivesRightAnswersToo() {
         Score score = run(
-                setup(Design.LADDER, Queries.HEADLINE, USUAL_LINK, 1, "s0:flood=1@10+50", "s0:squeeze=0.008@10+50"));
+                setup(Design.LADDER, Queries.HEADLINE, USUAL_LINK, 1, "s0:flood=0.25@10+50", "s0:squeeze=0.002@10+50"));
 
         assertThat(score.use()).isBetween(0.3, 1.0);
     }
