@@ -1,4 +1,4 @@
-# A site's refreshes wait at a slow hub behind its flood's tail (open)
+# A site's refreshes wait at a slow hub behind its flood's tail 
 
 **How it shows.** It was [found by reading](flood-delays-refreshes.md#what-remains). With ten flooded light sites, and both hubs on the same four cores
 as they, frames waited up to 9 s at a hub.
@@ -27,3 +27,5 @@ The last is where to begin. It does nothing for a hub whose turns are long for a
 
 **Test.** `BusyHubsTest`, expected to fail. Its listing now has a sum in place of a count. With the count it could never have passed: it then owed every name of the flood
 within 15 s, and those take 96 s to decode.
+
+**Since mended,** by [pages and a credit for frames](tail-pages.md).
