@@ -53,6 +53,9 @@ The sites' figure did not move, because the old version left much of its work un
 
 ## What went wrong on the way
 
+- **A wrong answer,** which the independent check found. A flood that showed in a refresh's second slice let the first pass as exact, so an open listing had a count of 40 for 44, without bounds.
+  The simulator's floods are too small to trip the detector. Test: `ChannelTest.aRefreshInWhoseSecondSliceAFloodShowsNamesNoGroupInPart`.
+- 160 domains times 250 paths of 16 kB were not final in 200 s. Frames spell each path once, and pages 160 times. Up to 50,000 groups with recurring names now stay in frames; more still pay that price.
 - A hub chose its way anew in each turn. On a starved link the lead changed twice, and each time the pages in flight crossed again: 1.3 MB for a tail of 0.9. The way through the other hub now stays while it delivers.
 - A page carried its last key in full, which is a third more for names of 16 kB. It now ends with the shortest bytes that part it from the next.
 - Pages alone did not mend [the wait at a slow hub](refreshes-wait-at-slow-hub.md), since a small flood stays in frames. `FrameCredit` did, at the third try. A first credit of 50 kB that doubled with

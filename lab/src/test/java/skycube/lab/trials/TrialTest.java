@@ -86,6 +86,9 @@ class TrialTest {
 
     @Test
     void aLadderOfLevelsGivesRightAnswersToo() {
+        // Each run checks its answers. The larger flood waits for its tail, and so leaves the link idle.
+        var _ = run(
+                setup(Design.LADDER, Queries.HEADLINE, USUAL_LINK, 1, "s0:flood=1@10+50", "s0:squeeze=0.008@10+50"));
         Score score = run(
                 setup(Design.LADDER, Queries.HEADLINE, USUAL_LINK, 1, "s0:flood=0.25@10+50", "s0:squeeze=0.002@10+50"));
 
