@@ -19,6 +19,20 @@ HTTPS and few producers. `bin/skycube site-cost` has all three.
 | zstd's contexts are used again | none seen | Making them was 1% of the profile with forty producers. |
 | Segments are scanned side by side | 2 to 4 times faster | The caller scans too, so the simulator needs no thread. All scans share three helpers. Only the columns in use are unpacked, and one view's batches are not joined. |
 
+## Rough figures
+
+One run each, side by side on the same four cores of a busy machine, with `site-cost --warm-up 120 --seconds 20`. Read only the ratios.
+
+| phase | ns a record, last release | now | receipts at p99, now |
+| --- | ---: | ---: | ---: |
+| `4` | 4,265 | 3,330 | 143 ms |
+| `40` | 6,502 | 5,298 | 170 ms |
+| `4,leader` | 4,535 | 3,105 | 192 ms |
+| `4,leader,binary`, against lines | 4,365 | 1,977 | 110 ms |
+
+Likewise, `--customers 10000` cost 5,575 ns against 2,753 for 400. Over 20 million records, four queries about the past took 1.9, 2.4, 2.1 and 3.2 times as long as DuckDB over Parquet.
+The worst is a percentile, which scans again for each split.
+
 ## What went wrong
 
 - **Lifting the limits on the optimising compiler** gained 11% in the trial, on a site that had long been warm. It was committed, and reverted: side by side, once, on four busy cores, with eight producers
