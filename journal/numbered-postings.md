@@ -45,3 +45,11 @@ The hub's thread still waits for the sync.
 
 The spike adds a cell in 2 ns, with one window for each view and no caps, checks or new keys. All in, we take about 150 ns a cell. No part stands out: first lookups by name take a fifth, writing
 entries a sixth, RocksDB a tenth, and most of the rest is cache misses on the dozen objects of a `SiteTotals`. The next step would be one table for all sites' totals of a small window.
+
+## The whole hub: no figure yet
+
+We tried once: `skycube bench --light --seconds 120 --settle 5 --seed 31 --sites 60 --queries 4000 --hub-heap-mb 10000`. For lack of time, f884822 ran on 18 cores and this work on the other 14 of one machine.
+That was a mistake. Both fell behind, each with about 200,000 violations of freshness, and the machine's cores also waited for their host. The old hub took 1.76 cores while its answers were 90 s stale at the median. The new
+one's CPU was cut off in the saved output. Its 22 finals and 6 open answers that were audited were right. We do not know whether its light sites or its hubs were the limit.
+
+So a tenth of the old CPU is not shown, and the parts above, at a third of their old cost, suggest that it is not reached. The two versions must still be timed alternately, each alone on the machine.
