@@ -149,9 +149,4 @@ public final class FrameIntake {
     public boolean hasWork() {
         return owesAcknowledgements || withFrames.hasWork();
     }
-
-    /** Whether frames are still waiting their turn. */
-    boolean hasFrames() {
-        return !withFrames.isEmpty();
-    }
 }

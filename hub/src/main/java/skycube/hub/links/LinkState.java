@@ -16,9 +16,6 @@ public interface LinkState {
 
     LogWitnesses witnesses();
 
-    /** Whether frames are waiting their turn, which would make a new answer stale at once. */
-    boolean hasFrames();
-
     /** Whether every acknowledged query has reached this hub. */
     boolean hasAllQueries(Now now);
 
