@@ -64,6 +64,8 @@ The sites' figure did not move, because the old version left much of its work un
 
 ## What remains
 
+- **A leader that is killed 3 s after a flooded window ended still broke the 15 s:** 25 s, in a run like those above in which a hub was killed too. Small queries were among the late ones, and listed counts were 24% wide at p99.
+  The cause was not sought. Begin with `Loads`, where small sealed windows share their lane with flooded ones and with tails.
 - **A hub's return still begins a new chain for both hubs.** Tails and merges go on, and a flooded window starts over with only its heavy groups. But the site loads its open windows again.
   To end that, the hub that stayed must hand over its decoder and totals.
 - A site still merges each of a flood's keys into its window's table, which is two fifths of the uplink's thread and most of its memory. Dropping them needs a way to say that a named group is only nearly exact.
