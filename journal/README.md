@@ -28,6 +28,8 @@ Older entries use [older names of classes](class-names.md).
 - [shipper-lease](shipper-lease.md): how far the shipper says that it has sent.
 - [shipper-keeps-every-line](shipper-keeps-every-line.md): one rule for when a line is done with.
 - [stock-retries-count-twice](stock-retries-count-twice.md): telling a retry from an honest equal batch, without a sequence number.
+- [shipper-layout-or-garbage](shipper-layout-or-garbage.md): which bad lines the finals wait for.
+- [site-near-its-limit](site-near-its-limit.md): blocking sockets under Ratis, the pace of entries, and binary batches.
 
 **A site's cube**
 - [aggregation](aggregation.md): totalling 400 views in the time of a few.
@@ -48,6 +50,9 @@ Older entries use [older names of classes](class-names.md).
 - [link-controller](link-controller.md): a measured rate, against a ladder of levels.
 - [scaling](scaling.md): how bytes grow, what a failover costs, and foretelling a backlog's end.
 - [link-transport](link-transport.md): what TLS costs, and threads against a selector.
+- [relative-caps](relative-caps.md): how sites stay silent about groups that cannot meet a floor, a ratio or a mean.
+- [codec-speed](codec-speed.md): decoding frames faster, without more bytes.
+- [tail-pages](tail-pages.md): a flood's tail as sorted pages, outside the chain.
 
 **At a hub**
 - [sql](sql.md): the choice of parser, and evaluating a query over bounds.
@@ -68,6 +73,12 @@ Older entries use [older names of classes](class-names.md).
 - [hub-seams](hub-seams.md): cutting the hub into parts that can be rebuilt one by one.
 - [sorting-at-the-node](sorting-at-the-node.md): sorting and searching an answer over all its rows.
 - [alerts](alerts.md): alerts that silence cannot resolve.
+- [agenda](agenda.md): visiting a plan only on an event or a deadline.
+- [numbered-postings](numbered-postings.md): from a decoded frame to the merged totals, by numbers.
+- [catalog-changes](catalog-changes.md): changing a catalog of 10,000 queries.
+- [short-heading](short-heading.md): a short heading, and many queries on one stream.
+- [sliding-panes](sliding-panes.md): sliding windows from panes, which are not in the product yet.
+- [token-conditions](token-conditions.md): where a token's condition joins a query, and the leaks around it.
 
 **The sites' vote**
 - [claims](claims.md): the sites record a claim before a hub shows a final; what it costs, and what remains.
@@ -80,6 +91,9 @@ Older entries use [older names of classes](class-names.md).
 - [time-in-views](time-in-views.md): `ts` and `event_ts` at the sites.
 - [log-lines](log-lines.md): records through a hub.
 - [postgres-port](postgres-port.md): PostgreSQL's protocol, and enough of its catalog.
+- [site-expressions](site-expressions.md): expressions that the sites work out.
+- [distinct-counts](distinct-counts.md): counting distinct clients by sending only the strays.
+- [try-corrupts-memory](try-corrupts-memory.md): why a lookup's values turned null.
 
 **Judging it**
 - [simulator](simulator.md): the bugs that it found, those planted to test it, and what it cannot show.
@@ -95,6 +109,7 @@ Older entries use [older names of classes](class-names.md).
 - [sixty-sites](sixty-sites.md): what broke at six, twenty and sixty sites, and the collapse that fed itself.
 - [independent-checks](independent-checks.md): the checks of the promises from outside, and all their runs.
 - [check-of-leases-and-votes](check-of-leases-and-votes.md): that check on leases, the vote, wider SQL and alerts.
+- [check-of-the-new-data-path](check-of-the-new-data-path.md): the rebuilt data path, checked from outside.
 
 **Bugs in a site's log**
 - [accept-on-all-three](accept-on-all-three.md): accepting a loss gave up records that were still being copied.
