@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import skycube.app.security.Authority;
 import skycube.app.security.Credential;
@@ -64,15 +63,14 @@ abstract class SecurityChecks {
         }
     }
 
-    /** A server that takes a client goes on to send its HTTP/2 settings. */
+    /** A server that takes a client replies to its first message, even to one that names no node. */
     private boolean logPortTakes(SSLContext client) throws IOException {
         Address log =
                 stage.cluster.clients().topology().site("s0").nodes().getFirst().log();
-        try (var socket = (SSLSocket) client.getSocketFactory().createSocket(log.host(), log.port())) {
-            var parameters = socket.getSSLParameters();
-            parameters.setApplicationProtocols(new String[] {"h2"});
-            socket.setSSLParameters(parameters);
+        byte[] emptyMessage = new byte[9];
+        try (var socket = client.getSocketFactory().createSocket(log.host(), log.port())) {
             try {
+                socket.getOutputStream().write(emptyMessage);
                 return socket.getInputStream().read() >= 0;
             } catch (IOException _) {
                 return false;
