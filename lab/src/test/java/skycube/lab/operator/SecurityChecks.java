@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import skycube.app.security.Authority;
 import skycube.app.security.Credential;
@@ -68,7 +69,10 @@ abstract class SecurityChecks {
         Address log =
                 stage.cluster.clients().topology().site("s0").nodes().getFirst().log();
         byte[] emptyMessage = new byte[9];
-        try (var socket = client.getSocketFactory().createSocket(log.host(), log.port())) {
+        try (var socket = (SSLSocket) client.getSocketFactory().createSocket(log.host(), log.port())) {
+            var parameters = socket.getSSLParameters();
+            parameters.setApplicationProtocols(new String[] {"skycube-log/1"});
+            socket.setSSLParameters(parameters);
             try {
                 socket.getOutputStream().write(emptyMessage);
                 return socket.getInputStream().read() >= 0;
