@@ -20,7 +20,7 @@ With one second of one site's cube shifted on purpose, it reported 13 wrong fina
 - `farewells` loses two of four sites while one hub alone has finals with them, writes them off by an override, removes a running hub behind a partition, and adds it again. It rereads every window throughout.
   Its first four runs failed by its own errors: it wrote off one site where it meant two, asked for the removal before the sites had lost the hub (twice), and did not expect the documented 503 of a first write-off.
 - `thresholds` has rules on ratios, means, percentiles and floors, with groups that sit on their thresholds and one site that has all of a group's failures.
-- `gaps` has null measures, a stream of many queries and short headings.
+- `gaps` has null measures, a stream of many queries and short headings. It is not in this version, since nulls in SQL are not.
 
 ## What it found
 
@@ -67,3 +67,7 @@ All had four cores of a crowded machine, often for two clusters at once, so a mi
 | `simulate` 920301..920400 | 4feefbb3 | passed |
 | `simulate` 920401..920480 | 950bd71c | passed |
 | `simulate` 920501..920580 | 3b94e875 | passed |
+| `flooded` 92210; `simulate --operators` 921201..921220 | c0799fcc | passed. The earlier wide listing is not explained |
+| `gaps` 92211 | a draft of nulls in SQL | the oracle's percentile failed on nulls; the record passed once that was mended |
+| `thresholds` 92212, with the readers of `gaps`; `blackout` 92213; opening 0.1.0's data | a81b411b | passed |
+| `simulate` 920601..920630; `--operators` 921301..921315 | a81b411b | passed |
