@@ -71,3 +71,4 @@ All had four cores of a crowded machine, often for two clusters at once, so a mi
 | `gaps` 92211 | a draft of nulls in SQL | the oracle's percentile failed on nulls; the record passed once that was mended |
 | `thresholds` 92212, with the readers of `gaps`; `blackout` 92213; opening 0.1.0's data | a81b411b | passed |
 | `simulate` 920601..920630; `--operators` 921301..921315 | a81b411b | passed |
+| tails 92305; scripts on a stalled syslog-ng and on a final with long paths | a81b411b | passed |
