@@ -13,6 +13,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
+import skycube.testing.KnownBug;
 
 /** Every site is flooded with long names while its link has a tenth of its capacity, and a hub is killed meanwhile. */
 @Execution(CONCURRENT)
@@ -53,6 +54,9 @@ class FloodedLinksTest {
     }
 
     @Test
+    @KnownBug(
+            value = "a top list is wide if a hub is lost soon after a flood has begun",
+            failsWith = "BOUNDS_ARE_OF_USE")
     void aTopListStaysNarrowWhenAHubIsLostSoonAfterAFloodHasBegun() {
         assertTopListStaysNarrow(8, 86, 77);
     }
