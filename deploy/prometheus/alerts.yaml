@@ -86,7 +86,7 @@ groups:
         expr: skycube_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h
         labels: {severity: warning}
-        annotations: {summary: "The certificate of {{ $labels.instance }} ends within 30 days", runbook: renewing-certificates}
+        annotations: {summary: "The certificate of {{ $labels.instance }} ends within 30 days", runbook: a-certificate-ends-soon}
       # These two are about the jobs that scrape answers, whose names must begin with "skycube-".
       - alert: SkycubeAnswerCutShort
         expr: max by (query) (skycube_answer_rows_omitted) > 0
