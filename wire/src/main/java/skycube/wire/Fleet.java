@@ -26,15 +26,16 @@ import skycube.wire.vote.Claims;
  * A topology file only asks for a change.
  *
  * <pre>
- * version foundedAt schema hubs(name joinedIn)* sites* [0 isVoted] finalsMillis history [isVoter* claims]
+ * version foundedAt schema hubs(name joinedIn)* sites* [0 flags [format]] finalsMillis history [isVoter* claims]
  * </pre>
  *
- * A fleet of an earlier release has neither part in brackets, and keeps its bytes, since those are signed.
+ * The flags say which parts follow. A fleet of an earlier release has no part in brackets, and keeps its bytes, since those are signed.
  *
  * @param version 0 for a draft, which a hub reads from its file and uses only until it has heard the others
  * @param foundedAt when a hub made version 1
  * @param finalsMillis how long the hubs keep final answers
  * @param voting empty in a draft, and in a fleet of an earlier release until the sites have voted on it
+ * @param format the newest that an operator has confirmed: see {@link FormatVersions#WRITTEN}
  */
 public record Fleet(
         long version,
@@ -44,7 +45,8 @@ public record Fleet(
         List<FleetSite> sites,
         long finalsMillis,
         SettingHistory history,
-        Optional<Voting> voting)
+        Optional<Voting> voting,
+        int format)
         implements Catalog.Entry {
     /** Retired sites count too, because the answers of their time name them. */
     public static final int MAX_SITES = 2_000;
@@ -54,6 +56,12 @@ public record Fleet(
 
     public static final String HUBS = "hubs";
     public static final String FINALS = "retention.finals";
+
+    /** The format of a fleet whose bytes name none. */
+    private static final int FIRST_FORMAT = 8;
+
+    private static final int IS_VOTED = 1;
+    private static final int HAS_FORMAT = 2;
 
     /** The last two keys only decide between hubs that each founded a new cluster at the same time. */
     private static final Comparator<Fleet> PRECEDENCE = Comparator.comparingLong(Fleet::version)
@@ -82,7 +90,7 @@ public record Fleet(
             List<FleetSite> sites,
             long finalsMillis,
             SettingHistory history) {
-        this(version, foundedAt, schema, hubs, sites, finalsMillis, history, Optional.empty());
+        this(version, foundedAt, schema, hubs, sites, finalsMillis, history, Optional.empty(), FIRST_FORMAT);
     }
 
     public Fleet {
@@ -105,13 +113,15 @@ public record Fleet(
         return version == 0;
     }
 
-    /** Turns a draft into version 1. The sites that are in service at that time vote. */
+    /** Turns a draft into version 1. The sites that are in service at that time vote. A new cluster has no release to go back to. */
     public Fleet founded(long time) {
         List<String> voters = sites.stream()
                 .filter(site -> site.isInServiceAt(time))
                 .map(FleetSite::name)
                 .toList();
-        return new Fleet(1, time, schema, hubs, sites, finalsMillis, history).withVoting(voters, Claims.NONE);
+        return new Fleet(1, time, schema, hubs, sites, finalsMillis, history)
+                .withVoting(voters, Claims.NONE)
+                .withFormat(FormatVersions.WRITTEN.newest());
     }
 
     /** Before the first vote, they are the sites that are neither written off nor due to retire. */
@@ -136,7 +146,8 @@ public record Fleet(
                 sites,
                 finalsMillis,
                 history,
-                Optional.of(new Voting(voters, claims)));
+                Optional.of(new Voting(voters, claims)),
+                format);
     }
 
     /** Whether the two differ in nothing that an operator can ask for. */
@@ -144,7 +155,8 @@ public record Fleet(
         return foundedAt == other.foundedAt
                 && hubs.equals(other.hubs)
                 && sites.equals(other.sites)
-                && finalsMillis == other.finalsMillis;
+                && finalsMillis == other.finalsMillis
+                && format == other.format;
     }
 
     /** Makes this edit of the earlier version into the version with that number. */
@@ -157,11 +169,12 @@ public record Fleet(
                 sites,
                 finalsMillis,
                 earlier.history.after(earlier.settings(), settings()),
-                voting);
+                voting,
+                format);
     }
 
     public Fleet withHistory(SettingHistory next) {
-        return new Fleet(version, foundedAt, schema, hubs, sites, finalsMillis, next, voting);
+        return new Fleet(version, foundedAt, schema, hubs, sites, finalsMillis, next, voting, format);
     }
 
     /** The values that a topology file can ask to change, by their names. */
@@ -196,11 +209,17 @@ public record Fleet(
     }
 
     public Fleet withHubs(List<Hub> next) {
-        return new Fleet(version, foundedAt, schema, next, sites, finalsMillis, history, voting);
+        return new Fleet(version, foundedAt, schema, next, sites, finalsMillis, history, voting, format);
     }
 
     public Fleet withFinalsMillis(long next) {
-        return new Fleet(version, foundedAt, schema, hubs, sites, next, history, voting);
+        return new Fleet(version, foundedAt, schema, hubs, sites, next, history, voting, format);
+    }
+
+    /** A format is never lowered, since nodes may have used it. */
+    public Fleet withFormat(int confirmed) {
+        return new Fleet(
+                version, foundedAt, schema, hubs, sites, finalsMillis, history, voting, Math.max(format, confirmed));
     }
 
     /** Adds the site, or replaces the one of that name. */
@@ -214,7 +233,8 @@ public record Fleet(
                 Stream.concat(others, Stream.of(site)).toList(),
                 finalsMillis,
                 history,
-                voting);
+                voting,
+                format);
     }
 
     public Optional<FleetSite> site(String name) {
@@ -296,8 +316,12 @@ public record Fleet(
     public void write(ByteWriter out) {
         SchemaFormat.write(schema, out.varint(version).signed(foundedAt));
         out.list(hubs, hub -> out.text(hub.name).varint(hub.joinedIn)).list(sites, site -> site.write(out));
-        if (voting.isPresent() || finalsMillis == 0) {
-            out.varint(0).flag(voting.isPresent());
+        int flags = (voting.isPresent() ? IS_VOTED : 0) | (format > FIRST_FORMAT ? HAS_FORMAT : 0);
+        if (flags != 0 || finalsMillis == 0) {
+            out.varint(0).varint(flags);
+        }
+        if (format > FIRST_FORMAT) {
+            out.varint(format);
         }
         history.write(out.varint(finalsMillis));
         voting.ifPresent(present -> {
@@ -314,16 +338,18 @@ public record Fleet(
         List<Hub> hubs = in.list(() -> new Hub(in.text(), in.varint()));
         List<FleetSite> sites = in.list(() -> FleetSite.read(in));
         long first = in.varint();
-        boolean isVoted = first == 0 && in.flag();
+        int flags = first == 0 ? in.below(2 * HAS_FORMAT) : 0;
+        int format = (flags & HAS_FORMAT) == 0 ? FIRST_FORMAT : in.below(Integer.MAX_VALUE);
         long finalsMillis = first == 0 ? in.varint() : first;
-        var fleet = new Fleet(version, foundedAt, schema, hubs, sites, finalsMillis, SettingHistory.read(in));
+        var fleet = new Fleet(version, foundedAt, schema, hubs, sites, finalsMillis, SettingHistory.read(in))
+                .withFormat(format);
         for (SettingHistory.Entry entry : fleet.history.entries()) {
             if (entry.setting().equals(HUBS)
                     && !(entry.value().startsWith("[") && entry.value().endsWith("]"))) {
                 throw new CorruptException("expected a list of hubs in a fleet's history, found " + entry.value());
             }
         }
-        return isVoted ? fleet.withVoting(fleet.readVoters(in), Claims.read(in)) : fleet;
+        return (flags & IS_VOTED) != 0 ? fleet.withVoting(fleet.readVoters(in), Claims.read(in)) : fleet;
     }
 
     private List<String> readVoters(ByteReader in) {

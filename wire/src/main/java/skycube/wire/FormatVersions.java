@@ -3,7 +3,7 @@ package skycube.wire;
 import skycube.cube.CorruptException;
 
 /**
- * The versions of a format that a release can read. It writes the newest. A release raises each number at most once,
+ * The versions of a format that a release can read. A release raises each number at most once,
  * however much it changes.
  */
 public record FormatVersions(int oldest, int newest) {
@@ -12,6 +12,12 @@ public record FormatVersions(int oldest, int newest) {
 
     /** A node's folder. Any change to what nodes store raises it, since an older release would take new files for damage. */
     public static final FormatVersions FOLDER = new FormatVersions(4, 8);
+
+    /**
+     * The formats that this release can write: its own, and that of the release to which its nodes can be rolled back. What a format
+     * adds may be stored or sent only once {@link Fleet#format} has reached it.
+     */
+    public static final FormatVersions WRITTEN = new FormatVersions(8, FOLDER.newest());
 
     /** The checkpoint of a site's log. */
     public static final FormatVersions CHECKPOINT = new FormatVersions(4, 10);

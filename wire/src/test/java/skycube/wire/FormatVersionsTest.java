@@ -3,9 +3,12 @@ package skycube.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
+import skycube.cube.Schema;
 
 class FormatVersionsTest {
     private static final int NEWEST = FormatVersions.LINK.newest();
@@ -31,6 +34,19 @@ class FormatVersionsTest {
         byte[] hello = new ByteWriter().oneByte(0).varint(18).text("fra").toArray();
 
         assertThatThrownBy(() -> Messages.decode(hello)).hasMessageEndingWith("found 18");
+    }
+
+    @Test
+    void aFleetKeepsItsConfirmedFormatThroughEditsAndItsBytes() {
+        Fleet first = Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1_000)
+                .founded(5);
+        Fleet later =
+                first.withFormat(12).succeeding(first, 2).withFinalsMillis(7).withFormat(9);
+        var out = new ByteWriter();
+        later.write(out);
+
+        assertThat(Fleet.read(new ByteReader(out.toArray()))).isEqualTo(later).returns(12, Fleet::format);
+        assertThat(first.withFormat(12).hasTermsOf(first)).isFalse();
     }
 
     private static byte[] helloOf(FormatVersions versions) {
