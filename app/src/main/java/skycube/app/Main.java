@@ -17,11 +17,10 @@ import skycube.wire.TopologyRefusedException;
 @Command(
         name = "skycube",
         description = "Wide-area streaming analytics with bounds that always hold.",
-        version = "skycube " + Main.VERSION,
+        versionProvider = Version.class,
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
-    public static final String VERSION = "0.1.0";
 
     private Main() {}
 

@@ -1,7 +1,7 @@
 package skycube.app.http;
 
-import skycube.app.Main;
 import skycube.app.Node;
+import skycube.app.Version;
 import skycube.app.security.Identity;
 
 /** The metrics that every node has. */
@@ -23,7 +23,7 @@ final class ProcessMetrics {
                 "node",
                 identity.node(),
                 "version",
-                Main.VERSION);
+                Version.OF_THIS_BUILD);
         var runtime = Runtime.getRuntime();
         metrics.gauge(
                 "skycube_heap_used_bytes",

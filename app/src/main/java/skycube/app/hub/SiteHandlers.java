@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
-import skycube.app.Main;
 import skycube.app.Node;
+import skycube.app.Version;
 import skycube.app.alerts.AlertReports;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.Call;
@@ -32,7 +32,7 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
         Schema schema = node.topology().schema();
         ObjectNode reply = Json.object()
                 .put("hub", node.name())
-                .put("version", Main.VERSION)
+                .put("version", Version.OF_THIS_BUILD)
                 .put("time", Clock.now().wall())
                 .put("you", call.bearer())
                 .put("role", call.grant().role().toString());
