@@ -48,12 +48,21 @@ public record Batch(int size, long[] times, List<Values> columns) {
         return textBytes() + (long) Long.BYTES * size * (1 + columns.size());
     }
 
+    /** A field that was added to the schema after the batch was made is null in all its records. */
+    public Values values(Column.Field field) {
+        return values(field.index(), field.type());
+    }
+
+    Values values(int index, Column.Type type) {
+        return index < columns.size() ? columns.get(index) : Values.nulls(type, size);
+    }
+
     public long[] integers(Column.Field field) {
-        return ((Integers) columns.get(field.index())).values();
+        return ((Integers) values(field)).values();
     }
 
     public Texts texts(Column.Field field) {
-        return (Texts) columns.get(field.index());
+        return (Texts) values(field);
     }
 
     private long textBytes() {

@@ -20,7 +20,7 @@ import skycube.cube.PackedColumns.Packed;
  * checksum        CRC-32C of all before it, four bytes, high byte first
  * </pre>
  *
- * A batch may lack the optional fields at the schema's end, which were added after it was saved. They are then null.
+ * A batch may lack the optional fields at the schema's end, or have further ones: the schema can grow between writing and reading.
  *
  * <p>Decoding checks the checksum and every length and range. That entries are distinct and valid UTF-8 rests on the
  * checksum alone.
@@ -82,21 +82,20 @@ public final class BatchCodec {
                 .mapToInt(field -> field.index() + 1)
                 .max()
                 .orElse(0);
-        expect("number of fields", Math.clamp(fields, required, schema.fields().size()), fields);
+        expect("number of fields", Math.max(fields, required), fields);
         if (in.remaining() < Integer.BYTES) {
             throw new CorruptException("a batch of " + bytes.length + " bytes has no room for its checksum");
         }
         expect("checksum", ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES), checksum(bytes));
         long[] times = unpack(Packing.read(size, in, bytes), size, Long.MIN_VALUE, Long.MAX_VALUE);
         var columns = new ArrayList<Packed>();
-        for (Column.Field field : schema.fields()) {
-            if (field.index() >= fields) {
-                columns.add(new Packed(0, () -> Batch.Values.nulls(field.type(), size)));
-                continue;
+        for (int index = 0; index < fields; index++) {
+            int type = in.below(TEXTS + 1);
+            if (index < schema.fields().size()) {
+                Column.Field field = schema.fields().get(index);
+                expect("type of " + field.name(), field.type() == Column.Type.TEXT ? TEXTS : INTEGERS, type);
             }
-            boolean isText = field.type() == Column.Type.TEXT;
-            expect("type of " + field.name(), isText ? TEXTS : INTEGERS, in.oneByte());
-            columns.add(isText ? readTexts(size, in, bytes) : readIntegers(size, in, bytes));
+            columns.add(type == TEXTS ? readTexts(size, in, bytes) : readIntegers(size, in, bytes));
         }
         expect("bytes after the last field", Integer.BYTES, in.remaining());
         return new Batch(size, times, new PackedColumns(columns, new PackedColumns.Source(bytes, times)));

@@ -1,13 +1,14 @@
 package skycube.cube;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import skycube.cube.PackedColumns.Packed;
 
-/** Collects batches of one schema and joins them into one. For one thread at a time. */
+/** Collects batches of one log and joins them into one, which has every column that any of them has. For one thread at a time. */
 public final class Gathering {
     /** The objects around a batch's arrays, which are most of a small one. */
     private static final long BATCH_OVERHEAD_BYTES = 512;
@@ -65,19 +66,23 @@ public final class Gathering {
     }
 
     private List<Batch.Values> join(List<Batch> parts, int records) {
-        return new PackedColumns(IntStream.range(0, parts.getFirst().columns().size())
-                .mapToObj(column ->
-                        new Packed(0, () -> switch (parts.getFirst().columns().get(column)) {
-                            case Batch.Integers _ -> joinIntegers(parts, column, new long[records]);
-                            case Batch.Texts _ -> joinTexts(parts, column, new int[records]);
-                        }))
+        List<Batch.Values> widest = parts.stream()
+                .map(Batch::columns)
+                .max(Comparator.comparingInt(List::size))
+                .orElseThrow();
+        return new PackedColumns(IntStream.range(0, widest.size())
+                .mapToObj(column -> new Packed(0, () -> switch (widest.get(column)) {
+                    case Batch.Integers _ -> joinIntegers(parts, column, new long[records]);
+                    case Batch.Texts _ -> joinTexts(parts, column, new int[records]);
+                }))
                 .toList());
     }
 
     private static Batch.Values joinIntegers(List<Batch> parts, int column, long[] values) {
         int at = 0;
         for (Batch part : parts) {
-            System.arraycopy(((Batch.Integers) part.columns().get(column)).values(), 0, values, at, part.size());
+            System.arraycopy(
+                    ((Batch.Integers) part.values(column, Column.Type.INTEGER)).values(), 0, values, at, part.size());
             at += part.size();
         }
         return new Batch.Integers(values);
@@ -88,7 +93,7 @@ public final class Gathering {
         dictionary.clear();
         int at = 0;
         for (Batch part : parts) {
-            var texts = (Batch.Texts) part.columns().get(column);
+            var texts = (Batch.Texts) part.values(column, Column.Type.TEXT);
             int[] renumbered = renumber(texts, dictionary);
             for (int record = 0; record < part.size(); record++) {
                 codes[at++] = renumbered[texts.codes()[record]];

@@ -2,10 +2,25 @@ package skycube.cube;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GatheringTest {
+    @Test
+    void aColumnThatOnlyLaterBatchesHaveIsNullInTheEarlierOnes() {
+        var first = new Column.Field("a", Column.Type.INTEGER, 0, true);
+        var added = new Column.Field("b", Column.Type.INTEGER, 1, true, true);
+        var narrow = new Schema("t", List.of(first), List.of());
+        Batch wide = new BatchBuilder(new Schema("t", List.of(first, added), List.of()))
+                .add(2, 20, 7)
+                .build();
+        var mixed = new Gathering();
+        mixed.add(new Booked(1, 0, new BatchBuilder(narrow).add(1, 10).build()));
+        mixed.add(new Booked(2, 0, BatchCodec.decode(narrow, BatchCodec.encode(wide))));
+        assertThat(mixed.take().integers(added)).containsExactly(Column.NULL, 7);
+    }
+
     private static final Column.Field DOMAIN = Schema.CDN.fields().getFirst();
     private static final Column.Field STATUS = Schema.CDN.fields().get(2);
 

@@ -4,7 +4,6 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.cube.Schema;
 import skycube.cube.Shape;
 import skycube.hub.Hub;
 import skycube.hub.alerts.AnswerFeed;
@@ -14,15 +13,15 @@ import skycube.outer.hub.CompiledQuery;
 import skycube.wire.Definition;
 
 /** Gives alerts the same answers that a stream gets. */
-public record HubFeed(Hub hub, Schema schema, Streams streams) implements AnswerFeed {
+public record HubFeed(Hub hub, Streams streams) implements AnswerFeed {
     /** As {@link Hub#follow}. */
     public interface Streams {
         boolean follow(Hub hub, String name, OptionalLong from, @Nullable String after, Follower follower, Now now);
     }
 
     /** For a hub whose queries have no outer SQL. */
-    public HubFeed(Hub hub, Schema schema) {
-        this(hub, schema, Hub::follow);
+    public HubFeed(Hub hub) {
+        this(hub, Hub::follow);
     }
 
     @Override
@@ -58,7 +57,7 @@ public record HubFeed(Hub hub, Schema schema, Streams streams) implements Answer
 
     @Override
     public Shape shapeOf(Definition query) {
-        CompiledQuery compiled = CompiledQuery.of(schema, query);
+        CompiledQuery compiled = CompiledQuery.of(hub.schema(), query);
         return new Shape(compiled.cut().keyNames(), compiled.hasUpperLimit());
     }
 

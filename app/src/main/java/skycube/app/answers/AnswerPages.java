@@ -52,7 +52,7 @@ public final class AnswerPages {
         throw Pins.gone();
     };
 
-    private final Schema schema;
+    private final Supplier<Schema> schema;
     private final CursorFolder folder;
     private final Pins pins;
     private final Mover mover;
@@ -60,7 +60,7 @@ public final class AnswerPages {
     private final RowText text = new RowText();
     private final LongAdder refusals = new LongAdder();
 
-    AnswerPages(Schema schema, long memoryBytes, CursorFolder folder, LongSupplier elapsed) {
+    AnswerPages(Supplier<Schema> schema, long memoryBytes, CursorFolder folder, LongSupplier elapsed) {
         this.schema = schema;
         this.folder = folder;
         this.pins = new Pins(memoryBytes, elapsed);
@@ -74,7 +74,7 @@ public final class AnswerPages {
      * @param memoryBytes what cursors may hold of the heap
      * @param path the folder for their revisions
      */
-    public static AnswerPages start(Schema schema, long memoryBytes, Path path) throws IOException {
+    public static AnswerPages start(Supplier<Schema> schema, long memoryBytes, Path path) throws IOException {
         var pages =
                 new AnswerPages(schema, memoryBytes, new CursorFolder(path, DISK_FACTOR * memoryBytes), Clock::elapsed);
         Thread.ofPlatform().name("cursors").daemon().start(() -> {
@@ -212,7 +212,7 @@ public final class AnswerPages {
             throws IOException, InterruptedException {
         Page page = next(null, cursor, request, () -> source.get(question.orElseThrow(Pins::gone)), store);
         if (question.orElse(null) instanceof Question asked
-                && !page.answers(asked, Dialect.planOf(schema, asked.sql()))) {
+                && !page.answers(asked, Dialect.planOf(schema.get(), asked.sql()))) {
             throw ofAnotherAnswer();
         }
         return page;
@@ -260,7 +260,7 @@ public final class AnswerPages {
     /** Finds a revision that this process does not hold. */
     private Ticket.Revision recover(String id, @Nullable String query, Source source, LookBackSource store)
             throws IOException, InterruptedException {
-        switch (Ticket.redeem(id, folder, schema).orElse(null)) {
+        switch (Ticket.redeem(id, folder, schema.get()).orElse(null)) {
             case Ticket.Revision revision -> {
                 return revision;
             }

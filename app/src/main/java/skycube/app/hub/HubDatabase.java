@@ -27,7 +27,7 @@ import skycube.sql.Row;
 import skycube.sql.SqlException;
 
 /** A hub's one-time SQL, as the PostgreSQL port asks it. A question there has no {@code from} and {@code to}, so its WHERE gives its span. */
-record HubDatabase(Schema schema, HubSql sql, Grant grant, AuditLog audit) implements Database {
+record HubDatabase(HubSql sql, Grant grant, AuditLog audit) implements Database {
     private static final int MAX_NAMED_SITES = 20;
 
     private interface Work<T> {
@@ -36,6 +36,7 @@ record HubDatabase(Schema schema, HubSql sql, Grant grant, AuditLog audit) imple
 
     @Override
     public List<Relation> relations() {
+        Schema schema = sql.schema();
         var relations = new ArrayList<>(List.of(new Relation(
                 Relation.PUBLIC,
                 schema.table(),

@@ -51,16 +51,15 @@ record HubProcess(HttpServer http) {
         SpillCollector.start(node.data().path(), reserve::spareBytes);
         Hub hub = recover(node, loop, reserve);
         applyOptions.accept(hub);
-        var sql = HubSql.of(node.topology().schema(), new HubCaller(loop, hub, reserve));
-        var alerts =
-                new AlertService(node, new HubFeed(hub, node.topology().schema(), sql.standing()::follow), hub.store());
+        var sql = HubSql.of(new HubCaller(loop, hub, reserve));
+        var alerts = new AlertService(node, new HubFeed(hub, sql.standing()::follow), hub.store());
         warmUp.await();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));
         loop.start(hub);
         alerts.start(loop);
         var pages = AnswerPages.start(
-                node.topology().schema(),
+                hub::schema,
                 Runtime.getRuntime().maxMemory() / 4,
                 node.data().path().resolve("cursors"));
         var http = node.serve(HubRoutes.of(node, sql, pages, alerts.reports()));

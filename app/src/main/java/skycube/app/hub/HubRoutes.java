@@ -20,8 +20,7 @@ final class HubRoutes {
         HubCaller hubCaller = sql.hubCaller();
         var monitor = HubMonitor.start(hubCaller);
         var queries = new QueryHandlers(hubCaller, monitor, sql.standing());
-        var lookups =
-                new LookupHandlers(hubCaller, sql.lookups(), node.topology().schema());
+        var lookups = new LookupHandlers(hubCaller, sql.lookups());
         var answers = new AnswerHandlers(hubCaller, sql, pages);
         var streams = new StreamHandlers(hubCaller, sql.standing(), pages);
         AuditLog audit = node.openAudit();

@@ -28,12 +28,12 @@ record HubSql(HubCaller hubCaller, Function<Scope, OneTimeSql> oneTimeByScope, S
     private static final int CHILDREN_FOR_STANDING_QUERIES = 4;
     private static final int WARM_UP_ROUNDS = 10;
 
-    static HubSql of(Schema schema, HubCaller hubCaller) {
+    static HubSql of(HubCaller hubCaller) {
         var questions = new DuckDbPool(DuckDbPool.Limits.of(CHILDREN_FOR_QUESTIONS));
         var answers = new DuckDbPool(DuckDbPool.Limits.of(CHILDREN_FOR_STANDING_QUERIES));
         var lookups = new Lookups(() -> hubCaller.ask((hub, _) -> hub.lookups()));
         var standing = new StandingSql(
-                schema,
+                hubCaller.hub()::schema,
                 hubCaller,
                 lookups,
                 questions,
@@ -45,9 +45,13 @@ record HubSql(HubCaller hubCaller, Function<Scope, OneTimeSql> oneTimeByScope, S
         Function<Scope, OneTimeSql> oneTime = scope -> {
             TableCatalog tables =
                     AnswersTable.catalog(hubCaller, standing, scope).or(scope.lookupsOf(lookups.catalog()));
-            return new OneTimeSql(schema, questions, sites, tables, scope);
+            return new OneTimeSql(hubCaller.hub().schema(), questions, sites, tables, scope);
         };
         return new HubSql(hubCaller, oneTime, standing, lookups);
+    }
+
+    Schema schema() {
+        return hubCaller.hub().schema();
     }
 
     OneTimeSql oneTime(Scope scope) {
@@ -71,9 +75,9 @@ record HubSql(HubCaller hubCaller, Function<Scope, OneTimeSql> oneTimeByScope, S
     }
 
     /** Starts a child and has the JVM compile a question's way, which would cost the first real question two seconds. It asks no site. */
-    void warmUp(Schema schema) {
+    void warmUp() {
         String sql = "SELECT epoch_ms(n * 60000) AS t, sum(n) FROM range(1440) AS minutes(n) GROUP BY t ORDER BY t";
-        String chart = "SELECT floor(epoch(ts) / 60) * 60 AS t, countif(site <> 'a') FROM \"" + schema.table()
+        String chart = "SELECT floor(epoch(ts) / 60) * 60 AS t, countif(site <> 'a') FROM \"" + schema().table()
                 + "\" GROUP BY t";
         var span = new Span(0, Span.SLICE_MILLIS);
         Thread.startVirtualThread(() -> {

@@ -10,7 +10,6 @@ import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
 import skycube.app.security.Grant;
-import skycube.cube.Schema;
 import skycube.hub.model.LookupChange;
 import skycube.hub.model.LookupUpload;
 import skycube.outer.LookupTable;
@@ -23,14 +22,13 @@ final class LookupHandlers {
 
     private final HubCaller hubCaller;
     private final Lookups lookups;
-    private final Schema schema;
+
     /** Each takes several times its file's size of the heap. */
     private final Semaphore transfers = new Semaphore(2);
 
-    LookupHandlers(HubCaller hubCaller, Lookups lookups, Schema schema) {
+    LookupHandlers(HubCaller hubCaller, Lookups lookups) {
         this.hubCaller = hubCaller;
         this.lookups = lookups;
-        this.schema = schema;
     }
 
     void put(Call call) throws IOException, InterruptedException {
@@ -100,11 +98,12 @@ final class LookupHandlers {
     /** SQL ignores the case of a table's name, so a lookup's has none. */
     private String name(Call call) {
         String name = call.segment("name").toLowerCase(Locale.ROOT);
-        if (!name.matches("[a-z][a-z0-9_-]{0,62}") || name.equalsIgnoreCase(schema.table())) {
+        if (!name.matches("[a-z][a-z0-9_-]{0,62}")
+                || name.equalsIgnoreCase(hubCaller.hub().schema().table())) {
             throw new Problem(
                     400,
                     "a lookup's name is 1 to 63 letters, digits, '_' or '-', begins with a letter, and is not "
-                            + schema.table());
+                            + hubCaller.hub().schema().table());
         }
         return name;
     }

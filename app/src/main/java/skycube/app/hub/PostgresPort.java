@@ -47,7 +47,7 @@ record PostgresPort(PostgresServer server) {
         Tokens tokens = node.tokens();
         Database.Login login = token -> tokens.grantOf(token)
                 .filter(grant -> grant.role() != Grant.Role.INGEST)
-                .map(grant -> new HubDatabase(node.topology().schema(), sql, grant, audit));
+                .map(grant -> new HubDatabase(sql, grant, audit));
         var process = ProcessLimits.current();
         var limits = new PostgresServer.Limits(
                 Math.min(1_024, process.connections(STRANGER_BYTES, 32, 32)),
@@ -57,7 +57,7 @@ record PostgresPort(PostgresServer server) {
             var server = new PostgresServer(
                     address.resolve(), node.credentials().httpsTls().map(Tls::context), login, limits);
             LOG.info("Hub {} serves PostgreSQL's protocol on {}", node.name(), address);
-            sql.warmUp(node.topology().schema());
+            sql.warmUp();
             return new PostgresPort(server);
         } catch (IOException e) {
             throw new Failure("cannot listen on " + address + " for PostgreSQL's protocol: " + e.getMessage());

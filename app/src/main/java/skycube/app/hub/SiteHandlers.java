@@ -29,7 +29,7 @@ import skycube.wire.FleetSite;
 record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertReports alerts) {
     void status(Call call) throws IOException {
         HubStatus status = monitor.status();
-        Schema schema = node.topology().schema();
+        Schema schema = hubCaller.hub().schema();
         ObjectNode reply = Json.object()
                 .put("hub", node.name())
                 .put("version", Version.OF_THIS_BUILD)

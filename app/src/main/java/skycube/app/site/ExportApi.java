@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,12 +36,12 @@ final class ExportApi {
     private static final int WRITE_BYTES = 64 << 10;
 
     private final Supplier<FleetSite> member;
-    private final Schema schema;
+    private final Supplier<Schema> schema;
     private final Records saved;
     private final ReadBarrier barrier;
     private final Semaphore places = new Semaphore(MAX_EXPORTS);
 
-    ExportApi(Supplier<FleetSite> member, Schema schema, Records saved, ReadBarrier barrier) {
+    ExportApi(Supplier<FleetSite> member, Supplier<Schema> schema, Records saved, ReadBarrier barrier) {
         this.member = member;
         this.schema = schema;
         this.saved = saved;
@@ -83,7 +84,8 @@ final class ExportApi {
                 Json.MAPPER.createGenerator(new BufferedOutputStream(call.stream("application/x-ndjson"), WRITE_BYTES));
         json.setRootValueSeparator(null);
         var slices = new Span(Span.sliceOf(from), Span.sliceOf(to + Span.SLICE_MILLIS - 1));
-        saved.scan(slices, mark.position(), batch -> write(batch, visible.apply(batch), from, to, json));
+        List<Column.Field> fields = schema.get().fields();
+        saved.scan(slices, mark.position(), batch -> write(batch, visible.apply(batch), fields, from, to, json));
         requireKept(from); // Some may have expired meanwhile, and a part must not pass for the whole.
         json.flush();
     }
@@ -93,18 +95,19 @@ final class ExportApi {
         if (!(scope.condition().orElse(null) instanceof String condition)) {
             return booked -> IntStream.range(0, booked.batch().size()).toArray();
         }
-        Plan plan = RecordCondition.of(schema, condition).count();
+        Plan plan = RecordCondition.of(schema.get(), condition).count();
         Place place = member.get().placeAt(from);
         return plan.covers(place)
                 ? new RecordMatcher(Binding.bind(plan.view(), place).filter())::matching
                 : _ -> new int[0];
     }
 
-    private void write(Booked booked, int[] records, long from, long to, JsonGenerator json) {
+    private void write(
+            Booked booked, int[] records, List<Column.Field> fields, long from, long to, JsonGenerator json) {
         try {
             for (int record : records) {
                 if (from <= booked.time(record) && booked.time(record) < to) {
-                    writeRecord(booked, record, json);
+                    writeRecord(booked, record, fields, json);
                 }
             }
         } catch (IOException e) {
@@ -112,12 +115,13 @@ final class ExportApi {
         }
     }
 
-    private void writeRecord(Booked booked, int record, JsonGenerator json) throws IOException {
+    private void writeRecord(Booked booked, int record, List<Column.Field> fields, JsonGenerator json)
+            throws IOException {
         json.writeStartObject();
         json.writeNumberField("ts", booked.batch().times()[record]);
-        for (Column.Field field : schema.fields()) {
+        for (Column.Field field : fields) {
             json.writeFieldName(field.name());
-            switch (booked.batch().columns().get(field.index())) {
+            switch (booked.batch().values(field)) {
                 case Batch.Integers(long[] values) when values[record] == Column.NULL -> json.writeNull();
                 case Batch.Integers(long[] values) -> json.writeNumber(values[record]);
                 case Batch.Texts(int _, byte[] bytes, int[] offsets, int[] codes) -> {

@@ -109,7 +109,7 @@ final class SiteNode {
         cube.retainTotalsWhile(uplink::knowsAllQueries);
         service = new ServicePeriodCheck(schema, this::member, log::sealedBefore, log::append);
         intake = new Intake(schema, log::time, service::append, HEAP_BYTES / 4);
-        pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
+        pages = AnswerPages.start(() -> schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
         repeat("panes", Duration.ofSeconds(1), () -> cube.freeDisk(disk.bytesToFree()));
@@ -131,8 +131,8 @@ final class SiteNode {
         var records =
                 new RecordsApi(this::member, intake, log.attempts(), this::role, this::adviseProducer, log::expect);
         var barrier = new ReadBarrier(log, progress);
-        var export = new ExportApi(this::member, schema, log.records(), barrier);
-        var sql = new SqlApi(schema, this::member, log::fleetNews, log::catalog, cube, barrier, pages);
+        var export = new ExportApi(this::member, () -> schema, log.records(), barrier);
+        var sql = new SqlApi(() -> schema, this::member, log::fleetNews, log::catalog, cube, barrier, pages);
         var leases = new LeasesApi(node.site().name(), log, service, barrier);
         return new Routes()
                 .auditedBy(node.openAudit())

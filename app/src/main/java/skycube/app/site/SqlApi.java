@@ -62,7 +62,7 @@ final class SqlApi implements PartSource {
     private final Semaphore places = new Semaphore(MAX_QUESTIONS, true);
 
     SqlApi(
-            Schema schema,
+            Supplier<Schema> schema,
             Supplier<FleetSite> member,
             Supplier<FleetNews> news,
             Supplier<Catalog> catalog,
@@ -71,7 +71,7 @@ final class SqlApi implements PartSource {
             AnswerPages pages) {
         var children = new DuckDbPool(OUTER_SQL);
         var lookups = new Lookups(() -> new LookupIndex(catalog.get()));
-        this.sql = scope -> new OneTimeSql(schema, children, this, scope.lookupsOf(lookups.catalog()), scope);
+        this.sql = scope -> new OneTimeSql(schema.get(), children, this, scope.lookupsOf(lookups.catalog()), scope);
         this.member = member;
         this.news = news;
         this.cube = cube;

@@ -42,7 +42,7 @@ class AnswerPagesTest {
 
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
-        pages = new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+        pages = new AnswerPages(() -> Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
     }
 
     @Test
@@ -157,8 +157,8 @@ class AnswerPagesTest {
     @Test
     @KnownBug("an open revision is only on the node that made it")
     void aCursorIntoAnOpenAnswerOutlastsALostDisk(@TempDir Path emptyDisk) throws Exception {
-        var restarted =
-                new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(emptyDisk, BUDGET_BYTES), elapsed::get);
+        var restarted = new AnswerPages(
+                () -> Schema.CDN, BUDGET_BYTES, new CursorFolder(emptyDisk, BUDGET_BYTES), elapsed::get);
         String cursor = json(pages.first("q", Answers.of(10), 4).orElseThrow())
                 .get("cursor")
                 .asText();
@@ -169,7 +169,7 @@ class AnswerPagesTest {
 
     @Test
     void anotherNodeContinuesAStoredFinalAnswerAndNoOther(@TempDir Path elsewhere) throws Exception {
-        var other = new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(elsewhere, 0), elapsed::get);
+        var other = new AnswerPages(() -> Schema.CDN, BUDGET_BYTES, new CursorFolder(elsewhere, 0), elapsed::get);
         String cursor = json(pages.first("q", stored(7, 0, 42, List.of()), 4).orElseThrow())
                 .get("cursor")
                 .asText();
@@ -200,7 +200,8 @@ class AnswerPagesTest {
     @Test
     void aStoredFinalsCursorOutlastsARestartThoughItsQueryIsGoneOrItsBodyIsLeftOut(@TempDir Path folder)
             throws Exception {
-        var first = new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+        var first =
+                new AnswerPages(() -> Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
         Answer answer = stored(7, 5_000, 42, List.of());
         String cursor =
                 json(first.first("q", answer, 4).orElseThrow()).get("cursor").asText();
@@ -220,8 +221,8 @@ class AnswerPagesTest {
                 },
                 () -> stored(8, 5_000, 42, List.of()),
                 () -> Answers.of(10))) {
-            var restarted =
-                    new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+            var restarted = new AnswerPages(
+                    () -> Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
             assertThat(text(restarted.next("q", cursor, PageRequest.first(4), source, store)))
                     .isEqualTo(expected);
         }
@@ -249,13 +250,14 @@ class AnswerPagesTest {
                 null,
                 List.of(),
                 List.of());
-        pages = new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+        pages = new AnswerPages(() -> Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
         String cursor = json(pages.first("q", answer, 2_000).orElseThrow())
                 .get("cursor")
                 .asText();
         String before = text(pages.next("q", cursor, 100, () -> answer));
 
-        var restarted = new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+        var restarted =
+                new AnswerPages(() -> Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
 
         assertThat(text(restarted.next("q", cursor, 100, () -> answer)))
                 .isEqualTo(before)

@@ -162,7 +162,7 @@ class MoverTest {
     void revisionsShareTheirKeysOnDiskAndTheLastToExpireLeavesNothing() throws IOException {
         Files.writeString(folder.resolve("1.sorted"), "from before a restart");
         var cursorFolder = new CursorFolder(folder, AMPLE_BYTES);
-        var pages = new AnswerPages(Schema.CDN, MEMORY_BYTES, cursorFolder, elapsed::get);
+        var pages = new AnswerPages(() -> Schema.CDN, MEMORY_BYTES, cursorFolder, elapsed::get);
         for (int round = 0; round < 9; round++) {
             pin(pages, grown(LISTING, 1_000));
         }
@@ -239,7 +239,7 @@ class MoverTest {
     @Test
     void aCursorOutlastsRestartsFromTheMomentOfItsPageAndItsFilesGoInTheEnd() throws IOException {
         AnswerPages first =
-                new AnswerPages(Schema.CDN, AMPLE_BYTES, new CursorFolder(folder, AMPLE_BYTES), elapsed::get);
+                new AnswerPages(() -> Schema.CDN, AMPLE_BYTES, new CursorFolder(folder, AMPLE_BYTES), elapsed::get);
         Revision early = grown(LISTING, 20);
         String cursor = pin(first, early);
         String unread = pin(first, grown(LISTING, 3_000));
@@ -273,7 +273,7 @@ class MoverTest {
                 syncedContent.put(path, Files.readAllBytes(path));
             }
         });
-        var pages = new AnswerPages(Schema.CDN, MEMORY_BYTES, cursorFolder, elapsed::get);
+        var pages = new AnswerPages(() -> Schema.CDN, MEMORY_BYTES, cursorFolder, elapsed::get);
 
         for (int round = 0; round < 3; round++) {
             Revision revision = grown(LISTING, 3_000);
@@ -284,7 +284,7 @@ class MoverTest {
                 Files.write(left.resolve(file.getFileName()), syncedContent.getOrDefault(file, new byte[0]));
             }
             var restarted =
-                    new AnswerPages(Schema.CDN, MEMORY_BYTES, new CursorFolder(left, AMPLE_BYTES), elapsed::get);
+                    new AnswerPages(() -> Schema.CDN, MEMORY_BYTES, new CursorFolder(left, AMPLE_BYTES), elapsed::get);
             assertThat(read(restarted, cursor, 2_000)).isEqualTo(expected(revision, 2_000));
         }
     }
@@ -295,7 +295,7 @@ class MoverTest {
         AnswerPages first = pages(AMPLE_BYTES);
         String cursor = cursorOf(first.first("q", asFinal(revision), 0).orElseThrow());
         var replaced =
-                new AnswerPages(Schema.CDN, MEMORY_BYTES, new CursorFolder(emptyDisk, AMPLE_BYTES), elapsed::get);
+                new AnswerPages(() -> Schema.CDN, MEMORY_BYTES, new CursorFolder(emptyDisk, AMPLE_BYTES), elapsed::get);
 
         Page page = replaced.next("q", cursor, 7, () -> asFinal(revision));
 
@@ -352,7 +352,7 @@ class MoverTest {
     }
 
     private AnswerPages pages(long diskBytes) throws IOException {
-        return new AnswerPages(Schema.CDN, MEMORY_BYTES, new CursorFolder(folder, diskBytes), elapsed::get);
+        return new AnswerPages(() -> Schema.CDN, MEMORY_BYTES, new CursorFolder(folder, diskBytes), elapsed::get);
     }
 
     private static Answer asFinal(Revision revision) {
@@ -396,7 +396,7 @@ class MoverTest {
     }
 
     private List<String> expected(Revision revision, int limit) throws IOException {
-        var pages = new AnswerPages(Schema.CDN, AMPLE_BYTES, new CursorFolder(unused, 0), () -> 0);
+        var pages = new AnswerPages(() -> Schema.CDN, AMPLE_BYTES, new CursorFolder(unused, 0), () -> 0);
         return read(pages, cursorOf(pages.first("q", revision.answer(), 0).orElseThrow()), limit);
     }
 

@@ -86,7 +86,7 @@ class RowSelectionsTest {
 
     @Test
     void aCursorKeepsItsSelectionAndRefusesAnother(@TempDir Path folder) throws Exception {
-        var pages = new AnswerPages(Schema.CDN, 10_000_000, new CursorFolder(folder, 10_000_000), () -> 0);
+        var pages = new AnswerPages(() -> Schema.CDN, 10_000_000, new CursorFolder(folder, 10_000_000), () -> 0);
         var request = new PageRequest(3, 2, new RowSelection("n", true, ""));
         JsonNode first = json(pages.first("q", Answers.of(10), request).orElseThrow());
         String cursor = first.get("cursor").asText();

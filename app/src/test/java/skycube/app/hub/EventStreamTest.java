@@ -51,7 +51,7 @@ class EventStreamTest {
     void follow(@TempDir Path folder) throws Exception {
         var cluster = SmallCluster.in(folder, false);
         var pages = AnswerPages.start(
-                cluster.topology().schema(), Runtime.getRuntime().maxMemory() / 4, folder.resolve("cursors"));
+                cluster.topology()::schema, Runtime.getRuntime().maxMemory() / 4, folder.resolve("cursors"));
         server = cluster.open("east")
                 .serve(new Routes()
                         .add("GET", "/start", Routes.Access.OPERATOR, EventStreamTest::replyWithFirstStart, "from")

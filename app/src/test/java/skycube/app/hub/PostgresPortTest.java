@@ -29,8 +29,7 @@ class PostgresPortTest {
         Path operator = cluster.secrets().operatorToken();
         try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
             var hubCaller = new HubCaller(loop, new Hub(HubProcess.parts(node, loop, store), Clock.now()), reserve);
-            try (var server = PostgresPort.open(
-                                    node, HubSql.of(cluster.topology().schema(), hubCaller), node.openAudit())
+            try (var server = PostgresPort.open(node, HubSql.of(hubCaller), node.openAudit())
                             .orElseThrow()
                             .server();
                     var connection = connect(server.port(), verified, operator);

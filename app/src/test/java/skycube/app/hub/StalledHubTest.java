@@ -27,15 +27,12 @@ class StalledHubTest {
         Node node = cluster.open("east");
         var reserve = new DiskReserve(folder, 0, () -> 0);
         var loop = new LinkLoop();
-        var pages = AnswerPages.start(cluster.topology().schema(), 256 << 20, folder.resolve("cursors"));
+        var pages = AnswerPages.start(cluster.topology()::schema, 256 << 20, folder.resolve("cursors"));
         try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
             var lastRan = new Now(Clock.elapsed() - 6_000, Clock.now().wall() - 6_000);
             var hub = new Hub(HubProcess.parts(node, loop, store), lastRan);
-            try (var _ = node.serve(HubRoutes.of(
-                    node,
-                    HubSql.of(node.topology().schema(), new HubCaller(loop, hub, reserve)),
-                    pages,
-                    alertsOf(node, hub)))) {
+            try (var _ = node.serve(
+                    HubRoutes.of(node, HubSql.of(new HubCaller(loop, hub, reserve)), pages, alertsOf(node, hub)))) {
                 Web web = Web.of(cluster, "east");
 
                 for (String path : new String[] {"/health", "/v1/status", "/v1/queries/q/windows/0"}) {
@@ -59,15 +56,12 @@ class StalledHubTest {
         Node node = cluster.open("east");
         var reserve = new DiskReserve(folder, 0, () -> 0);
         var loop = new LinkLoop();
-        var pages = AnswerPages.start(cluster.topology().schema(), 256 << 20, folder.resolve("cursors"));
+        var pages = AnswerPages.start(cluster.topology()::schema, 256 << 20, folder.resolve("cursors"));
         try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
             var hub = new Hub(HubProcess.parts(node, loop, store), Clock.now());
             loop.start(hub);
-            try (var _ = node.serve(HubRoutes.of(
-                    node,
-                    HubSql.of(node.topology().schema(), new HubCaller(loop, hub, reserve)),
-                    pages,
-                    alertsOf(node, hub)))) {
+            try (var _ = node.serve(
+                    HubRoutes.of(node, HubSql.of(new HubCaller(loop, hub, reserve)), pages, alertsOf(node, hub)))) {
                 Web web = Web.of(cluster, "east");
                 web.get("/v1/status");
                 // This turn never ends, and the hub does not come to count as stalled.
@@ -99,6 +93,6 @@ class StalledHubTest {
     }
 
     private static AlertReports alertsOf(Node node, Hub hub) {
-        return new AlertService(node, new HubFeed(hub, node.topology().schema()), hub.store()).reports();
+        return new AlertService(node, new HubFeed(hub), hub.store()).reports();
     }
 }

@@ -125,7 +125,8 @@ public final class Registrar {
     }
 
     public CompletableFuture<Registration> register(QueryRequest request, Now now) {
-        request.parts().forEach(sql -> Plan.compileStanding(parts.layout().schema(), sql));
+        request.parts()
+                .forEach(sql -> Plan.compileStanding(links.sites().fleet().schema(), sql));
         if (links.sites().time().hasSecondClock(now) || registry.byName().containsKey(request.name())) {
             // The query that has the name may just have been deleted at the other hub.
             return register(request, CONFIRM_MILLIS, now)
@@ -289,7 +290,7 @@ public final class Registrar {
 
     public CompletableFuture<Lookup> lookBack(
             String sql, Span span, long timeoutMillis, BooleanSupplier isAbandoned, Now now) {
-        boolean listsRecords = Plan.compile(parts.layout().schema(), sql).listsRecords();
+        boolean listsRecords = Plan.compile(links.sites().fleet().schema(), sql).listsRecords();
         var once = new Definition(
                 nextId, Definition.LOOK_BACK, sql, Series.once(span), Span.SLICE_MILLIS, false, "", time(), false);
         if (tryAdd(once).orElse(null) instanceof String refusal) {
@@ -397,8 +398,8 @@ public final class Registrar {
     /** One-time questions have a budget of their own, as they have a quota. */
     private Optional<String> refusalOfConditions(Definition wanted) {
         List<View> views = wanted.parts().stream()
-                .map(part ->
-                        Plan.compileStored(parts.layout().schema(), part.sql()).view())
+                .map(part -> Plan.compileStored(links.sites().fleet().schema(), part.sql())
+                        .view())
                 .toList();
         return IntStream.range(0, views.size())
                 .mapToObj(part -> ConditionBudget.refusal(

@@ -70,7 +70,7 @@ public final class SiteRoster {
         all().forEach(receiver -> receiver.recency().expectReports(now));
     }
 
-    Fleet fleet() {
+    public Fleet fleet() {
         return fleet;
     }
 

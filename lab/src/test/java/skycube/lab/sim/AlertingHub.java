@@ -6,7 +6,6 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import skycube.app.alerts.HubFeed;
 import skycube.cube.Now;
-import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.alerts.Alerting;
@@ -86,12 +85,7 @@ final class AlertingHub {
         disksLost = machine.disksLost();
         var workers = new Alerting.Workers(this::runSoon, this::runSoon, this::runSoon);
         alerting = new Alerting(
-                new WitnessedFeed(new HubFeed(hub, Schema.CDN)),
-                machine.disk(),
-                workers,
-                1,
-                64 << 20,
-                machine.machine()::now);
+                new WitnessedFeed(new HubFeed(hub)), machine.disk(), workers, 1, 64 << 20, machine.machine()::now);
     }
 
     private void runSoon(Runnable task) {

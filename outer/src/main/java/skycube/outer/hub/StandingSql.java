@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Schema;
@@ -55,7 +56,7 @@ public final class StandingSql {
     private static final long PAUSE_MILLIS = 100;
     private static final int COMPILED_KEPT = 20_000;
 
-    private final Schema schema;
+    private final Supplier<Schema> schema;
     private final HubAccess hub;
     private final Lookups lookups;
     private final DuckDbPool cutting;
@@ -70,7 +71,7 @@ public final class StandingSql {
      * @param running it must not be, or they could delay the standing answers
      */
     public StandingSql(
-            Schema schema,
+            Supplier<Schema> schema,
             HubAccess hub,
             Lookups lookups,
             DuckDbPool cutting,
@@ -86,10 +87,10 @@ public final class StandingSql {
 
     /** @throws SqlException if the text is refused */
     public Prepared prepare(String sql, Scope scope) throws InterruptedException {
-        if (Dialect.planOf(schema, sql).isPresent()) {
-            Plan plan = Plan.compileStanding(schema, sql);
+        if (Dialect.planOf(schema.get(), sql).isPresent()) {
+            Plan plan = Plan.compileStanding(schema.get(), sql);
             return scope.isLimited()
-                    ? stored(scope.restrict(Cut.of(plan), schema), List.of())
+                    ? stored(scope.restrict(Cut.of(plan), schema.get()), List.of())
                     : new Prepared(Cut.of(plan), Optional.empty(), plan);
         }
         var uploads = new HashMap<TableName, Long>();
@@ -98,21 +99,24 @@ public final class StandingSql {
             return version.table();
         });
         try (DuckDbSession session = cutting.open(Dialect.CUT_MILLIS, () -> false)) {
-            Cut cut = Cutter.standing(session, schema, scope.lookupsOf(catalog), sql, this::haveSitesRoom)
+            Cut cut = Cutter.standing(session, schema.get(), scope.lookupsOf(catalog), sql, this::haveSitesRoom)
                     .cut();
             if (cut.parts().isEmpty()) {
                 throw new SqlException(
-                        "a standing query must read " + schema.table() + "; ask this one with POST /v1/sql", 1, 1);
+                        "a standing query must read " + schema.get().table() + "; ask this one with POST /v1/sql",
+                        1,
+                        1);
             }
             return stored(
-                    scope.restrict(cut, schema),
+                    scope.restrict(cut, schema.get()),
                     cut.tables().stream().map(uploads::get).toList());
         }
     }
 
     private Prepared stored(Cut cut, List<Long> uploads) {
-        List<Plan> parts =
-                cut.parts().stream().map(part -> Plan.compile(schema, part)).toList();
+        List<Plan> parts = cut.parts().stream()
+                .map(part -> Plan.compile(schema.get(), part))
+                .toList();
         return new Prepared(cut, Optional.of(StoredCuts.store(cut, uploads)), parts.getFirst());
     }
 
@@ -165,7 +169,7 @@ public final class StandingSql {
     }
 
     CompiledQuery compile(Definition query) {
-        return compiled.get(query.id(), _ -> CompiledQuery.of(schema, query));
+        return compiled.get(query.id(), _ -> CompiledQuery.of(schema.get(), query));
     }
 
     private boolean haveSitesRoom(List<View> wanted) {

@@ -56,6 +56,7 @@ public record BinaryBody(Batch batch, long hash) {
             require(size <= MAX_RECORDS && numberBytes <= DecodedBody.MAX_BYTES, "it has too many records");
             share.growBy(numberBytes);
             Batch batch = BatchCodec.decodeOnDemand(schema, encoded);
+            require(batch.columns().size() == schema.fields().size(), "it has another number of fields");
             require(batch.memoryBytes() <= DecodedBody.MAX_BYTES, "it has too much text");
             share.growBy(2 * batch.memoryBytes());
             requireTimely(batch, now);
@@ -79,7 +80,7 @@ public record BinaryBody(Batch batch, long hash) {
     }
 
     private static void requireSound(Batch batch, Column.Field field) throws BodyException {
-        switch (batch.columns().get(field.index())) {
+        switch (batch.values(field)) {
             case Batch.Integers(long[] values) -> {
                 for (int record = 0; record < batch.size() && !field.isOptional(); record++) {
                     require(values[record] != Column.NULL, "a required number is null");
