@@ -84,4 +84,4 @@ The saving in CPU was not measured. Each site still has its own `StandingOrders`
 - **Flat data, ties, and conditions joined by OR** cost what they did.
 - **The [long hold](long-hold.md).** A newcomer's doubt is the plain cap of a site that cannot reply, and no proportion lowers that.
 - **Votes.** Most of their bytes are the witnesses' marks: one for each seal, from both hubs, to six sites.
-- **A gap, by reading.** An answer that only relative caps make exact can cease to be so at equal coverage, if a site's chain changes twice within one window. Its bounds hold. No seed has shown it.
+- **A gap, found by reading,** let an exact answer become degraded. It has since been [shown and closed](exact-answer-degrades.md).

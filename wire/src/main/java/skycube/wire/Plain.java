@@ -66,9 +66,7 @@ public final class Plain {
             write(withheld.totals(), out);
             Coarse coarse = withheld.coarse();
             out.varint(2L * withheld.relativeCaps().size() + (withheld.pressed() ? 1 : 0));
-            withheld.relativeCaps()
-                    .forEach(cap -> cap.proportion()
-                            .write(out.varint(cap.measure()).varint(cap.beyond().ordinal())));
+            withheld.relativeCaps().forEach(cap -> cap.proportion().write(out.varint(cap.measure())));
             out.flag(coarse != null);
             if (coarse != null) {
                 write(coarse.cells(), out);
@@ -186,8 +184,7 @@ public final class Plain {
         var relativeCaps = new ArrayList<RelativeCap>();
         while (relativeCaps.size() < marks / 2) {
             int measure = in.below(Integer.MAX_VALUE);
-            RelativeCap.Beyond beyond = RelativeCap.Beyond.values()[in.below(RelativeCap.Beyond.values().length)];
-            relativeCaps.add(new RelativeCap(measure, Proportion.read(in), beyond));
+            relativeCaps.add(new RelativeCap(measure, Proportion.read(in)));
         }
         Coarse coarse = in.flag() ? new Coarse(readInto(new Cells(shape.folds()), in), readTotals(shape, in)) : null;
         return new Withheld(caps, totals, marks % 2 == 1, coarse, List.copyOf(relativeCaps));

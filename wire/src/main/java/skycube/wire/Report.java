@@ -87,10 +87,6 @@ public record Report(
             this(window, fresh, sealedAt, late, 0, withheld, splits);
         }
 
-        public Status with(Withheld other) {
-            return new Status(window, fresh, sealedAt, late, silentProducers, other, splits);
-        }
-
         /** About what its splits and coarse groups take. */
         public long detailBytes() {
             return (splits.isEmpty()
@@ -127,9 +123,7 @@ public record Report(
         public long capOf(int measure, long delivered) {
             long cap = caps[measure];
             for (RelativeCap relative : relativeCaps) {
-                if (relative.measure() == measure
-                        && relative.limitsGrowth()
-                        && relative.beyond() == RelativeCap.Beyond.CHAIN) {
+                if (relative.measure() == measure && relative.limitsGrowth()) {
                     cap = Math.min(cap, (long) (relative.proportion().of(delivered) * (1 + RelativeCap.SLACK)));
                 }
             }

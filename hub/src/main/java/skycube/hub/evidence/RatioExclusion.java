@@ -2,7 +2,7 @@ package skycube.hub.evidence;
 
 import java.util.HashMap;
 import java.util.Map;
-import skycube.hub.evidence.RatioBound.Ratio;
+import skycube.hub.ledger.Ratio;
 
 /**
  * Decides whether a {@link RatioBound} keeps a group out of a result. A result judges only intervals, so this cuts the group's

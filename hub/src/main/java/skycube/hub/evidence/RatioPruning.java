@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import skycube.hub.evidence.RatioBound.Ratio;
+import skycube.hub.ledger.Ratio;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SiteTotals;
 import skycube.sql.Groups;
@@ -70,11 +70,7 @@ final class RatioPruning {
     private static List<Ratio> ratiosIn(List<List<SiteTotals>> totals) {
         return totals.stream()
                 .flatMap(List::stream)
-                .map(SiteTotals::withheld)
-                .filter(Objects::nonNull)
-                .flatMap(withheld -> withheld.relativeCaps().stream())
-                .filter(cap -> !cap.limitsGrowth())
-                .map(Ratio::of)
+                .flatMap(site -> site.ratioCeilings().ratios())
                 .distinct()
                 .limit(MAX_RATIOS)
                 .toList();

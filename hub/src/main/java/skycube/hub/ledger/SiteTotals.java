@@ -23,11 +23,11 @@ import skycube.cube.Span;
 import skycube.cube.Split;
 import skycube.cube.Sums;
 import skycube.cube.Totals;
+import skycube.hub.ledger.RatioCeilings.Excesses;
 import skycube.wire.Chain;
 import skycube.wire.NumberedCells;
 import skycube.wire.Plain;
 import skycube.wire.RelativeCap;
-import skycube.wire.RelativeCap.Beyond;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
@@ -55,6 +55,9 @@ public final class SiteTotals {
     private long @Nullable [] caps;
     /** By row, how far the totals could be when a chain started over at the present coverage. */
     private @Nullable Totals ceilings;
+
+    /** See {@link RatioCeilings#kept}. */
+    private Map<Ratio, Excesses> keptExcesses = Map.of();
 
     private Status status;
 
@@ -133,6 +136,10 @@ public final class SiteTotals {
         return row == Keys.ABSENT ? Sums.of(caps == null ? 0 : caps[measure]) : furthestSum(row, measure);
     }
 
+    public RatioCeilings ratioCeilings() {
+        return new RatioCeilings(this, shape, keptExcesses);
+    }
+
     /** What the present chain last said that it withholds. */
     public @Nullable Withheld withheld() {
         return status.withheld();
@@ -175,6 +182,7 @@ public final class SiteTotals {
     public int outdoneSources() {
         boolean standsAlone = sources.size() > 1
                 && (ceilings == null || ceilings.size() == 0)
+                && !(withheld() instanceof Withheld last && knowsTighterCapsThan(last))
                 && !groups.owesToInheritance()
                 && histograms.stream().noneMatch(Tally::owesToInheritance);
         return standsAlone ? sources.size() - 1 : 0;
@@ -216,7 +224,10 @@ public final class SiteTotals {
 
     /** About what it has in objects, which unlike its tables cannot spill. */
     long objectBytes() {
-        return splitBytes + OBJECT_BYTES * sources.size() + groups.objectBytes();
+        return splitBytes
+                + OBJECT_BYTES * sources.size()
+                + groups.objectBytes()
+                + ratioCeilings().heapBytes();
     }
 
     /** Whether what {@link #write} writes is surely no more than about that. */
@@ -230,19 +241,24 @@ public final class SiteTotals {
         var source = new Source(chain, frame, frame);
 
         sources.add(follows(chain) ? sources.removeLast().joinedWith(source) : source);
+        keptExcesses = replacesCaps ? Map.of() : keptExcesses;
         if (news == null) {
             return;
         }
         ceilings = replacesCaps ? null : news.fresh() ? presentCeilings() : ceilings;
+        if (!replacesCaps && withheld() != null && (news.fresh() || news.withheld() == null)) {
+            keptExcesses = ratioCeilings().detached();
+        }
         if (news.fresh()) {
 
             groups.startOver();
             histograms.forEach(Tally::startOver);
             delivered = shape.identities();
         }
-        Withheld withheld = news.withheld() != null && !replacesCaps && withheld() instanceof Withheld earlier
-                ? news.withheld().with(relativeCapsAfter(earlier, news.withheld(), news.fresh()))
-                : news.withheld();
+        Withheld withheld =
+                news.withheld() != null && !replacesCaps && !news.fresh() && withheld() instanceof Withheld earlier
+                        ? news.withheld().with(relativeCapsAfter(earlier, news.withheld()))
+                        : news.withheld();
         long[] newCaps = withheld == null ? null : withheld.capsOfUnnamed();
         if (replacesCaps) {
             current.clear();
@@ -254,13 +270,8 @@ public final class SiteTotals {
     }
 
     /** At equal coverage the earlier caps still hold, and an answer that they have made exact must stay so. */
-    private List<RelativeCap> relativeCapsAfter(Withheld earlier, Withheld news, boolean startsOver) {
-        boolean knowsMore =
-                startsOver && (groups.owesToInheritance() || histograms.stream().anyMatch(Tally::owesToInheritance));
-        Beyond scope = knowsMore ? Beyond.SOME_KNOWN : startsOver ? Beyond.KNOWN : Beyond.CHAIN;
-        return Stream.concat(
-                        earlier.relativeCaps().stream().map(cap -> cap.moved(Beyond.CHAIN, scope)),
-                        news.relativeCaps().stream())
+    private static List<RelativeCap> relativeCapsAfter(Withheld earlier, Withheld news) {
+        return Stream.concat(earlier.relativeCaps().stream(), news.relativeCaps().stream())
                 .distinct()
                 .limit(RelativeCap.MAX_COUNT)
                 .toList();
@@ -331,11 +342,6 @@ public final class SiteTotals {
             narrowTo(other, rows, bounds);
         }
         ceilings = bounds;
-        if (withheld() instanceof Withheld withheld) {
-            status = status.with(withheld.with(withheld.relativeCaps().stream()
-                    .map(cap -> cap.moved(Beyond.KNOWN, Beyond.SOME_KNOWN))
-                    .toList()));
-        }
         other.sources.forEach(this::addSource);
     }
 
@@ -361,6 +367,7 @@ public final class SiteTotals {
         }
         groups.write(out);
         histograms.forEach(histogram -> histogram.write(out));
+        ratioCeilings().write(out);
     }
 
     void read(ByteReader in) {
@@ -377,6 +384,7 @@ public final class SiteTotals {
         }
         groups.read(in);
         histograms.forEach(histogram -> histogram.read(in));
+        keptExcesses = RatioCeilings.read(shape, in);
     }
 
     /** @param rows for each row of the other's groups, the same group's row here */
@@ -399,8 +407,13 @@ public final class SiteTotals {
                 }
             }
         }
+        keptExcesses = ratioCeilings().narrowedTo(other.ratioCeilings(), rows);
         caps = tighter(caps, other.caps);
         other.splits.values().forEach(this::addSplit);
+    }
+
+    private boolean knowsTighterCapsThan(Withheld withheld) {
+        return !keptExcesses.isEmpty() || !Arrays.equals(caps, withheld.capsOfUnnamed());
     }
 
     private long sumOfHistograms(ToLongFunction<Tally> measure) {
