@@ -40,6 +40,7 @@ class AgainstDuckDbTest {
     @MethodSource("writtenQueries")
     void aWrittenQueryHasItsMeaningOverManyRecordsAndOverNone(String sql) throws Exception {
         new Oracle(300, 1).check(sql, sql);
+        Oracle.withNulls(300, 1).check(sql, sql);
         var empty = new Oracle(0, 1);
         assertThat(empty.answer(sql).rows().count())
                 .as(sql)
@@ -54,6 +55,7 @@ class AgainstDuckDbTest {
         for (int i = 0; i < QUERIES_PER_SEED; i++) {
             String sql = RandomSelect.of(random);
             oracle.check(sql, sql);
+            Oracle.withNulls(60, seed).check(sql, sql);
         }
     }
 

@@ -81,8 +81,26 @@ public final class Oracle {
     final OneTimeSql product;
 
     Oracle(int records, long seed) {
+        this(records, seed, Schema.CDN);
+    }
+
+    /** Every field is optional, and often null. */
+    static Oracle withNulls(int records, long seed) {
+        List<Column.Field> fields = Schema.CDN.fields().stream()
+                .map(field -> new Column.Field(field.name(), field.type(), field.index(), field.isMeasure(), true))
+                .toList();
+        List<Column.Level> levels = Schema.CDN.levels().stream()
+                .map(level ->
+                        new Column.Level(level.name(), fields.get(level.source().index()), level.rule()))
+                .toList();
+        var oracle = new Oracle(records, seed, new Schema("requests", fields, levels));
+        oracle.sites.makeNulls(new SplittableRandom(seed));
+        return oracle;
+    }
+
+    private Oracle(int records, long seed, Schema schema) {
         sites = new PlainSites(records, seed);
-        product = new OneTimeSql(Schema.CDN, POOL, sites, CATALOG);
+        product = new OneTimeSql(schema, POOL, sites, CATALOG);
     }
 
     public static Cut cut(String sql) throws InterruptedException {

@@ -18,7 +18,9 @@ import skycube.cube.Filter;
 import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.Keys;
+import skycube.cube.NullText;
 import skycube.cube.Place;
+import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.duckdb.Table;
@@ -49,6 +51,19 @@ public final class PlainSites implements PartSource {
         var random = new SplittableRandom(seed);
         records = new ArrayList<>(
                 Stream.generate(() -> record(random)).limit(count).toList());
+    }
+
+    /** Takes a quarter of all fields out of the records, and their levels with them. */
+    void makeNulls(SplittableRandom random) {
+        records.replaceAll(HashMap::new);
+        for (Map<String, Object> record : records) {
+            Schema.CDN.fields().stream()
+                    .filter(_ -> random.nextInt(4) == 0)
+                    .forEach(field -> record.remove(field.name()));
+            Schema.CDN.levels().stream()
+                    .filter(level -> !record.containsKey(level.source().name()))
+                    .forEach(level -> record.remove(level.name()));
+        }
     }
 
     /** The span has a Sunday's midnight in it, so that every unit of time has a boundary among the records. */
@@ -116,7 +131,9 @@ public final class PlainSites implements PartSource {
                 var key = new Key();
                 for (Column column : plan.groupBy()) {
                     key = column.type() == Column.Type.TEXT
-                            ? key.text(text(record, column))
+                            ? (text(record, column) instanceof String text
+                                    ? key.text(text)
+                                    : key.text(NullText.bytes(), 0, 1))
                             : key.integer(integer(record, column));
                 }
                 int row = keys.add(key.toArray());
@@ -175,9 +192,7 @@ public final class PlainSites implements PartSource {
         for (int row = 0; row < exact.keys().size(); row++) {
             boolean isBlurred = blur.nextInt(3) == 0;
             for (int slot = 0; slot < low.length; slot++) {
-                if (isBlurred
-                        && slot < folds.size()
-                        && (folds.get(slot) == Fold.COUNT || folds.get(slot) == Fold.SUM)) {
+                if (isBlurred && slot < folds.size() && folds.get(slot).isAdditive()) {
                     low[slot][row] = Math.max(0, low[slot][row] - blur.nextInt(3));
                     high[slot][row] += blur.nextInt(4);
                 }
@@ -191,6 +206,8 @@ public final class PlainSites implements PartSource {
         return group.stream()
                 .filter(record -> passes(record, measure.filter()))
                 .mapToLong(record -> measure.column() == null ? 1 : integer(record, measure.column()))
+                .filter(value -> (value == Column.NULL) == (measure.fold() == Fold.NULLS))
+                .map(Math::abs)
                 .reduce(measure.fold().identity(), measure.fold()::merge);
     }
 
@@ -199,6 +216,7 @@ public final class PlainSites implements PartSource {
         long[] sorted = group.stream()
                 .filter(record -> passes(record, values.filter()))
                 .mapToLong(record -> integer(record, values.column()))
+                .filter(value -> value != Column.NULL)
                 .sorted()
                 .toArray();
         return sorted.length == 0 ? 0 : sorted[(int) percentile.rank(sorted.length) - 1];
@@ -207,7 +225,7 @@ public final class PlainSites implements PartSource {
     private static long integer(Map<String, Object> record, Column column) {
         return column instanceof Column.Time time
                 ? time.stepOf((Long) record.get(time.isBooked() ? "ts" : "event_ts"))
-                : (Long) record.get(column.name());
+                : (Long) record.getOrDefault(column.name(), Column.NULL);
     }
 
     private static String text(Map<String, Object> record, Column column) {
@@ -221,6 +239,8 @@ public final class PlainSites implements PartSource {
             case Filter.Not(var term) -> !passes(record, term);
             case Filter.Between(var column, long low, long high) ->
                 low <= integer(record, column) && integer(record, column) <= high;
+            case Filter.In _, Filter.Like _, Filter.Before _
+            when filter.columns().anyMatch(column -> text(record, column) == null) -> false;
             case Filter.In(var column, var values) -> values.contains(text(record, column));
             case Filter.Like(var column, var pattern) ->
                 text(record, column)

@@ -170,3 +170,10 @@ SELECT path, meaning, count(*) AS n FROM requests r LEFT JOIN (SELECT status // 
 SELECT domain, count(*) AS n FROM requests JOIN (SELECT status // 100 * 100 AS status FROM meanings) m USING (status) GROUP BY domain ORDER BY n DESC, domain LIMIT 3
 SELECT domain, count(*) AS n FROM requests LEFT JOIN (SELECT status // 100 * 100 AS status FROM meanings) m USING (status) GROUP BY domain ORDER BY n DESC, domain LIMIT 3
 SELECT count(*) AS n FROM requests LEFT JOIN (SELECT status // 100 * 100 AS s FROM meanings) m ON s = status AND bytes > 9 LIMIT 3
+
+-- Nulls
+SELECT domain, status, count(*), count(bytes), sum(bytes), avg(bytes), min(bytes), median(latency_us) FROM requests GROUP BY ALL ORDER BY domain DESC, status DESC
+SELECT section, count(*) FROM requests WHERE domain IS NULL OR NOT (bytes > 100 AND path LIKE '/a%') GROUP BY 1 ORDER BY section NULLS FIRST LIMIT 2
+SELECT status_class, sum(coalesce(bytes, 7)), sum(bytes + latency_us) FROM requests WHERE domain NOT IN ('a.com', '') AND latency_us >= 0 GROUP BY 1
+SELECT domain, status + 1, count(*) FROM requests GROUP BY domain, status HAVING domain <> 'a.com' OR NOT status = 200
+SELECT coalesce(domain, 'none'), count(DISTINCT status), countif(status IS DISTINCT FROM 200), sum(CASE WHEN bytes > 9 THEN 1 ELSE 2 END) FROM requests GROUP BY 1

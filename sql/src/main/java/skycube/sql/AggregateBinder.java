@@ -22,7 +22,7 @@ record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
         Quantity result = switch (call.function()) {
             case "count" -> count(call, filter);
             case "sum" -> Quantity.sum(sum(call, filter));
-            case "avg" -> Quantity.average(new Average(sum(call, filter), new Total.Count(slots.counter(filter))));
+            case "avg" -> Quantity.average(new Average(sum(call, filter)));
             case "min" -> extreme(Fold.MIN, call, filter);
             case "max" -> extreme(Fold.MAX, call, filter);
             case "median" -> continuous(new View.Distribution(number(call, call.arguments()), filter), 0.5);
@@ -41,21 +41,21 @@ record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
 
     private Quantity count(Syntax.Call call, Filter filter) {
         if (!call.arguments().isEmpty()) {
-            throw call.at().refuse("write count(*): no column is ever null");
+            throw call.at().refuse("write count(*), with FILTER (WHERE column IS NOT NULL) if need be");
         }
         return Quantity.integer(new Total.Count(slots.counter(filter)));
     }
 
     private Total.Sum sum(Syntax.Call call, Filter filter) {
-        int slot = slots.of(new View.Measure(Fold.SUM, number(call, call.arguments()), filter));
-        return new Total.Sum(slot, slots.counter(filter));
+        Column column = number(call, call.arguments());
+        return slots.sum(column, forValuesOf(column, filter));
     }
 
     private Quantity extreme(Fold fold, Syntax.Call call, Filter filter) {
         Column column = numberOrTime(call, call.arguments());
-        int slot = slots.of(new View.Measure(fold, column, filter));
-        return Quantity.integer(
-                new Total.Extreme(slot, fold, !filter.equals(Filter.ALL), column instanceof Column.Time));
+        int slot = slots.of(new View.Measure(fold, column, forValuesOf(column, filter)));
+        return Quantity.integer(new Total.Extreme(
+                slot, fold, column.canBeNull() || !filter.equals(Filter.ALL), column instanceof Column.Time));
     }
 
     private Quantity percentile(Syntax.Call call, Filter filter) {
@@ -90,8 +90,17 @@ record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
     }
 
     private Total.Percentile picked(View.Distribution values, double fraction, Plan.Pick pick) {
-        int counter = slots.counter(values.filter());
-        return new Total.Percentile(slots.of(values, fraction, pick), counter);
+        return slots.percentile(
+                new View.Distribution(values.column(), forValuesOf(values.column(), values.filter())), fraction, pick);
+    }
+
+    /** An aggregate passes over nulls by itself, so a filter that says so would only cost a further count. */
+    private static Filter forValuesOf(Column column, Filter filter) {
+        List<Filter> terms = NormalForm.conjuncts(filter);
+        Filter implied = Filter.isNotNull(column);
+        return terms.contains(implied)
+                ? NormalForm.join(true, terms.stream().filter(term -> !term.equals(implied)))
+                : filter;
     }
 
     /** Reads the call's last argument. */

@@ -7,11 +7,11 @@ import skycube.cube.Fold;
 import skycube.cube.Sums;
 
 /** {@code avg}, which rounds as {@link DuckDbRounding#mean} does. That keeps order, so its ends need no slack. */
-record Average(Total.Sum sum, Total.Count count) implements Term {
+record Average(Total.Sum sum) implements Term {
     @Override
     public Interval bound(Cursor group, int depth) {
-        long fewest = group.low(count.slot());
-        long most = count.high(group);
+        long fewest = sum.values().fewest(group);
+        long most = Math.min(sum.values().most(group), records().high(group));
         if (most == 0) {
             return group.register(depth).setNull();
         }
@@ -25,23 +25,27 @@ record Average(Total.Sum sum, Total.Count count) implements Term {
 
     @Override
     public @Nullable Number exact(Cursor group) {
-        long records = group.low(count.slot());
+        long records = sum.values().fewest(group);
         return records == 0 ? null : Double.valueOf(lowSumOver(records, group));
     }
 
     @Override
     public boolean isSettled(Cursor group) {
-        return sum.isSettled(group) && count.isSettled(group);
+        return sum.isSettled(group) && sum.values().isExact(group);
     }
 
     @Override
     public List<Term> operands() {
-        return List.of(sum, count);
+        return List.of(sum, records());
     }
 
     @Override
     public String canonical() {
-        return "AVG(" + sum.canonical() + ", " + count.canonical() + ")";
+        return "AVG(" + sum.canonical() + ", " + records().canonical() + ")";
+    }
+
+    private Total.Count records() {
+        return new Total.Count(sum.values().records());
     }
 
     private double lowSumOver(long records, Cursor group) {

@@ -77,6 +77,9 @@ sealed interface Condition {
 
         @Override
         public Verdict holds(Cursor group) {
+            if (group.hasKey() && group.isNull(matcher.column())) {
+                return Verdict.NO;
+            }
             Verdict verdict = group.passes(matcher);
             return negated ? verdict.not() : verdict;
         }

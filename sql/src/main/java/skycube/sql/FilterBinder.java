@@ -15,13 +15,36 @@ record FilterBinder(Function<Syntax.Word, Column> columns) {
     private static final BigDecimal BELOW_ALL = BigDecimal.valueOf(-1);
 
     Filter bind(@Nullable Syntax syntax) {
+        return syntax == null ? Filter.ALL : bind(syntax, false);
+    }
+
+    /** A null passes neither a comparison nor its negation. So under an odd number of NOTs, it is taken to pass. */
+    private Filter bind(Syntax syntax, boolean isNegated) {
         return switch (syntax) {
-            case null -> Filter.ALL;
             case Syntax.Junction(var _, boolean all, var terms) -> {
-                List<Filter> filters = terms.stream().map(this::bind).toList();
+                List<Filter> filters =
+                        terms.stream().map(term -> bind(term, isNegated)).toList();
                 yield all ? new Filter.And(filters) : new Filter.Or(filters);
             }
-            case Syntax.Not(var _, var term) -> new Filter.Not(bind(term));
+            case Syntax.Not(var _, var term) -> new Filter.Not(bind(term, !isNegated));
+            case Syntax.IsNull(var _, Syntax.Word subject) -> new Filter.Not(Filter.isNotNull(columns.apply(subject)));
+            default -> withNulls(comparison(syntax), isNegated);
+        };
+    }
+
+    private static Filter withNulls(Filter test, boolean passing) {
+        Filter hasValue = Filter.isNotNull(test.columns().findFirst().orElseThrow());
+        if (hasValue.equals(Filter.ALL)) {
+            return test;
+        }
+        return passing
+                ? new Filter.Or(List.of(test, new Filter.Not(hasValue)))
+                : new Filter.And(List.of(test, hasValue));
+    }
+
+    /** Binds one comparison, for values that are not null. */
+    Filter comparison(Syntax syntax) {
+        return switch (syntax) {
             case Syntax.Like(var _, Syntax.Word subject, var pattern) -> like(subject, pattern);
             case Syntax.Compare(var _, var comparison, Syntax.Word left, var right) -> compare(left, comparison, right);
             case Syntax.Compare(var _, var comparison, var left, Syntax.Word right) ->

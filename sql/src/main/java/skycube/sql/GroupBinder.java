@@ -84,7 +84,7 @@ final class GroupBinder {
             case Syntax.Compare(var at, var _, Syntax.AtSite _, var _) ->
                 throw at.refuse("only records can be tested by an expression of the sites");
             case Syntax.Compare _, Syntax.Like _ -> {
-                Filter filter = new FilterBinder(this::keyColumn).bind(syntax);
+                Filter filter = new FilterBinder(this::keyColumn).comparison(syntax);
                 yield Condition.OnKey.of(negated ? new Filter.Not(filter) : filter);
             }
             default -> throw syntax.at().refuse("expected a condition, such as count(*) > 100");

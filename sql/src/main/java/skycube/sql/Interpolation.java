@@ -2,7 +2,6 @@ package skycube.sql;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Fold;
 
 /**
  * A continuous percentile: a weighted mean of the two values around its place, rounded as in DuckDB. For a known count
@@ -14,15 +13,14 @@ record Interpolation(Total.Percentile before, Total.Percentile after, double fra
 
     @Override
     public Interval bound(Cursor group, int depth) {
-        int counter = before.counter();
         Interval first = before.bound(group, depth);
         Interval second = after.bound(group, depth + 1);
         if (first.isNull()) {
             return first;
         }
-        long count = group.low(counter);
+        long count = before.values().fewest(group);
         double estimate = weigh(count, first.estimate, second.estimate);
-        if (group.isExact(counter) && count != Fold.UNBOUNDED) {
+        if (before.values().isExact(group)) {
             return first.set(
                     weigh(count, first.low, second.low), weigh(count, first.high, second.high), estimate, false);
         }
@@ -32,13 +30,13 @@ record Interpolation(Total.Percentile before, Total.Percentile after, double fra
 
     @Override
     public @Nullable Number exact(Cursor group) {
-        long count = group.low(before.counter());
+        long count = before.values().fewest(group);
         return count == 0 ? null : Double.valueOf(weigh(count, group.low(before.slot()), group.low(after.slot())));
     }
 
     @Override
     public boolean isSettled(Cursor group) {
-        return group.isExact(before.counter()) && before.isSettled(group) && after.isSettled(group);
+        return before.values().isExact(group) && before.isSettled(group) && after.isSettled(group);
     }
 
     @Override

@@ -39,10 +39,11 @@ public final class ListingCodec {
     /** @throws SqlException if the text no longer fits the schema */
     public static ListingCodec read(Schema schema, ByteReader in) {
         CompiledPlan plan = Compiler.compile(schema, in.text());
-        if (plan.fingerprint() != in.fixed()) {
+        int slots = plan.view().measures().size() + plan.percentiles().size();
+        if (plan.fingerprint() != in.fixed() || slots != in.varint()) {
             throw new CorruptException("the listing's query now compiles to another plan");
         }
-        return new ListingCodec(plan, in.below(Integer.MAX_VALUE), BitSet.valueOf(in.bytes()));
+        return new ListingCodec(plan, slots, BitSet.valueOf(in.bytes()));
     }
 
     public void write(ByteWriter out) {

@@ -2,7 +2,6 @@ package skycube.sql;
 
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Column;
 import skycube.cube.Sums;
 
 /** One value of SELECT. */
@@ -19,9 +18,7 @@ record Output(String name, Expression value) {
 
     Row.Value of(Cursor group) {
         return switch (value) {
-            case Expression.KeyColumn(var column) ->
-                new Row.Exact(
-                        column.type() == Column.Type.TEXT ? group.text(column) : Long.valueOf(group.integer(column)));
+            case Expression.KeyColumn(var column) -> new Row.Exact(group.value(column));
             case Quantity quantity -> of(quantity, group);
         };
     }

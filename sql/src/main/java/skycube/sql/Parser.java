@@ -80,10 +80,11 @@ final class Parser {
         if (predicate.other != null) {
             return compare(subject, Comparison.of(predicate.COMPARISON().getText()), sum(predicate.other));
         }
-        if (predicate.test() == null) {
+        if (predicate.test() == null && predicate.IS() == null) {
             return subject;
         }
-        Syntax test = test(subject, predicate.test());
+        Syntax test =
+                predicate.IS() != null ? new Syntax.IsNull(subject.at(), subject) : test(subject, predicate.test());
         return predicate.NOT() == null ? test : new Syntax.Not(subject.at(), test);
     }
 

@@ -29,10 +29,14 @@ public interface Plan {
     }
 
     /**
-     * @param counter the view's measure that counts the distribution's values
      * @param fraction stands for its shortest decimal; negative to count from the greatest value down
      */
-    record Percentile(int distribution, int counter, double fraction, Pick pick) {
+    record Percentile(int distribution, ValueCount values, double fraction, Pick pick) {
+        /** The measure that counts its records, with or without a value. */
+        public int counter() {
+            return values.records();
+        }
+
         /**
          * Which of {@code count} ascending values it is, from 1. It never falls as the count grows by one, nor rises by
          * more.

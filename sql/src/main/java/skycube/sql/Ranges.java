@@ -11,7 +11,7 @@ import skycube.cube.Filter.Between;
 /** A set of an integer column's values, as ascending ranges that do not touch. */
 record Ranges(Column column, List<Between> ranges) {
     static Ranges of(Between between) {
-        long low = Math.max(0, between.low());
+        long low = Math.max(leastOf(between.column()), between.low());
         long high = Math.min(between.column().greatest(), between.high());
         return new Ranges(between.column(), low > high ? List.of() : List.of(new Between(between.column(), low, high)));
     }
@@ -51,7 +51,7 @@ record Ranges(Column column, List<Between> ranges) {
             return this;
         }
         var gaps = new ArrayList<Between>();
-        long from = 0;
+        long from = leastOf(column);
         for (Between range : ranges) {
             gaps.add(new Between(column, from, range.low() - 1));
             from = range.high() + 1;
@@ -69,6 +69,10 @@ record Ranges(Column column, List<Between> ranges) {
                     .toList());
         }
         Between only = ranges.getFirst();
-        return only.low() == 0 && only.high() == column.greatest() ? Filter.ALL : only;
+        return only.low() == leastOf(column) && only.high() == column.greatest() ? Filter.ALL : only;
+    }
+
+    private static long leastOf(Column column) {
+        return column.canBeNull() ? Column.NULL : 0;
     }
 }

@@ -26,10 +26,16 @@ final class Slots {
         return of(new Measure(Fold.COUNT, null, filter));
     }
 
-    /** Percentiles follow the measures, so the number holds only once all of those are known. */
-    int of(Distribution distribution, double fraction, Plan.Pick pick) {
+    Total.Sum sum(Column column, Filter filter) {
+        return new Total.Sum(of(new Measure(Fold.SUM, column, filter)), valuesOf(column, filter));
+    }
+
+    /** Percentiles follow the measures, so the slot holds only once all of those are known. */
+    Total.Percentile percentile(Distribution distribution, double fraction, Plan.Pick pick) {
         indexIn(distributions, distribution);
-        return measures.size() + indexIn(quantiles, new Quantile(distribution, fraction, pick));
+        ValueCount values = valuesOf(distribution.column(), distribution.filter());
+        int place = indexIn(quantiles, new Quantile(distribution, fraction, pick));
+        return new Total.Percentile(allMeasures().size() + place, measures.size() + place, values);
     }
 
     int size() {
@@ -51,17 +57,31 @@ final class Slots {
     }
 
     View view(Filter filter, List<Column> keys) {
-        return new View(filter, keys, List.copyOf(measures), List.copyOf(distributions));
+        return new View(filter, keys, List.copyOf(measures), List.copyOf(distributions)).withNullCounts();
     }
 
     List<Plan.Percentile> percentiles() {
         return quantiles.stream()
                 .map(quantile -> new Plan.Percentile(
                         distributions.indexOf(quantile.distribution()),
-                        counter(quantile.distribution().filter()),
+                        valuesOf(
+                                quantile.distribution().column(),
+                                quantile.distribution().filter()),
                         quantile.fraction(),
                         quantile.pick()))
                 .toList();
+    }
+
+    private ValueCount valuesOf(Column column, Filter filter) {
+        return new ValueCount(
+                counter(filter),
+                column.canBeNull()
+                        ? allMeasures().indexOf(new Measure(Fold.NULLS, column, filter))
+                        : ValueCount.NO_NULLS);
+    }
+
+    private List<Measure> allMeasures() {
+        return view(Filter.ALL, List.of()).measures();
     }
 
     private static <T> int indexIn(List<T> list, T element) {

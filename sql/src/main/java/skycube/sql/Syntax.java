@@ -67,6 +67,8 @@ sealed interface Syntax {
 
     record Like(Position at, Syntax subject, Syntax pattern) implements Syntax {}
 
+    record IsNull(Position at, Syntax subject) implements Syntax {}
+
     record Not(Position at, Syntax term) implements Syntax {}
 
     /** @param all AND rather than OR */

@@ -80,14 +80,17 @@ sealed interface Term
     record KeyValue(Column column) implements Term {
         @Override
         public Interval bound(Cursor group, int depth) {
-            return group.hasKey()
-                    ? group.register(depth).set(group.integer(column))
-                    : group.register(depth).set(0, Interval.NO_LIMIT, 0, false);
+            if (!group.hasKey()) {
+                return group.register(depth).set(0, Interval.NO_LIMIT, 0, column.canBeNull());
+            }
+            return group.isNull(column)
+                    ? group.register(depth).setNull()
+                    : group.register(depth).set(group.integer(column));
         }
 
         @Override
-        public Number exact(Cursor group) {
-            return BigInteger.valueOf(group.integer(column));
+        public @Nullable Number exact(Cursor group) {
+            return group.isNull(column) ? null : BigInteger.valueOf(group.integer(column));
         }
 
         @Override

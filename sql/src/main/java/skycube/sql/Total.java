@@ -35,12 +35,11 @@ sealed interface Total extends Term {
         }
     }
 
-    /** @param counter the slot that counts its records */
-    record Sum(int slot, int counter) implements Total {
+    record Sum(int slot, ValueCount values) implements Total {
         @Override
         public Interval bound(Cursor group, int depth) {
             double low = group.least(slot);
-            return group.high(counter) == 0
+            return values.most(group) == 0
                     ? group.register(depth).setNull()
                     : group.register(depth)
                             .set(low, group.most(slot), low, mayBeEmpty(group))
@@ -49,21 +48,21 @@ sealed interface Total extends Term {
 
         @Override
         public boolean isSettled(Cursor group) {
-            return group.high(counter) == 0 || (group.isExact(slot) && !mayBeEmpty(group));
+            return values.most(group) == 0 || (group.isExact(slot) && !mayBeEmpty(group));
         }
 
         @Override
         public @Nullable Number exact(Cursor group) {
-            return group.high(counter) == 0 ? null : group.lowSum(slot);
+            return values.most(group) == 0 ? null : group.lowSum(slot);
         }
 
         private boolean mayBeEmpty(Cursor group) {
-            return group.low(counter) == 0 && group.low(slot) == 0;
+            return values.fewest(group) == 0 && group.low(slot) == 0;
         }
     }
 
     /** A minimum or maximum. It needs no counter, since no value equals its fold's identity. */
-    record Extreme(int slot, Fold fold, boolean filtered, boolean isTime) implements Total {
+    record Extreme(int slot, Fold fold, boolean skipsRecords, boolean isTime) implements Total {
         @Override
         public Interval bound(Cursor group, int depth) {
             if (isEmpty(group)) {
@@ -71,7 +70,7 @@ sealed interface Total extends Term {
             }
             long seen = fold == Fold.MIN ? group.high(slot) : group.low(slot);
             boolean sawNone = seen == fold.identity();
-            boolean nullable = sawNone && (filtered || group.low(0) == 0);
+            boolean nullable = sawNone && (skipsRecords || group.low(0) == 0);
             return group.register(depth)
                     .setTotals(Math.max(0, group.low(slot)), group.high(slot), sawNone ? Double.NaN : seen, nullable);
         }
@@ -86,27 +85,32 @@ sealed interface Total extends Term {
         }
     }
 
-    /** @param counter the slot that counts its values */
-    record Percentile(int slot, int counter) implements Total {
+    /** @param number its slot if nulls were not counted, which is what a fingerprint has */
+    record Percentile(int slot, int number, ValueCount values) implements Total {
+        @Override
+        public String canonical() {
+            return "#" + number;
+        }
+
         @Override
         public Interval bound(Cursor group, int depth) {
-            if (group.high(counter) == 0) {
+            if (values.most(group) == 0) {
                 return group.register(depth).setNull();
             }
             long low = group.low(slot);
             long high = group.high(slot);
             long middle = high == Fold.UNBOUNDED ? low : low + (high - low) / 2;
-            return group.register(depth).setTotals(low, high, middle, group.low(counter) == 0);
+            return group.register(depth).setTotals(low, high, middle, values.fewest(group) == 0);
         }
 
         @Override
         public boolean isSettled(Cursor group) {
-            return group.high(counter) == 0 || (group.low(counter) > 0 && group.isExact(slot));
+            return values.most(group) == 0 || (values.fewest(group) > 0 && group.isExact(slot));
         }
 
         @Override
         public @Nullable Number exact(Cursor group) {
-            return group.high(counter) == 0 ? null : Total.super.exact(group);
+            return values.most(group) == 0 ? null : Total.super.exact(group);
         }
     }
 }

@@ -89,15 +89,19 @@ final class Knowledge {
         return group.stream()
                 .filter(request -> request.passes(measure.filter()))
                 .mapToLong(request -> measure.column() == null ? 1 : request.integer(measure.column()))
+                .filter(value -> (value == Column.NULL) == (measure.fold() == Fold.NULLS))
+                .map(Math::abs)
                 .reduce(measure.fold().identity(), measure.fold()::merge);
     }
 
     private static long value(Plan plan, Plan.Percentile percentile, List<Request> group) {
         View.Distribution distribution = plan.view().distributions().get(percentile.distribution());
-        long count = total(plan.view().measures().get(percentile.counter()), group);
+        long count =
+                percentile.values().of(measure -> total(plan.view().measures().get(measure), group));
         return group.stream()
                 .filter(request -> request.passes(distribution.filter()))
                 .mapToLong(request -> request.integer(distribution.column()))
+                .filter(value -> value != Column.NULL)
                 .sorted()
                 .skip(percentile.rank(count) - 1)
                 .findFirst()

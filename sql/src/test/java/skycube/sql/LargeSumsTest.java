@@ -14,6 +14,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Cells;
+import skycube.cube.Column;
 import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.Place;
@@ -139,8 +140,9 @@ final class LargeSumsTest {
             int row = cells.row(new Key().text(request.domain()));
             for (int slot = 0; slot < cells.width(); slot++) {
                 var measure = plan.view().measures().get(slot);
-                if (request.passes(measure.filter())) {
-                    cells.merge(row, slot, measure.column() == null ? 1 : request.integer(measure.column()));
+                long value = measure.column() == null ? 1 : request.integer(measure.column());
+                if (request.passes(measure.filter()) && (value == Column.NULL) == (measure.fold() == Fold.NULLS)) {
+                    cells.merge(row, slot, Math.abs(value));
                 }
             }
         }
@@ -148,7 +150,7 @@ final class LargeSumsTest {
     }
 
     private static Cells cell(BigInteger sum) {
-        var cells = new Cells(List.of(Fold.COUNT, Fold.SUM));
+        var cells = new Cells(List.of(Fold.COUNT, Fold.SUM, Fold.NULLS));
         cells.set(cells.row(new Key().text("a")), 0, 1);
         cells.setSum(0, 1, sum);
         return cells;

@@ -124,8 +124,8 @@ class LogLinesAgainstDuckDbTest {
                 request.domain(),
                 request.path(),
                 request.status(),
-                request.bytes(),
-                request.latency());
+                request.get("bytes"),
+                request.get("latency_us"));
         return new Booked(position, request.booked(), batch.build());
     }
 

@@ -39,6 +39,7 @@ record Request(
                 booked - (random.nextInt(4) == 0 ? random.nextInt(200_000_000) : 0));
     }
 
+    /** Some values of the measures stand for null. */
     Object get(String column) {
         return switch (column) {
             case "ts" -> booked;
@@ -46,8 +47,8 @@ record Request(
             case "domain" -> domain;
             case "path" -> path;
             case "status" -> status;
-            case "bytes" -> bytes;
-            case "latency_us" -> latency;
+            case "bytes" -> bytes % 8 == 3 ? null : bytes;
+            case "latency_us" -> latency % 8 == 3 ? null : latency;
             case "site" -> place.site();
             case "region" -> place.region();
             case "parent_domain" -> domain.replaceFirst("^[^.]*\\.(?=.*\\.)", "");
@@ -61,7 +62,7 @@ record Request(
         if (column instanceof Column.Time(boolean isBooked, long step, long offset)) {
             return ((isBooked ? booked : happened) - offset) / step * step + offset;
         }
-        return (Long) get(column.name());
+        return get(column.name()) instanceof Long value ? value : Column.NULL;
     }
 
     String text(Column column) {

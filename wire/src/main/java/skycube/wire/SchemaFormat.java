@@ -17,10 +17,13 @@ import skycube.cube.Schema;
  * A schema as bytes, and as words for an operator.
  *
  * <pre>
- * table fields(name type isMeasure)* levels(name field rule argument)*
+ * table fields(name type flags)* levels(name field rule argument)*
  * </pre>
  */
 public final class SchemaFormat {
+    private static final int MEASURE = 1;
+    private static final int OPTIONAL = 2;
+
     private SchemaFormat() {}
 
     public static byte[] encode(Schema schema) {
@@ -44,7 +47,8 @@ public final class SchemaFormat {
     public static String describe(Schema schema) {
         Stream<String> fields = schema.fields().stream()
                 .map(field -> field.name()
-                        + (field.isMeasure() ? " measure" : field.type() == Column.Type.TEXT ? " text" : " integer"));
+                        + (field.isMeasure() ? " measure" : field.type() == Column.Type.TEXT ? " text" : " integer")
+                        + (field.isOptional() ? " optional" : ""));
         Stream<String> levels = schema.levels().stream()
                 .map(level -> level.name() + " = " + level.source().name() + " " + describe(level.rule()));
         return Stream.concat(fields, levels).collect(Collectors.joining(", ", schema.table() + "(", ")"));
@@ -54,7 +58,9 @@ public final class SchemaFormat {
         out.text(schema.table());
         out.list(
                 schema.fields(),
-                field -> out.text(field.name()).varint(field.type().ordinal()).flag(field.isMeasure()));
+                field -> out.text(field.name())
+                        .varint(field.type().ordinal())
+                        .varint((field.isMeasure() ? MEASURE : 0) | (field.isOptional() ? OPTIONAL : 0)));
         out.list(
                 schema.levels(),
                 level -> write(
@@ -66,8 +72,10 @@ public final class SchemaFormat {
         String table = in.text();
         var fields = new ArrayList<Field>();
         for (int left = in.count(); left > 0; left--) {
-            fields.add(new Field(
-                    in.text(), Column.Type.values()[in.below(Column.Type.values().length)], fields.size(), in.flag()));
+            String name = in.text();
+            Column.Type type = Column.Type.values()[in.below(Column.Type.values().length)];
+            int flags = in.below((MEASURE | OPTIONAL) + 1);
+            fields.add(new Field(name, type, fields.size(), (flags & MEASURE) != 0, (flags & OPTIONAL) != 0));
         }
         List<Level> levels = in.list(() -> new Level(in.text(), fields.get(in.below(fields.size())), readRule(in)));
         return new Schema(table, fields, levels);

@@ -111,7 +111,7 @@ public final class SiteGroups {
 
     private void findBuckets(int percentile, Cells histogram) {
         Plan.Percentile wanted = plan.percentiles().get(percentile);
-        Arrays.setAll(ranks[percentile], row -> wanted.rank(cells.get(row, wanted.counter())));
+        Arrays.setAll(ranks[percentile], row -> wanted.rank(wanted.values().of(measure -> cells.get(row, measure))));
         int[] ascending = IntStream.range(0, histogram.size()).toArray();
         IntArrays.quickSort(ascending, histogram.keys()::compare);
         List<Column.Type> types = plan.view().keys().stream().map(Column::type).toList();

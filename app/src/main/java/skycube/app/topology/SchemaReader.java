@@ -21,7 +21,7 @@ final class SchemaReader {
         schema.allowing("table", "dimensions", "measures");
         var reader = new SchemaReader();
         schema.get("dimensions").items().forEach(reader::dimension);
-        schema.get("measures").items().forEach(measure -> reader.field(measure, Column.Type.INTEGER, true));
+        schema.get("measures").items().forEach(reader::measure);
         schema.require(!reader.fields.isEmpty(), "expected at least one dimension or measure");
         return new Schema(schema.get("table").as(SchemaReader::identifier, "requests"), reader.fields, reader.levels);
     }
@@ -36,17 +36,30 @@ final class SchemaReader {
     }
 
     private void dimension(Setting dimension) {
-        dimension.allowing("name", "type", "levels", "rollup");
+        dimension.allowing("name", "type", "levels", "rollup", "optional");
         var type = dimension.get("type").as(SchemaReader::type, Column.Type.TEXT);
-        var field = field(dimension.get("name"), type, false);
+        var field = field(
+                dimension.get("name"), type, false, dimension.get("optional").flag(false));
         for (Setting level : dimension.get("levels").items()) {
             var rule = type == Column.Type.TEXT ? textRule(level) : integerRule(level);
             levels.add(new Column.Level(newName(level.get("name")), field, rule));
         }
     }
 
-    private Column.Field field(Setting name, Column.Type type, boolean isMeasure) {
-        fields.add(new Column.Field(newName(name), type, fields.size(), isMeasure));
+    private void measure(Setting measure) {
+        if (measure.hasKeys()) {
+            field(
+                    measure.allowing("name", "optional").get("name"),
+                    Column.Type.INTEGER,
+                    true,
+                    measure.get("optional").flag(false));
+        } else {
+            field(measure, Column.Type.INTEGER, true, false);
+        }
+    }
+
+    private Column.Field field(Setting name, Column.Type type, boolean isMeasure, boolean isOptional) {
+        fields.add(new Column.Field(newName(name), type, fields.size(), isMeasure, isOptional));
         return fields.getLast();
     }
 

@@ -32,6 +32,10 @@ public record Setting(JsonNode value, String key) {
         return new Setting(value.path(child), key.isEmpty() ? child : key + "." + child);
     }
 
+    public boolean hasKeys() {
+        return value.isObject();
+    }
+
     public boolean isPresent() {
         return !value.isMissingNode() && !value.isNull();
     }

@@ -54,7 +54,7 @@ final class PercentileReader implements GroupReader {
     private void readValues(Cells groups, int group) {
         List<Plan.Percentile> percentiles = plan.percentiles();
         long[] valuesToGo = percentiles.stream()
-                .mapToLong(percentile -> percentile.rank(groups.get(group, percentile.counter())))
+                .mapToLong(percentile -> percentile.rank(percentile.values().of(measure -> groups.get(group, measure))))
                 .toArray();
         for (; hasCell(); row++) {
             byte[] key = lot.keys().get(row);

@@ -74,7 +74,8 @@ public final class Percentiles {
                 for (int i = 0; i < plan.percentiles().size(); i++) {
                     Plan.Percentile percentile = plan.percentiles().get(i);
                     if (percentile.distribution() == distribution) {
-                        long most = Math.max(values.known, intervals.high()[percentile.counter()][group]);
+                        long most = Math.max(
+                                values.known, percentile.values().most(intervals.low(), intervals.high(), group));
                         long rank = percentile.rank(most);
                         intervals.low()[firstSlot + i][group] =
                                 values.at(group, rank - (most - values.known), Piece::low);

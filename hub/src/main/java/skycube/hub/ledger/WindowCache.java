@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -18,7 +19,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Column;
 import skycube.cube.CorruptException;
+import skycube.cube.Fold;
 import skycube.cube.Now;
 import skycube.cube.Shape;
 import skycube.hub.model.Store;
@@ -34,6 +37,9 @@ import skycube.wire.Plain;
  */
 final class WindowCache {
     private static final StoreTable INDEX = StoreTable.WINDOW_INDEX;
+    /** It ends each entry of the index. Totals whose entry lacks it were made before nulls were counted. */
+    private static final int INDEX_VERSION = 1;
+
     private static final long IDLE_MILLIS = 120_000;
     private static final int MOST_DISCARDED_AT_ONCE = 20_000;
 
@@ -76,6 +82,7 @@ final class WindowCache {
         this.workerPool = workerPool;
         now = start.elapsed();
         var shapes = new HashMap<Shape, Shape>();
+        var outdated = new ArrayList<WindowId>();
         store.scan(INDEX.prefix(), (key, value) -> {
             var in = new ByteReader(value);
             Slot slot = slots.computeIfAbsent(WindowId.ofKey(key), _ -> new Slot());
@@ -83,7 +90,15 @@ final class WindowCache {
             slot.shape = in.flag() ? shapes.computeIfAbsent(Plain.readShape(in), shape -> shape) : null;
             slot.hasLostTotals = in.remaining() > 0 && in.flag();
             slot.usedAt = now;
+            if (in.remaining() == 0 && slot.shape != null && mayNeedNullCounts(slot.shape)) {
+                outdated.add(WindowId.ofKey(key));
+            }
         });
+        for (WindowId id : outdated) {
+            var changes = new ArrayList<Store.Change>();
+            discardAsLost(id, changes::add);
+            store.write(changes);
+        }
         // Every site will be waiting by the time that these are first needed.
         Iterator<WindowId> recent = slots.keySet().stream()
                 .filter(id -> id.window().end() > start.wall() - IDLE_MILLIS)
@@ -284,6 +299,13 @@ final class WindowCache {
      * Null if the entries cannot be replayed, although the store found them sound. That is a bug, which the other hub
      * would meet too, and at each start. So it costs this window and not the store.
      */
+    /** Whether it has a sum, a distribution, or the keys of exact values. The sites are then asked for the window again. */
+    private static boolean mayNeedNullCounts(Shape shape) {
+        return shape.folds().contains(Fold.SUM)
+                || shape.distributions() > 0
+                || Collections.frequency(shape.keys(), Column.Type.INTEGER) >= 2;
+    }
+
     private @Nullable WindowTotals load(WindowId id, Shape shape) {
         var windowTotals = new WindowTotals(id, shape);
         try {
@@ -310,6 +332,7 @@ final class WindowCache {
             Plain.write(slot.shape, out);
         }
         return new Store.Put(
-                id.key(INDEX).toArray(), out.flag(slot.hasLostTotals).toArray());
+                id.key(INDEX).toArray(),
+                out.flag(slot.hasLostTotals).varint(INDEX_VERSION).toArray());
     }
 }

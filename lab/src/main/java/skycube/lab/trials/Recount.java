@@ -139,7 +139,8 @@ final class Recount {
 
     private static int bucket(Partial all, int row, Plan.Percentile percentile) {
         Cells histogram = all.histograms().get(percentile.distribution());
-        long left = percentile.rank(all.groups().get(row, percentile.counter()));
+        long left =
+                percentile.rank(percentile.values().of(measure -> all.groups().get(row, measure)));
         int bucket = -1;
         while (left > 0 && bucket < Buckets.COUNT - 1) {
             int cell = histogram

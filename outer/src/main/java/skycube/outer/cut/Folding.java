@@ -84,7 +84,8 @@ record Folding(Part part, List<JsonNode> having, boolean isOrdered) {
                     .or(() -> printer.keys().inOrderOf(value))
                     .map(PartKeys.Key::sql)
                     .or(() -> printer.value(value));
-            boolean isNeverNull = term.filter(keys::contains).isPresent()
+            boolean isNeverNull = printer.keys().all().stream()
+                            .anyMatch(key -> !key.column().canBeNull() && term.equals(Optional.of(key.sql())))
                     || Total.of(value).filter(Total::isCount).isPresent();
             if (term.isEmpty() || (areNullsFirst && !isNeverNull)) {
                 // A sort that only breaks ties may give way to the keys, which break them too.

@@ -96,14 +96,13 @@ final class ListingCut {
                 .toList());
     }
 
-    /** No column is null, but an expression can be. */
     private String sortTerm(JsonNode sort) {
         JsonNode value = sort.get("expression");
         String direction = is(sort, "DESCENDING") ? " DESC" : "";
-        if (read.columnOf(value).orElse(null) instanceof Column column) {
+        boolean areNullsFirst = sort.get("null_order").asText().equals("NULLS FIRST");
+        if (read.columnOf(value).orElse(null) instanceof Column column && !(areNullsFirst && column.canBeNull())) {
             return RecordColumns.spelled(column) + direction;
         }
-        boolean areNullsFirst = sort.get("null_order").asText().equals("NULLS FIRST");
         return (areNullsFirst ? atSite(engine.template("try(_0) IS NOT NULL", value)) + ", " : "")
                 + atSite(value)
                 + direction;

@@ -129,15 +129,16 @@ final class Pieces {
         if (Constant.isConstant(value)) {
             return engine.evaluate(value).map(constant -> Split.of(RecordTest.of(constant.text() != null), value));
         }
+        RecordTest hasValues = RecordTest.hasValues(read.columnsIn(value));
         if (read.columnOf(value).isPresent() || digitsOf(value).isPresent()) {
-            return Optional.of(Split.of(RecordTest.TRUE, value));
+            return Optional.of(Split.of(hasValues, value));
         }
         return monotone.columnOf(value)
                 .map(column -> monotone.whereDefined(value, column))
                 .orElseGet(() -> LinearSum.of(value, read)
                         .filter(_ -> LinearSum.neverOverflows(value, read))
                         .map(_ -> RecordTest.TRUE))
-                .map(defined -> Split.of(defined, value));
+                .map(defined -> Split.of(hasValues.and(defined), value));
     }
 
     private Split ofCondition(RecordTests.Outcome outcome) {
@@ -169,6 +170,7 @@ final class Pieces {
         for (JsonNode value : childrenOf(node)) {
             // A value that fails is not a null that COALESCE could replace: the whole expression fails.
             boolean canFail = !Constant.isConstant(value)
+                    && read.columnOf(value).isEmpty()
                     && !is(value, "CASE_EXPR")
                     && !value.path("try_cast").asBoolean();
             Optional<RecordTest> defined =

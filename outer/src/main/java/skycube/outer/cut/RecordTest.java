@@ -59,6 +59,14 @@ record RecordTest(String sql, Times passing, Times failing) {
                 : of(sql);
     }
 
+    /** The records in which none of those columns is null. A test of such a column is never null together with this. */
+    static RecordTest hasValues(List<Column> columns) {
+        return allOf(columns.stream()
+                .filter(Column::canBeNull)
+                .map(column -> of(RecordColumns.spelled(column) + " IS NOT NULL"))
+                .toList());
+    }
+
     static RecordTest anyOf(List<RecordTest> tests) {
         return join(tests, false);
     }

@@ -33,6 +33,12 @@ final class RecordTests {
             return new Outcome(whenTrue, RecordTest.FALSE);
         }
 
+        /** For a test that is null where the column is. */
+        static Outcome on(Column column, RecordTest test) {
+            RecordTest hasValue = RecordTest.hasValues(List.of(column));
+            return new Outcome(hasValue.and(test), hasValue.not());
+        }
+
         RecordTest whenFalse() {
             return whenTrue.not().and(whenNull.not());
         }
@@ -165,8 +171,8 @@ final class RecordTests {
         List<JsonNode> values = operands.subList(1, operands.size());
         return read.columnOf(pieces.bare(subject))
                 .flatMap(column -> Lists.eachOrNone(values, value -> literalFor(column, value))
-                        .map(literals -> RecordColumns.spelled(column) + " IN (" + String.join(", ", literals) + ")"))
-                .map(sql -> Outcome.of(RecordTest.of(sql)))
+                        .map(literals -> RecordColumns.spelled(column) + " IN (" + String.join(", ", literals) + ")")
+                        .map(sql -> Outcome.on(column, RecordTest.of(sql))))
                 .or(() -> values.size() > MAX_SEPARATE_VALUES
                         ? Optional.empty()
                         : inCommonType(subject, values)

@@ -39,6 +39,7 @@ final class FastLine {
         final Unescaper buffer = new Unescaper();
         long setInLine;
         long number;
+        boolean isNull;
         boolean escaped;
         int from;
         int to;
@@ -126,6 +127,10 @@ final class FastLine {
             return BAD;
         }
         slot.setInLine = lineCount;
+        slot.isNull = bytes[at] == 'n';
+        if (slot.isNull) {
+            return slot != time && fields[index].canBeNull() ? JsonGrammar.skipValue(bytes, at, 1) : BAD;
+        }
         boolean isText = slot == time ? bytes[at] == '"' : fields[index].type() == Column.Type.TEXT;
         int end = isText ? readText(bytes, at, slot) : readInteger(bytes, at, slot);
         if (end == BAD || (slot != time && (slot.number < 0 || slot.number > Column.MAX_INTEGER))) {
@@ -170,18 +175,20 @@ final class FastLine {
     }
 
     private boolean isComplete() {
-        for (Slot slot : slots) {
-            if (slot.setInLine != lineCount) {
+        for (int index = 0; index < fields.length; index++) {
+            if (slots[index].setInLine != lineCount && !fields[index].isOptional()) {
                 return false;
             }
         }
-        return true;
+        return time.setInLine == lineCount;
     }
 
     private void add(byte[] bytes, BatchBuilder into) {
         for (int index = 0; index < fields.length; index++) {
             Slot slot = slots[index];
-            if (fields[index].type() == Column.Type.TEXT) {
+            if (slot.isNull || slot.setInLine != lineCount) {
+                into.setNull(fields[index]);
+            } else if (fields[index].type() == Column.Type.TEXT) {
                 into.text(fields[index], slot.source(bytes), slot.from, slot.to);
             } else {
                 into.integer(fields[index], slot.number);

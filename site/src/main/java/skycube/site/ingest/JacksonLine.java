@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
 import skycube.cube.Column.Field;
@@ -97,9 +98,10 @@ final class JacksonLine {
 
     private void add(Map<String, Object> values, BatchBuilder into) throws Flaw {
         long time = (Long) required(values, Rules.TIME_FIELD);
-        var record = new ArrayList<Object>();
+        var record = new ArrayList<@Nullable Object>();
         for (Field field : schema.fields()) {
-            record.add(required(values, field.name()));
+            Object value = field.isOptional() ? values.get(field.name()) : required(values, field.name());
+            record.add(value == JsonToken.VALUE_NULL ? null : value);
         }
         into.add(time, record.toArray());
     }
@@ -109,6 +111,9 @@ final class JacksonLine {
     }
 
     private static Object value(JsonParser json, Field field) throws IOException, Flaw {
+        if (json.hasToken(JsonToken.VALUE_NULL) && field.canBeNull()) {
+            return JsonToken.VALUE_NULL;
+        }
         return field.type() == Column.Type.TEXT ? text(json, field.name()) : integer(json, field.name());
     }
 

@@ -21,7 +21,7 @@ sort        : sum (ASC | DESC)? (NULLS LAST)? ;
 expression  : conjunction (OR conjunction)* ;
 conjunction : negation (AND negation)* ;
 negation    : NOT negation | predicate ;
-predicate   : subject=sum (COMPARISON other=sum | NOT? test)? ;
+predicate   : subject=sum (COMPARISON other=sum | NOT? test | IS NOT? NULL)? ;
 test        : IN '(' sum (',' sum)* ')' | BETWEEN sum AND sum | LIKE sum ;
 
 sum         : product (operators+=('+' | '-') product)* ;
@@ -36,13 +36,13 @@ constant    : STRING | NUMBER unit=WORD ;
 name        : WORD | QUOTED | LAST | NULLS ;
 
 AND: 'and';  AS: 'as';  ASC: 'asc';  BETWEEN: 'between';  BY: 'by';  CAST: 'cast';  DESC: 'desc';  FILTER: 'filter';  FROM: 'from';
-GROUP: 'group';  HAVING: 'having';  IN: 'in';  LAST: 'last';  LIKE: 'like';  LIMIT: 'limit';  NOT: 'not';
-NULLS: 'nulls';  OR: 'or';  ORDER: 'order';  SELECT: 'select';  WHERE: 'where';  WITHIN: 'within';
+GROUP: 'group';  HAVING: 'having';  IN: 'in';  IS: 'is';  LAST: 'last';  LIKE: 'like';  LIMIT: 'limit';  NOT: 'not';
+NULL: 'null';  NULLS: 'nulls';  OR: 'or';  ORDER: 'order';  SELECT: 'select';  WHERE: 'where';  WITHIN: 'within';
 
 // Words of wider SQL that would otherwise be taken for a name or an alias.
 FOREIGN
-    : 'all' | 'case' | 'collate' | 'distinct' | 'escape' | 'except' | 'false' | 'ilike' | 'intersect' | 'is'
-    | 'isnull' | 'join' | 'notnull' | 'null' | 'offset' | 'over' | 'qualify' | 'true' | 'union' | 'with'
+    : 'all' | 'case' | 'collate' | 'distinct' | 'escape' | 'except' | 'false' | 'ilike' | 'intersect'
+    | 'isnull' | 'join' | 'notnull' | 'offset' | 'over' | 'qualify' | 'true' | 'union' | 'with'
     ;
 
 COMPARISON  : '=' | '<>' | '!=' | '<' | '<=' | '>' | '>=' ;
