@@ -11,13 +11,14 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skycube.cube.Disk;
 import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
-import skycube.shipper.format.NginxFormat;
+import skycube.shipper.format.Formats;
 import skycube.shipper.refusal.WhenUnsure;
 
 /** A shipper is started with other logs, another site, another format or another state than before. */
@@ -137,9 +138,9 @@ class ChangedArgumentsTest extends ShippingFixture {
         Files.writeString(
                 log, "::1 - - [05/Jan/2027:10:00:00 +0000] \"GET / HTTP/1.1\" 200 5 \"-\" \"curl\" a.example 0.001\n");
         assertThat(ship()).singleElement().asString().contains("not a JSON object");
-        format = new NginxFormat("$msec $host $uri $status $bytes_sent $request_time", Map.of());
+        format = Formats.nginx("$msec $host $uri $status $bytes_sent $request_time", Map.of());
         assertThat(ship()).singleElement().asString().contains("stops fitting --log-format at $msec");
-        format = new NginxFormat(NginxFormat.DEFAULT, Map.of());
+        format = Formats.of("nginx", Optional.empty(), Map.of());
         assertThat(ship()).isEmpty();
 
         assertThat(site.records()).hasSize(1);
@@ -278,7 +279,7 @@ class ChangedArgumentsTest extends ShippingFixture {
                 AAAAbDgtIHcBWCi1L/0gV30CADLFERmAS9IBqFftH4GDeAyyYCTu5GFDSDjqqKT3gEfbYiNCSAwJ5SkugY0ok8LVGhuRvMRrE9hG
                 5DWubzslbsE4XG1NzxkUG3NHAQAB8AICFRNpP8fvCETLmrjPgoMmjgA=
                 """));
-        format = new NginxFormat("$msec $host $uri $status $bytes_sent $request_time", Map.of());
+        format = Formats.nginx("$msec $host $uri $status $bytes_sent $request_time", Map.of());
         oldLines = OldLines.REFUSE;
         for (int line = 1; line <= 3; line++) {
             Files.writeString(log, "179900000%d.000 a /%1$d 200 6 0.001\n".formatted(line), CREATE, APPEND);

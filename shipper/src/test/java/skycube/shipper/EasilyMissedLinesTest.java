@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.files.Compression;
-import skycube.shipper.format.NginxFormat;
+import skycube.shipper.format.Formats;
 import skycube.shipper.refusal.WhenUnsure;
 import skycube.testing.KnownBug;
 
@@ -126,7 +126,7 @@ class EasilyMissedLinesTest extends TimedLogFixture {
 
     @Test
     void aLastLineThatMayYetGoOnWaitsAlsoInARotatedFile() throws Exception {
-        format = new NginxFormat("$msec $host $uri $status $request_time $bytes_sent", Map.of());
+        format = Formats.nginx("$msec $host $uri $status $request_time $bytes_sent", Map.of());
         ship();
         Files.writeString(rotated(1), "1799000000.001 a.example / 200 0.001 12");
         ship();

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Disk;
 import skycube.shipper.accounting.OldLines;
-import skycube.shipper.format.NginxFormat;
+import skycube.shipper.format.Formats;
 import skycube.shipper.state.RejectedLines;
 import skycube.shipper.state.ShipperCheckpoint;
 
@@ -37,7 +37,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
 
     @Test
     void aLayoutThatChangesUnderARunningShipperCostsNoLineThoughItsFileIsDeleted() throws Exception {
-        format = new NginxFormat(LAYOUT, Map.of());
+        format = Formats.nginx(LAYOUT, Map.of());
         serve(10, "");
         whileFollowing(() -> {
             await(() -> site.saved.size() == 10);
@@ -47,7 +47,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
         Files.delete(log);
         assertThat(ship()).singleElement().asString().contains("does not end as --log-format does");
 
-        format = new NginxFormat(LAYOUT + " $upstream_cache_status", Map.of());
+        format = Formats.nginx(LAYOUT + " $upstream_cache_status", Map.of());
 
         assertThat(ship()).isEmpty();
         assertEachRequestSavedOnce();
@@ -60,14 +60,14 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
         var random = new SplittableRandom(seed);
         site.crashes = () -> random.nextInt(3) == 0;
         site.rejects = line -> !line.contains("agent");
-        format = new NginxFormat(LAYOUT, Map.of());
+        format = Formats.nginx(LAYOUT, Map.of());
         for (int round = 0; round < 5; round++) {
             serve(150, "");
             shipThroughCrashes();
         }
         assertThat(keptLines()).hasSize(750);
 
-        format = new NginxFormat(LAYOUT, Map.of("agent", "host"));
+        format = Formats.nginx(LAYOUT, Map.of("agent", "host"));
         shipThroughCrashes();
 
         assertEachRequestSavedOnce();
@@ -144,7 +144,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
     void nothingOfALineThatDoesNotFitReachesTheSite() throws Exception {
         Files.writeString(log, "203.0.113.7 GET /?token=secret\n{\"client\":\"203.0.113.7\"}\n");
         ship();
-        format = new NginxFormat(LAYOUT, Map.of());
+        format = Formats.nginx(LAYOUT, Map.of());
         ship();
 
         assertThat(site.rejected).hasSize(4).noneMatch(line -> line.contains("203.0") || line.contains("secret"));
@@ -232,7 +232,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
     void theOldLinesOfANewLogWaitUntilTheOperatorDecides(OldLines decision, boolean isFromEnd, int saved)
             throws Exception {
         oldLines = OldLines.REFUSE;
-        format = new NginxFormat(LAYOUT, Map.of());
+        format = Formats.nginx(LAYOUT, Map.of());
         serve(10, Duration.ofMinutes(65), "");
         serve(5, Duration.ofMinutes(55), "");
         assertThatThrownBy(this::ship).hasMessageContaining("over an hour old");
@@ -250,7 +250,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
         oldLines = OldLines.REFUSE;
         serve(10, Duration.ofHours(2), "");
         ship();
-        format = new NginxFormat(LAYOUT, Map.of());
+        format = Formats.nginx(LAYOUT, Map.of());
         assertThatThrownBy(this::ship).hasMessageContaining("over an hour old");
 
         oldLines = OldLines.SEND;
@@ -262,7 +262,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
     @Test
     void theLinesOfALongStopAreNotOld() throws Exception {
         oldLines = OldLines.REFUSE;
-        format = new NginxFormat(LAYOUT, Map.of());
+        format = Formats.nginx(LAYOUT, Map.of());
         serve(10, "");
         ship();
         serve(10, Duration.ofHours(5), "");

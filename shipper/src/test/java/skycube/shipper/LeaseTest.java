@@ -24,7 +24,7 @@ import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.files.Compression;
-import skycube.shipper.format.NginxFormat;
+import skycube.shipper.format.Formats;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.state.ShipperCheckpoint;
 
@@ -122,7 +122,7 @@ class LeaseTest extends TimedLogFixture {
     @ParameterizedTest
     @CsvSource({"1, 0", "3, 0", "1, 100", "50, 100"})
     void theLeaseWaitsForTheFirstLinesOfANewLayout(int newLines, int oldLinesAfter) throws Exception {
-        format = new NginxFormat(LAYOUT, Map.of());
+        format = Formats.nginx(LAYOUT, Map.of());
         logRequests(10, "GET / HTTP/1.1", "");
         ship();
         logRequests(newLines, "GET / HTTP/1.1", " HIT");
@@ -133,14 +133,14 @@ class LeaseTest extends TimedLogFixture {
             assertThat(claimAfterKeeping(newLines)).as("claim").isLessThan(changedMillis);
         }
 
-        format = new NginxFormat(LAYOUT + " $upstream_cache_status", Map.of());
+        format = Formats.nginx(LAYOUT + " $upstream_cache_status", Map.of());
         assertThat(claimAfterKeeping(0)).isGreaterThanOrEqualTo(changedMillis);
         assertThat(site.saved).hasSize(10 + newLines + oldLinesAfter);
     }
 
     @Test
     void itWaitsForThemOnlyUntilTheSiteHasSealedTheirWindow() throws Exception {
-        format = new NginxFormat(LAYOUT, Map.of());
+        format = Formats.nginx(LAYOUT, Map.of());
         logRequests(1, "GET / HTTP/1.1", " HIT");
         logRequests(1, "GET / HTTP/1.1", "");
         whileFollowing(() -> {
@@ -153,7 +153,7 @@ class LeaseTest extends TimedLogFixture {
     @ParameterizedTest
     @ValueSource(ints = {0, 10})
     void garbledRequestsOnAQuietLogDoNotHoldTheLease(int linesBefore) throws Exception {
-        format = new NginxFormat(LAYOUT, Map.of());
+        format = Formats.nginx(LAYOUT, Map.of());
         logRequests(linesBefore, "GET / HTTP/1.1", "");
         ship();
         long garbledMillis = System.currentTimeMillis();

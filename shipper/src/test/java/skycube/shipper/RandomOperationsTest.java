@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -22,8 +23,8 @@ import skycube.cube.Disk;
 import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.follow.FollowOptions;
+import skycube.shipper.format.Formats;
 import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.NginxFormat;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.refusal.WhenUnsure;
 
@@ -157,9 +158,9 @@ class RandomOperationsTest {
     }
 
     private Shipper start(Path stateFolder) throws IOException {
-        LineFormat format = random.nextBoolean() ? LineFormat.JSON : new NginxFormat(NginxFormat.DEFAULT, Map.of());
+        LineFormat format = random.nextBoolean() ? LineFormat.JSON : Formats.of("nginx", Optional.empty(), Map.of());
         if (mayHaveWrongFormat && random.nextBoolean()) {
-            format = new NginxFormat("{" + NginxFormat.DEFAULT, Map.of());
+            format = Formats.nginx("{" + LAYOUT, Map.of());
         }
         boolean fromEnd = !saved().isEmpty() && random.nextBoolean();
         var options = new FollowOptions(arguments(), stateFolder, "cluster", format, fromEnd, WhenUnsure.REFUSE);

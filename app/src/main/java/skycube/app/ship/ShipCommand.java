@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -38,8 +39,8 @@ import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.SiteClient;
 import skycube.shipper.follow.FollowOptions;
+import skycube.shipper.format.Formats;
 import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.NginxFormat;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.refusal.WhenUnsure;
 import skycube.site.ingest.BinaryBodyMaker;
@@ -51,11 +52,6 @@ import skycube.site.ingest.BinaryBodyMaker;
 public final class ShipCommand implements Subcommand, Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(ShipCommand.class);
     private static final int STOP_SECONDS = 5;
-
-    enum Format {
-        JSON,
-        NGINX
-    }
 
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "A log. Its rotated files are found beside it.")
     private List<Path> files = List.of();
@@ -75,8 +71,11 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
             description = "Where the shipper remembers what it has sent. Each shipper needs its own.")
     private @Nullable Path state;
 
-    @Option(names = "--format", description = "json (the default), for a record on each line, or nginx.")
-    private Format format = Format.JSON;
+    @Option(
+            names = "--format",
+            description =
+                    "json (the default) for a record on each line, a format file, or one of " + Formats.STOCK + ".")
+    private String format = "json";
 
     @Option(
             names = "--log-format",
@@ -87,7 +86,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     @Option(
             names = "--field",
             paramLabel = "NAME=VARIABLE",
-            description = "Send one more of nginx's variables, as text: cache_status=upstream_cache_status.")
+            description = "Send one more of the log's fields, as text: cache_status=upstream_cache_status.")
     private Map<String, String> fields = new LinkedHashMap<>();
 
     // Keeps a shipper without state from repeating lines. It is off because lines that were never sent are skipped too.
@@ -227,9 +226,6 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     }
 
     private LineFormat lineFormat() {
-        if (format == Format.JSON && logFormat == null && fields.isEmpty()) {
-            return LineFormat.JSON;
-        }
-        return new NginxFormat(Objects.requireNonNullElse(logFormat, NginxFormat.DEFAULT), fields);
+        return Formats.of(format, Optional.ofNullable(logFormat), fields);
     }
 }

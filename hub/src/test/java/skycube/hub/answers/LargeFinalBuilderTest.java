@@ -472,7 +472,13 @@ final class LargeFinalBuilderTest {
         for (Hit hit : hits) {
             int row = totals.groups().row(new Key().text(hit.domain));
             for (int measure = 0; measure < SHAPE.width(); measure++) {
-                totals.groups().merge(row, measure, SHAPE.folds().get(measure) == Fold.COUNT ? 1 : hit.bytes);
+                totals.groups()
+                        .merge(
+                                row,
+                                measure,
+                                SHAPE.folds().get(measure) == Fold.COUNT
+                                        ? 1
+                                        : SHAPE.folds().get(measure) == Fold.NULLS ? 0 : hit.bytes);
             }
         }
         return totals;

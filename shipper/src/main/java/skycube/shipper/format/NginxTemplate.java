@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,23 +19,23 @@ import skycube.shipper.format.NginxShapes.Shape;
  * <p>A value without quotes may hold the format's own separators, so a line can fit in several ways. The lazy and the greedy
  * match are the two extremes, and a value is certain only if both find it in the same place.
  */
-final class NginxTemplate {
+final class NginxTemplate implements Layout {
     private static final Pattern VARIABLE = Pattern.compile("\\$(?:(\\w+)|\\{(\\w+)})");
     /** What nginx undoes when it reads a string of its configuration. */
     private static final Pattern CONFIGURATION_ESCAPE = Pattern.compile("\\\\[\"'\\\\t]");
-    /** The first is {@code escape=default}'s; the others are {@code escape=json}'s. */
-    private static final Pattern ESCAPE = Pattern.compile("\\\\(?:(?:x|u00)(\\p{XDigit}{2})|([\"\\\\bfnrt]))");
 
     private final List<String> variables = new ArrayList<>();
     /** For each variable, the pattern of a line up to and with it. They tell where a line stops fitting. */
     private final List<Pattern> beginnings = new ArrayList<>();
 
+    private final boolean writesJson;
     private final Pattern lazy;
     private final Pattern greedy;
     private final Pattern garbled;
 
     NginxTemplate(String logFormat) {
         String format = normalized(logFormat);
+        writesJson = format.stripLeading().startsWith("{");
         var lazyRegex = new StringBuilder();
         var greedyRegex = new StringBuilder();
         var garbledRegex = new StringBuilder();
@@ -55,23 +55,38 @@ final class NginxTemplate {
         garbled = Pattern.compile(garbledRegex + end, Pattern.DOTALL);
     }
 
-    boolean has(String variable) {
+    @Override
+    public boolean has(String variable) {
         return variables.contains(variable);
     }
 
+    /**
+     * One shipper may follow logs of records beside nginx's. If nginx writes JSON itself, though, such a line is a
+     * layout that has changed.
+     */
+    @Override
+    public ParsedLine split(String line, Function<Fields, ParsedLine> mapping) {
+        if (match(line).orElse(null) instanceof Values values) {
+            return mapping.apply(values);
+        }
+        return !writesJson && LineFormat.JSON.parseText(line.getBytes(ISO_8859_1)) instanceof ParsedLine.Request record
+                ? record
+                : new ParsedLine.Misfit(whyNot(line), !fitsWithAnyText(line));
+    }
+
     /** Spaces at the end of a line count only if they belong to the format, as before an empty value. */
-    Optional<Values> match(String line) {
+    private Optional<Values> match(String line) {
         return matchWhole(line.stripTrailing())
                 .or(() -> line.endsWith(" ") || line.endsWith("\t") ? matchWhole(line) : Optional.empty());
     }
 
     /** Whether a garbled request could have made nginx write the line in this layout. */
-    boolean fitsWithAnyText(String line) {
+    private boolean fitsWithAnyText(String line) {
         return garbled.matcher(new BoundedText(line)).matches();
     }
 
     /** Says where the line departs from the format, and quotes nothing of it. */
-    String whyNot(String line) {
+    private String whyNot(String line) {
         int fitting = 0;
         while (fitting < beginnings.size()
                 && beginnings.get(fitting).matcher(new BoundedText(line)).lookingAt()) {
@@ -95,14 +110,8 @@ final class NginxTemplate {
         return new String(format.getBytes(UTF_8), ISO_8859_1);
     }
 
-    private static String meaningOf(MatchResult escape) {
-        return escape.group(1) != null
-                ? Character.toString(HexFormat.fromHexDigits(escape.group(1)))
-                : escape.group().translateEscapes();
-    }
-
     /** The variables of one line that fits. */
-    final class Values {
+    private final class Values implements Fields {
         private final MatchResult first;
         private final MatchResult last;
 
@@ -111,21 +120,14 @@ final class NginxTemplate {
             this.last = last;
         }
 
-        boolean isCertain(String variable) {
+        @Override
+        public String get(String variable) {
             int group = variables.indexOf(variable) + 1;
-            return first.start(group) == last.start(group) && first.end(group) == last.end(group);
-        }
-
-        /**
-         * What nginx had before it escaped it. Bytes that are not UTF-8 become U+FFFD, so that the request still
-         * counts.
-         */
-        String of(String variable) {
-            String value = first.group(variables.indexOf(variable) + 1);
-            if (value.indexOf('\\') >= 0) {
-                value = ESCAPE.matcher(value).replaceAll(escape -> Matcher.quoteReplacement(meaningOf(escape)));
+            if (first.start(group) != last.start(group) || first.end(group) != last.end(group)) {
+                throw new BadValue("the line leaves in doubt where $" + variable
+                        + " is. Put the variables that can hold spaces between quotes in nginx's log_format");
             }
-            return new String(value.getBytes(ISO_8859_1), UTF_8);
+            return Escapes.BACKSLASH.undo(first.group(group));
         }
     }
 }

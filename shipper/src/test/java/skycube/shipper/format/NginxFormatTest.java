@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class NginxFormatTest {
+    private static final String LAYOUT =
+            "$remote_addr - $remote_user [$time_local] \"$request\" $status $body_bytes_sent \"$http_referer\" \"$http_user_agent\" $host $request_time";
     private static final String LINE =
             "203.0.113.7 - - [04/Jan/2027:18:00:05 +0100] \"GET /a/b.ts?x=1 HTTP/1.1\" 206 512"
                     + " \"-\" \"curl/8.0 (x)\" img.example 0.004";
@@ -19,7 +22,7 @@ class NginxFormatTest {
     private static final String HEAD = "$msec $uri $status $bytes_sent ";
     private static final String HEAD_VALUES = "1799082005.123 /a 200 9 ";
 
-    private final NginxFormat standard = new NginxFormat(NginxFormat.DEFAULT, Map.of());
+    private final LineFormat standard = Formats.of("nginx", Optional.empty(), Map.of());
 
     @Test
     void aCombinedLineWithHostAndRequestTimeBecomesARecord() {
@@ -46,7 +49,7 @@ class NginxFormatTest {
 
     @Test
     void anyFormatWithTheNeededVariablesWillDo() {
-        var format = new NginxFormat(
+        var format = Formats.nginx(
                 "${msec}|$server_name|$status|$bytes_sent|$request_time|$upstream_cache_status|\"$uri\"",
                 Map.of("cache", "$upstream_cache_status"));
 
@@ -76,14 +79,14 @@ class NginxFormatTest {
     $request_time $host:$server_port | 5.125 a.example:443
     """)
     void listsSpacesAndFormsOfAHostChangeNoField(String layout, String values) {
-        assertThat(convert(new NginxFormat(HEAD + layout, Map.of()), HEAD_VALUES + values))
+        assertThat(convert(Formats.nginx(HEAD + layout, Map.of()), HEAD_VALUES + values))
                 .isEqualTo("""
 {"ts":1799082005123,"domain":"a.example","path":"/a","status":200,"bytes":9,"latency_us":5125000}""");
     }
 
     @Test
     void aLineThatFitsInTwoWaysIsNotGuessedAt() {
-        var format = new NginxFormat(HEAD + "$request_time $http_x_forwarded_for $host $http_user_agent", Map.of());
+        var format = Formats.nginx(HEAD + "$request_time $http_x_forwarded_for $host $http_user_agent", Map.of());
 
         assertThat(convert(format, HEAD_VALUES + "5.125 10.0.0.1 a.example curl"))
                 .contains("\"a.example\"");
@@ -93,7 +96,7 @@ class NginxFormatTest {
 
     @Test
     void aHeaderFullOfSpacesDoesNotStallTheShipper() {
-        var format = new NginxFormat(HEAD + "$http_a $http_b $http_c $http_d $host $request_time", Map.of());
+        var format = Formats.nginx(HEAD + "$http_a $http_b $http_c $http_d $host $request_time", Map.of());
 
         assertThat(convert(format, HEAD_VALUES + "x ".repeat(4_000))).contains("too many ways");
     }
@@ -115,8 +118,7 @@ class NginxFormatTest {
 
     @Test
     void aFormatMayBeCopiedFromTheConfigurationAndALineMayEndInSpaces() {
-        var format = new NginxFormat(
-                NginxFormat.DEFAULT.replace("\"", "\\\"").replace(" $host ", "\\t$host\\t") + " ", Map.of());
+        var format = Formats.nginx(LAYOUT.replace("\"", "\\\"").replace(" $host ", "\\t$host\\t") + " ", Map.of());
 
         assertThat(convert(format, LINE.replace(" img.example ", "\timg.example\t") + " \r"))
                 .isEqualTo(RECORD);
@@ -125,7 +127,7 @@ class NginxFormatTest {
 
     @Test
     void otherLineEndsAndEncodingsAreNamedAndZerosBeforeALineAreNot() {
-        var endsInAnyText = new NginxFormat(NginxFormat.DEFAULT + " $http_via", Map.of());
+        var endsInAnyText = Formats.nginx(LAYOUT + " $http_via", Map.of());
 
         assertThat(convert(endsInAnyText, LINE + " a\rb")).contains("carriage return");
         assertThat(convert(standard, String.join("\0", LINE.split("")))).contains("UTF-16");
@@ -133,13 +135,13 @@ class NginxFormatTest {
     }
 
     @Test
-    void aFormatThatLacksAVariableIsRefusedByName() {
-        assertThatThrownBy(() -> new NginxFormat(NginxFormat.DEFAULT.replace(" $request_time", ""), Map.of()))
-                .hasMessage("--log-format: latency_us needs $request_time");
+    void aFormatThatLacksATimeIsRefusedByName() {
+        assertThatThrownBy(() -> Formats.nginx(LAYOUT.replace("$time_local", ""), Map.of()))
+                .hasMessageContaining("no field for ts = time msec");
     }
 
     /** The record, or else why there is none. */
-    private static String convert(NginxFormat format, String line) {
+    private static String convert(LineFormat format, String line) {
         return switch (format.parse((line + "\n").getBytes(UTF_8))) {
             case ParsedLine.Request(byte[] json) -> new String(json, UTF_8);
             case ParsedLine.Misfit(String reason, boolean _) -> reason;

@@ -1,0 +1,17 @@
+# Nulls without a new data path
+
+**The problem.** Four of twelve usual logs have no latency, so every measure must take null. A sum, mean or percentile then needs the number of its values, while view ids and fingerprints name stored data and must stay.
+
+| option | why not, or why |
+| --- | --- |
+| A filter `IS NOT NULL` and its count | It changes the id of every view with a sum, and doubles the counts that cross |
+| The number of nulls in the high bits of a sum | It is free without nulls. But a table holds only 32,768 large sums, and their caps set no limit |
+| Nulls only in clusters that are founded from now on | Older clusters could never read those logs |
+| **A trailing fold that counts the nulls** | Chosen. It follows from the view, so the id omits it, and old chunks read as 0. A column of zeros costs the codec one flag a table |
+
+Null itself is in band: -1, or the byte FF. Both sort last as keys, so dictionaries and codecs needed nothing. Filters keep two values, and the binder decides by the number of NOTs whether a null passes.
+A hub cannot widen an open window of an older release, so it asks the sites again. The CPU that the column of zeros costs was not measured.
+
+**What failed.** Ranges were clamped to -1 as "below all values", so one far below zero matched nulls. `RandomHistoryTest` found it. A rule on a mean lost its pruning while made-up groups could have any number of nulls: 54 kB against a limit of 46 in `TrialTest`.
+
+**Tests.** Each query of `outer`'s `AgainstDuckDbTest` also runs with a quarter of all fields null. The random records of `sql` and `site.views` have null measures.
