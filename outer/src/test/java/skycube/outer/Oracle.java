@@ -79,6 +79,7 @@ public final class Oracle {
 
     final PlainSites sites;
     final OneTimeSql product;
+    private final Schema schema;
 
     Oracle(int records, long seed) {
         this(records, seed, Schema.CDN);
@@ -99,6 +100,7 @@ public final class Oracle {
     }
 
     private Oracle(int records, long seed, Schema schema) {
+        this.schema = schema;
         sites = new PlainSites(records, seed);
         product = new OneTimeSql(schema, POOL, sites, CATALOG);
     }
@@ -147,13 +149,13 @@ public final class Oracle {
         List<List<Object>> truth = truth(oracleSql);
         Cut cut;
         try {
-            cut = cut(sql);
+            cut = product.describe(new Question(sql, PlainSites.SPAN, TIMEOUT_MILLIS), () -> false);
         } catch (RuntimeException e) {
             throw new AssertionError(sql + "\n" + e, e);
         }
         String about = sql + "\n  parts " + cut.parts() + "\n  outer " + cut.outer() + "\n";
         List<Plan> plans =
-                cut.parts().stream().map(part -> Plan.compile(Schema.CDN, part)).toList();
+                cut.parts().stream().map(part -> Plan.compile(schema, part)).toList();
         boolean isOrdered = oracleSql.matches("(?s).* ORDER BY [^()]*(\\([^()]*\\)[^()]*)*");
         for (int seed = 0; seed < 3; seed++) {
             sites.blur = seed == 0 ? null : new SplittableRandom(seed);

@@ -160,7 +160,7 @@ class RandomOperationsTest {
     private Shipper start(Path stateFolder) throws IOException {
         LineFormat format = random.nextBoolean() ? LineFormat.JSON : Formats.of("nginx", Optional.empty(), Map.of());
         if (mayHaveWrongFormat && random.nextBoolean()) {
-            format = Formats.nginx("{" + LAYOUT, Map.of());
+            format = Formats.nginx("{$remote_addr [$time_local] $host", Map.of());
         }
         boolean fromEnd = !saved().isEmpty() && random.nextBoolean();
         var options = new FollowOptions(arguments(), stateFolder, "cluster", format, fromEnd, WhenUnsure.REFUSE);

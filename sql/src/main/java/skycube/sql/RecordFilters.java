@@ -1,7 +1,6 @@
 package skycube.sql;
 
 import java.util.IdentityHashMap;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Filter;
 
@@ -34,7 +33,7 @@ final class RecordFilters {
 
     private Filter normalise(Syntax clause) {
         Filter written = asWritten(clause);
-        nestedLiterals += nestedLiterals(written, 0);
+        nestedLiterals += nestedLiterals(clause, 0);
         if (nestedLiterals > maxNestedLiterals) {
             throw SqlException.overLimit(
                     "a long list is nested too deeply. Each literal counts once for every AND, OR and"
@@ -44,16 +43,14 @@ final class RecordFilters {
         return NormalForm.of(written);
     }
 
-    private static long nestedLiterals(Filter filter, int depth) {
-        return switch (filter) {
-            case Filter.And(var terms) -> nestedLiterals(terms, depth + 1);
-            case Filter.Or(var terms) -> nestedLiterals(terms, depth + 1);
-            case Filter.Not(var term) -> nestedLiterals(term, depth);
-            case Filter.Between _, Filter.In _, Filter.Before _, Filter.Like _ -> depth;
+    private static long nestedLiterals(Syntax condition, int depth) {
+        return switch (condition) {
+            case Syntax.Junction(var _, var _, var terms) ->
+                terms.stream()
+                        .mapToLong(term -> nestedLiterals(term, depth + 1))
+                        .sum();
+            case Syntax.Not(var _, var term) -> nestedLiterals(term, depth);
+            default -> depth;
         };
-    }
-
-    private static long nestedLiterals(List<Filter> terms, int depth) {
-        return terms.stream().mapToLong(term -> nestedLiterals(term, depth)).sum();
     }
 }

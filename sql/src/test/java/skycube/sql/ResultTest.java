@@ -79,7 +79,12 @@ class ResultTest {
     void integersThatNoDoubleHoldsKeepTheirValueAndOrder() {
         long large = 1L << 62;
 
-        Result result = evaluate(BYTES + " LIMIT 2", null, "a 1 " + large, "b 1 " + (large + 1), "c 1 " + (large + 2));
+        Result result = evaluate(
+                BYTES + " LIMIT 2",
+                null,
+                "a 1 " + large + " 0",
+                "b 1 " + (large + 1) + " 0",
+                "c 1 " + (large + 2) + " 0");
 
         assertThat(result.exact()).isTrue();
         assertThat(text(result))
@@ -90,7 +95,7 @@ class ResultTest {
 
     @Test
     void aSaturatedSumIsNeverExact() {
-        Result result = evaluate(BYTES, null, "a 9000000 " + Fold.UNBOUNDED);
+        Result result = evaluate(BYTES, null, "a 9000000 " + Fold.UNBOUNDED + " 0");
 
         assertThat(result.exact()).isFalse();
         assertThat(result.page(0, 1).getFirst().values().get(1))
