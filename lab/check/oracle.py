@@ -18,7 +18,8 @@ class PercentileDisc:
         self.values = []
 
     def step(self, value, fraction):
-        self.values.append(value)
+        if value is not None:
+            self.values.append(value)
         self.fraction = fraction
 
     def finalize(self):

@@ -10,6 +10,13 @@ from queries import QUERIES
 from record import HUBS, REGIONS, Reading, Subject, now
 
 
+def follows_short(short, long):
+    entries, counts = long["sites"].values(), short["coverage"]
+    return (len(entries) >= counts["sites"]
+            and all(sum(entry.get(name, 0) for entry in entries) >= counts.get(name, 0) for name in ("complete", "late"))
+            and (not short["final"] or long["final"] and long["rows"] == short["rows"]))
+
+
 class Readers:
     def __init__(self, web, record):
         self.web = web
@@ -76,22 +83,43 @@ class Readers:
                 self.keep(subject, Reading(client, window["start"], window["end"], [event]))
             time.sleep(1)
 
-    def resume(self, subject):
-        """Follows a stream as a browser does, and is moved to some hub every few seconds."""
-        path = f"/v1/queries/{quote(subject.name)}/stream?limit=40&from={subject.first_window}"
-        resumption, finals, place = {}, set(), subject.first_window
-        while self.wants(subject):
-            hub, until = self.chance.choice(HUBS), now() + self.chance.randrange(300, 9000)
-            client = f"stream {hub} {now()} {place}"
+    def resume(self, *subjects):
+        """Follows one stream of those queries as a browser does, and is moved to some hub every few seconds.
+        An id is a window's start on one query's own stream, and its end on a stream of many."""
+        by_name, finals, resumption = {each.name: each for each in subjects}, set(), {}
+        offsets = {each.name: 1000 * each.query.window * (len(subjects) > 1) for each in subjects}
+        place = min(each.first_window + offsets[each.name] for each in subjects)
+        path = (f"/v1/stream?queries={','.join(by_name)}&limit=40&ending_from={place}" if len(subjects) > 1
+                else f"/v1/queries/{quote(subjects[0].name)}/stream?limit=40&from={place}")
+        while all(map(self.wants, subjects)):
+            hub, began, until = self.chance.choice(HUBS), now(), now() + self.chance.randrange(300, 9000)
             for event in self.web.events(hub, path, lambda: now() < until, resumption):
-                window = event.json["window"]
-                self.keep(subject, Reading(client, window["start"], window["end"], [event]))
+                name, window = event.json["query"], event.json["window"]
+                client = f"stream {hub} {began} {place - offsets[name]}"
+                self.keep(by_name[name], Reading(client, window["start"], window["end"], [event]))
                 if event.json["final"]:
-                    finals.add(window["start"])
-            place = self.resumed_at[subject.name] = int(resumption.get("Last-Event-ID", place))
-            skipped = {*range(subject.first_window, place, subject.query.slide_millis)} - finals
-            self.record.expect("resumed-finals", not skipped, f"{subject.name} at {hub}: id {place} skips {skipped}")
+                    finals.add((name, window["start"]))
+            place = int(resumption.get("Last-Event-ID", place))
+            for name, subject in by_name.items():
+                self.resumed_at[name] = place
+                passed = range(subject.first_window, place - offsets[name], subject.query.slide_millis)
+                skipped = [start for start in passed if (name, start) not in finals]
+                self.record.expect("resumed-finals", not skipped, f"{name} at {hub}: id {place} skips {skipped}")
             time.sleep(self.chance.uniform(0.2, 6))
+
+    def compare_headings(self, subjects):
+        """Reads a window with a short heading, and then after that revision with a long one, at any hub."""
+        while self.is_running:
+            time.sleep(0.5)
+            subject = self.chance.choice(subjects)
+            start = self.chance.choice(self.windows(subject)[-3:] or [subject.first_window])
+            path = f"/v1/queries/{quote(subject.name)}/windows/{start}?limit=40"
+            first = self.web.call(self.chance.choice(HUBS), "GET", f"{path}&heading=short")
+            if first.status == 200:
+                second = self.web.call(self.chance.choice(HUBS), "GET", f"{path}&after={quote(first.json['revision'])}")
+                self.record.expect("short-heading", second.status in (0, 503)
+                                   or second.status == 200 and follows_short(first.json, second.json),
+                                   f"{first.text[:400]}, then {second.text[:600]}")
 
     def read(self, client, subject, hub, start, after=None):
         path = f"/v1/queries/{quote(subject.name)}/windows/{start}?limit={self.chance.choice((97, 1000, 5000))}"

@@ -10,6 +10,7 @@ import probes
 from cluster import nodes_of
 from farewells import farewells
 from features import features
+from gaps import gaps
 from links import spawn
 from queries import QUERIES, TOP_HUNDREDS
 from record import HOMES, HUBS, REGIONS, Subject, now
@@ -669,5 +670,5 @@ def outage(world):
 
 USUAL = (features, arrears, lulls, dominoes, handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm,
          partitions, flooded, years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm,
-         farewells, thresholds)
+         farewells, thresholds, gaps)
 SCENARIOS = {each.__name__: each for each in (*USUAL, outage)}

@@ -2,6 +2,7 @@
 
 from time import sleep
 
+from links import spawn
 from queries import BYTES, COUNT, ERRORS, Query, percentile
 from record import HUBS, REGIONS
 from traffic import flood, named, ranked
@@ -45,8 +46,9 @@ def thresholds(world):
     lost leaders, a cut and a hub's restarts."""
     world.begin(hovering, [], rate=400)
     chance, faults = world.chance, world.faults
-    for name, query in RULES.items():
-        world.register(name, query, chance.choice(HUBS))
+    subjects = [world.register(name, query, chance.choice(HUBS)) for name, query in RULES.items()]
+    spawn(world.readers.resume, *subjects)
+    spawn(world.readers.compare_headings, subjects)
     sleep(35)
     flooded, thin, cut = chance.sample(sorted(REGIONS), 3)
     source = world.produce(flooded, "flood", flood, 600)
