@@ -82,7 +82,7 @@ public record BinaryBody(Batch batch, long hash) {
     private static void requireSound(Batch batch, Column.Field field) throws BodyException {
         switch (batch.values(field)) {
             case Batch.Integers(long[] values) -> {
-                for (int record = 0; record < batch.size() && !field.isOptional(); record++) {
+                for (int record = 0; record < batch.size() && !field.canBeNull(); record++) {
                     require(values[record] != Column.NULL, "a required number is null");
                 }
             }
@@ -96,7 +96,7 @@ public record BinaryBody(Batch batch, long hash) {
                     require(
                             isAscii
                                     || isUtf8(texts.bytes(), from, to)
-                                    || (field.isOptional() && NullText.is(texts.bytes(), from, to)),
+                                    || (field.canBeNull() && NullText.is(texts.bytes(), from, to)),
                             "a text is not UTF-8");
                 }
             }

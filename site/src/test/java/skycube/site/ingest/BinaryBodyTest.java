@@ -50,6 +50,13 @@ class BinaryBodyTest {
     }
 
     @Test
+    void aMeasureMayBeNull() throws Exception {
+        take(Format.BINARY, with(3, new Batch.Integers(new long[] {Column.NULL, 1})));
+
+        assertThat(submitted).hasSize(1);
+    }
+
+    @Test
     void linesOfWhichOneIsBadAreLeftToTheSite() {
         assertThat(maker.convert(Zstd.compress((LINE + "{}").getBytes(UTF_8)), NOW))
                 .isEmpty();
@@ -66,7 +73,7 @@ class BinaryBodyTest {
                 with(0, new Batch.Texts(2, NullText.bytes(), new int[] {0, 0, 1}, codes)),
                 with(0, new Batch.Texts(2, new byte[20_000], new int[] {0, 1, 20_000}, codes)),
                 with(0, new Batch.Texts(1, new byte[1], new int[] {0, 1}, codes)),
-                with(3, new Batch.Integers(new long[] {Column.NULL, 1})),
+                with(2, new Batch.Integers(new long[] {Column.NULL, 1})),
                 with(3, new Batch.Integers(new long[] {Column.MAX_INTEGER + 1, 1})),
                 new byte[3]);
 
