@@ -12,6 +12,8 @@
 Null itself is in band: -1, or the byte FF. Both sort last as keys, so dictionaries and codecs needed nothing. Filters keep two values, and the binder decides by the number of NOTs whether a null passes.
 A hub cannot widen an open window of an older release, so it asks the sites again. The CPU that the column of zeros costs was not measured.
 
+A condition that every value passes, such as `bytes >= 0`, was dropped from a released plan, and now leaves out nulls. Its id cannot stay, since the query without the condition has it. Letting such a query count nulls would differ from DuckDB, and a second lookup would touch every reader of finals. So a hub copies its finals once, at its first start.
+
 **What failed.** Ranges were clamped to -1 as "below all values", so one far below zero matched nulls. `RandomHistoryTest` found it. A rule on a mean lost its pruning while made-up groups could have any number of nulls: 54 kB against a limit of 46 in `TrialTest`.
 
 **Tests.** Each query of `outer`'s `AgainstDuckDbTest` also runs with a quarter of all fields null. The random records of `sql` and `site.views` have null measures.

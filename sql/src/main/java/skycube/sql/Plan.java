@@ -92,6 +92,15 @@ public interface Plan {
         return Compiler.compile(schema, sql);
     }
 
+    /** The plan as it was before measures could be null. Its fingerprint names the answers that were stored then. */
+    static Plan compileWithoutNulls(Schema schema, String sql) {
+        List<Column.Field> neverNull = schema.fields().stream()
+                .map(field ->
+                        field.isMeasure() ? new Column.Field(field.name(), field.type(), field.index(), false) : field)
+                .toList();
+        return compileStored(new Schema(schema.table(), neverNull, schema.levels()), sql);
+    }
+
     /** The text that it was compiled from. */
     String sql();
 

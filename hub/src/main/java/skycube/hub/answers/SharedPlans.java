@@ -234,8 +234,7 @@ public final class SharedPlans implements KnownViews {
                 progressed.stream().flatMap(plan -> plan.queries().stream()).toList()) {
             long from = query.neededFrom();
             if (!Objects.equals(savedProgress.put(query.definition().id(), from), from)) {
-                changes.add(new Store.Put(
-                        key(query.definition()), new ByteWriter().signed(from).toArray()));
+                changes.add(progressOf(query.definition(), from));
             }
         }
         progressed.clear();
@@ -263,11 +262,28 @@ public final class SharedPlans implements KnownViews {
             index(sharedPlan);
         }
         byte[] progress = store.get(key(definition));
-        var query = new Query(
-                definition, sharedPlan, finals, progress == null ? Long.MIN_VALUE : new ByteReader(progress).signed());
+        Query query = progress == null
+                ? new Query(definition, sharedPlan, finals, Long.MIN_VALUE)
+                : resume(definition, sharedPlan, new ByteReader(progress));
         sharedPlan.add(query);
         query.onFinalsExpired(expiredBy);
         queries.put(definition.id(), query);
+    }
+
+    private Query resume(Definition definition, SharedPlan sharedPlan, ByteReader progress) {
+        long finalBefore = progress.signed();
+        var query = new Query(definition, sharedPlan, finals, finalBefore);
+        if (progress.remaining() == 0) {
+            new FinalsBeforeNulls(store, finals).copyTo(query, fleet.schema());
+            store.write(List.of(progressOf(definition, finalBefore)));
+        }
+        return query;
+    }
+
+    /** The entries of a release without nulls lack the flag. */
+    private static Store.Change progressOf(Definition definition, long finalBefore) {
+        return new Store.Put(
+                key(definition), new ByteWriter().signed(finalBefore).flag(true).toArray());
     }
 
     private void index(SharedPlan sharedPlan) {

@@ -295,10 +295,6 @@ final class WindowCache {
                 .toList();
     }
 
-    /**
-     * Null if the entries cannot be replayed, although the store found them sound. That is a bug, which the other hub
-     * would meet too, and at each start. So it costs this window and not the store.
-     */
     /** Whether it has a sum, a distribution, or the keys of exact values. The sites are then asked for the window again. */
     private static boolean mayNeedNullCounts(Shape shape) {
         return shape.folds().contains(Fold.SUM)
@@ -306,6 +302,10 @@ final class WindowCache {
                 || Collections.frequency(shape.keys(), Column.Type.INTEGER) >= 2;
     }
 
+    /**
+     * Null if the entries cannot be replayed, although the store found them sound. That is a bug, which the other hub
+     * would meet too, and at each start. So it costs this window and not the store.
+     */
     private @Nullable WindowTotals load(WindowId id, Shape shape) {
         var windowTotals = new WindowTotals(id, shape);
         try {

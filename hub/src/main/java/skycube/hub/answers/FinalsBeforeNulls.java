@@ -1,0 +1,45 @@
+package skycube.hub.answers;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.hub.model.Store;
+import skycube.sql.Plan;
+
+/**
+ * Migrates the finals of a release in which no measure could be null. That release dropped a condition such as
+ * {@code bytes >= 0}, so it stored the answers of such a query under another fingerprint. They are copied and not moved,
+ * since the same query without the condition still has that fingerprint.
+ */
+record FinalsBeforeNulls(Store store, Finals finals) {
+    /** Gives the query its earlier finals. Call it before any new final is made, as those may count nulls. */
+    void copyTo(Query query, Schema schema) {
+        long former = Plan.compileWithoutNulls(schema, query.definition().sql()).fingerprint();
+        if (former == query.sharedPlan().plan().fingerprint()) {
+            return;
+        }
+        for (OptionalLong end = finals.firstEndFrom(0);
+                end.isPresent();
+                end = finals.firstEndFrom(end.getAsLong() + Finals.HOUR_MILLIS)) {
+            copyHour(end.getAsLong() / Finals.HOUR_MILLIS, former, query);
+        }
+    }
+
+    private void copyHour(long hour, long former, Query query) {
+        byte[] prefix = Finals.prefixOf(hour).fixed(former).toArray();
+        store.scan(prefix, (key, value) -> {
+            byte[] rest = Arrays.copyOfRange(key, prefix.length, key.length);
+            var in = new ByteReader(rest);
+            var window = new Span(in.fixed(), in.fixed());
+            ByteWriter copy =
+                    Finals.prefixOf(hour).fixed(query.sharedPlan().plan().fingerprint());
+            copy.raw(rest, 0, rest.length);
+            query.holdFinal(window);
+            finals.put(window, List.of(new Store.Put(copy.toArray(), value)));
+        });
+    }
+}
