@@ -284,7 +284,7 @@ paths:
                 required: [view, view_bytes_per_minute, columns, group_columns, sites, shared_with]
                 properties:
                   view: {type: string, description: What sites would total.}
-                  view_bytes_per_minute: {type: [integer, "null"], description: Null if no query uses the view yet.}
+                  view_bytes_per_minute: {type: [integer, "null"], description: Null unless a query uses the view or a one-time question has in the last minute.}
                   no_room: {type: [string, "null"], description: "Why the catalog would refuse it as a new query, if it would."}
                   columns: {$ref: "#/components/schemas/Names"}
                   group_columns: {$ref: "#/components/schemas/Names"}

@@ -1,7 +1,7 @@
 // The hub's alerts, the firing ones first. Each leads to its rule's answer.
 
 import {call} from './api.js';
-import {byId, html, pressed, show} from './dom.js';
+import {byId, hasSelectedText, html, pressed, show} from './dom.js';
 import {counted, duration, value} from './format.js';
 
 /** @typedef {{labels: Record<string, string>, annotations: Record<string, string>, state: 'firing' | 'pending' | 'undecided', since: number}} Alert */
@@ -32,7 +32,7 @@ export async function showAlerts({time, alertmanagers}, onOpen) {
     more > 0 && ` · ${counted(more, 'more row is', 'more rows are')} true beyond the rules’ caps`,
     alertmanagers.length === 0 && ' · nobody is paged, since the topology names no Alertmanager');
   show('alerts-trouble', failing.map(({url, failure}) => html('p', {}, `The Alertmanager at ${url} does not take this hub’s alerts: ${failure}`)));
-  show('alerts', html('table', {}, html('tbody', {}, alerts.map((alert, place) => row(alert, place, time, onOpen)))));
+  if (!hasSelectedText('alerts')) show('alerts', html('table', {}, html('tbody', {}, alerts.map((alert, place) => row(alert, place, time, onOpen)))));
 }
 
 /**

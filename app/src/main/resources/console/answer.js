@@ -3,7 +3,7 @@
 import {writeAddress} from './address.js';
 import {call, pause, queryPath, stream} from './api.js';
 import {drawChart} from './chart.js';
-import {byId, html, show, showCard} from './dom.js';
+import {byId, hasSelectedText, html, show, showCard} from './dom.js';
 import {bytes, counted, isNumber, millisOf, moment, plain} from './format.js';
 import {filtersOf, investigate} from './records.js';
 import {firstSelection, pageParameters, sortedBy} from './selection.js';
@@ -73,6 +73,7 @@ function begin(name, sql, facts) {
 /** Rows of one selection must never be shown under the headings of another, so all are dropped and fetched again. */
 function load(selection) {
   view.ending?.abort();
+  endPause();
   view = {...view, selection, answers: new Map(), offset: 0, page: undefined, isFetching: false, trouble: undefined, ending: new AbortController()};
   byId('rows').scrollTop = 0;
   redraw();
@@ -151,8 +152,11 @@ const windowsOf = ({answers}) => [...answers.values()].sort((a, b) => a.window.s
 
 function choose(choices) {
   Object.assign(view, choices);
-  draw();
+  endPause();
+  redraw();
 }
+
+const endPause = () => hasSelectedText('answer') && getSelection()?.removeAllRanges();
 
 function select(selection) {
   view.waiting = 'The hub is sorting and searching all rows…';
@@ -167,7 +171,8 @@ function redraw() {
 }
 
 function draw() {
-  if (byId('answer').hidden) return;
+  byId('paused').hidden = !hasSelectedText('answer');
+  if (byId('answer').hidden || !byId('paused').hidden) return;
   const windows = windowsOf(view);
   // A window that has only just begun has no rows yet, and the one before it says more.
   const shown = view.answers.get(view.pinned) ?? windows.slice(-2).findLast(answer => answer.row_count > 0) ?? windows.at(-1);
@@ -217,4 +222,5 @@ byId('remove').onclick = () => {
     call('DELETE', `${queryPath(view.query.name)}?id=${view.query.id}`).catch(trouble => alert(trouble.message));
   }
 };
+document.addEventListener('selectionchange', () => view && hasSelectedText('answer') === byId('paused').hidden && redraw());
 addEventListener('resize', () => view && redraw());

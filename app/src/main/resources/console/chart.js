@@ -1,7 +1,7 @@
 // One value of a few rows, window by window. Each window has a step of its own and nothing joins them, so where a row
 // or a window is not known nothing is drawn: a gap can never be read as a zero, or as a slope between its neighbours.
 
-import {byId, classes, html, show, svg} from './dom.js';
+import {byId, classes, html, pressed, show, svg} from './dom.js';
 import {clock, compact, day, isNumber, range, value as text} from './format.js';
 import {stateOf} from './table.js';
 
@@ -12,7 +12,7 @@ const LABEL_WIDTH = 90;
 const STRIP_HEIGHT = 4;
 
 /** @param {any} chart its `prefix` begins the ids of its elements. It has `onWindow` for a press on one window, or `onSpan` for a drag over some */
-export function drawChart({prefix = '', windows, shown, series, keyOf, column, slide, onWindow, onSpan}) {
+export function drawChart({prefix = '', windows, shown, series, keyOf, column, slide, tickText = compact, onWindow, onSpan}) {
   const width = byId(`${prefix}chart`).clientWidth;
   const first = windows[0].window.start;
   const slots = Math.max(MIN_SLOTS, (windows.at(-1).window.start - first) / slide + 1);
@@ -24,29 +24,45 @@ export function drawChart({prefix = '', windows, shown, series, keyOf, column, s
   const labelled = Array.from({length: Math.floor(slots / labelEvery) + 1}, (_, i) => first + i * labelEvery * slide);
   const mayHideRows = answer =>
     answer.rows.length < answer.row_count && points.filter(point => point.answer === answer).length < series.length;
-  const listeners = onSpan ? dragging(slide, onSpan) : start => ({mousedown: () => onWindow(start)});
+  const choosing = onSpan ? dragging(slide, onSpan) : start => pressed(() => onWindow(start));
+  const showLegend = answer => show(`${prefix}series`, series.map((key, index) => html('span', {}, html('i', {class: `series-${index}`}), nameOf(key),
+    points.filter(point => point.answer === answer && point.index === index).map(point => html('b', {}, ` ${amountOf(point)}`)))),
+  answer && html('span', {}, ` at ${clock(answer.window.start)}`));
+  const interaction = answer => ({
+    id: `${prefix}window-${answer.window.start}`, tabindex: answer === (shown ?? windows.at(-1)) ? 0 : -1, ...choosing(answer.window.start),
+    mouseenter: () => showLegend(answer), focus: () => showLegend(answer), mouseleave: () => showLegend(undefined),
+  });
   show(`${prefix}gaps`, windows.some(mayHideRows)
     && 'A gap is not a zero: the row may lie beyond the first page of that window. Search for it to see it in every window.');
-  show(`${prefix}series`, series.map((key, index) => html('span', {}, html('i', {class: `series-${index}`}), nameOf(key))));
-  show(`${prefix}chart`, svg('svg', {width, height: HEIGHT, role: 'img', 'aria-label': `${column} by window`},
-    scale.ticks.map(tick => gridLine(tick, scale.y(tick), width)),
+  showLegend(undefined);
+  show(`${prefix}chart`, svg('svg', {width, height: HEIGHT, role: 'group', 'aria-label': `${column} by window`, keydown: moveByArrow},
+    scale.ticks.map(tick => gridLine(tickText(tick), scale.y(tick), width)),
     labelled.map(start => svg('text', {x: x(start), y: HEIGHT - 6, 'text-anchor': 'middle'}, slide < 864e5 ? clock(start) : day(start))),
-    windows.map(answer => slot(answer, x(answer.window.start), slotWidth, answer === shown, listeners(answer.window.start),
+    windows.map(answer => slot(answer, x(answer.window.start), slotWidth, answer === shown, interaction(answer),
       points.filter(point => point.answer === answer).map(point => readout(point, series)))),
     points.map(point => step(point, x(point.answer.window.start) + 1, slotWidth - 2, scale.y))));
 }
 
 function dragging(slide, onSpan) {
-  let pressed;
+  let anchor;
   return start => ({
-    mousedown: () => pressed = start,
-    mouseup: () => pressed !== undefined && onSpan(Math.min(pressed, start), Math.max(pressed, start) + slide),
+    ...pressed(() => onSpan(start, start + slide)),
+    mousedown: () => anchor = start,
+    mouseup: () => anchor !== undefined && onSpan(Math.min(anchor, start), Math.max(anchor, start) + slide),
   });
+}
+
+/** Tab reaches one window of a chart, and the arrow keys the others. */
+function moveByArrow({key, target, currentTarget: chart}) {
+  const slots = [...chart.querySelectorAll('.window')];
+  slots[slots.indexOf(target) + {ArrowLeft: -1, ArrowRight: 1}[key]]?.focus();
 }
 
 const finite = end => Number.isFinite(end) ? end : null;
 
-const readout = ({index, value, low, high}, series) => `\n${nameOf(series[index])}: ${low < high ? range([finite(low), finite(high)]) : text(value)}`;
+const amountOf = ({value, low, high}) => low < high ? range([finite(low), finite(high)]) : text(value);
+
+const readout = (point, series) => `\n${nameOf(series[point.index])}: ${amountOf(point)}`;
 
 /** A series is known by the JSON of its group columns' values. */
 const nameOf = key => text([JSON.parse(key)].flat().join(' ')) || 'all records';
@@ -74,16 +90,16 @@ function scaleOf(values) {
   };
 }
 
-const gridLine = (tick, y, width) => [
+const gridLine = (label, y, width) => [
   svg('line', {class: 'grid', x1: LEFT, x2: width - RIGHT, y1: y, y2: y}),
-  svg('text', {x: LEFT - 6, y: y + 4, 'text-anchor': 'end'}, compact(tick)),
+  svg('text', {x: LEFT - 6, y: y + 4, 'text-anchor': 'end'}, label),
 ];
 
-function slot(answer, x, width, isShown, listeners, readouts) {
+function slot(answer, x, width, isShown, interaction, readouts) {
   const about = `${clock(answer.window.start)}: ${stateOf(answer)} ${answer.missing.join(', ')}`;
   return [
     svg('rect', {class: classes('window', stateOf(answer), isShown && 'shown'), x, width, y: TOP, height: HEIGHT - BOTTOM - TOP,
-      ...listeners}, svg('title', {}, about, readouts)),
+      ...interaction}, svg('title', {}, about, readouts)),
     svg('rect', {class: `strip ${stateOf(answer)}`, x: x + 1, width: Math.max(1, width - 2), y: HEIGHT - BOTTOM + 3, height: STRIP_HEIGHT}),
   ];
 }

@@ -31,6 +31,9 @@ export const pressed = action => ({
   },
 });
 
+/** A redraw would take the selection away before it could be copied. */
+export const hasSelectedText = (/** @type {string} */ id) => getSelection()?.type === 'Range' && byId(id).contains(getSelection()?.anchorNode);
+
 export const classes = (...names) => names.filter(Boolean).join(' ');
 
 function fill(element, attributes, children) {

@@ -39,7 +39,8 @@ export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
   byId('editor').onsubmit = event => {
     event.preventDefault();
     if (!NAME.test(byId('name').value)) return showError(new Error('A name is 1 to 63 letters, digits, “_”, “.” or “-”, and begins with a letter or a digit.'));
-    press('add', async sql => onAdded(await call('PUT', queryPath(byId('name').value), {sql, window: byId('window').value, live: byId('live').value})));
+    press('add', async sql => onAdded(await call('PUT', queryPath(byId('name').value), {sql, window: byId('window').value, live: byId('live').value,
+      ...byId('since').value && {since: byId('since').valueAsNumber}})));
   };
   byId('look-back').onclick = () => press('look-back', async sql => {
     const to = Math.floor((hubTime() - SEALED_MILLIS) / SLICE_MILLIS) * SLICE_MILLIS;

@@ -29,6 +29,25 @@ export const range = ([low, high]) =>
 export const bytes = count =>
   count < 1e3 ? `${count} B` : count < 1e6 ? `${compact(Math.round(count / 100) / 10)} kB` : `${(count / 1e6).toFixed(1)} MB`;
 
+/** @type {[suffix: RegExp, symbol: string, factor: number][]} */
+const UNITS = [[/(^|_)bytes$/, 'B', 1], [/_ns$/, 's', 1e-9], [/_us$/, 's', 1e-6], [/_ms$/, 's', 1e-3], [/_seconds$/, 's', 1]];
+const PREFIXES = ['n', 'µ', 'm', '', 'k', 'M', 'G', 'T', 'P'];
+
+/**
+ * A schema declares no units, so a measure has the one that its name ends in, if any.
+ *
+ * @param {string} measure
+ * @returns {(amount: number) => string} such as 1.5 GB or 250 ms
+ */
+export function withUnitOf(measure) {
+  const [, symbol, factor] = UNITS.find(([suffix]) => suffix.test(measure)) ?? [];
+  return !factor ? compact : amount => {
+    const thousands = amount === 0 ? 0 : Math.floor(Math.log10(Math.abs(amount * factor)) / 3 + 1e-9);
+    const power = symbol === 's' ? Math.max(-3, Math.min(0, thousands)) : Math.max(0, Math.min(5, thousands));
+    return `${compact(amount * factor / 1e3 ** power)} ${PREFIXES[power + 3]}${symbol}`;
+  };
+}
+
 export function duration(millis) {
   const seconds = Math.round(millis / 1e3);
   return seconds < 120 ? `${seconds} s` : seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;

@@ -3,7 +3,7 @@
 /** @typedef {string | number | null} Value */
 /** @typedef {{column: string, value: Value, excludes?: boolean}} Filter */
 /** @typedef {{table: string, dimensions: Record<string, 'text' | 'integer'>, measures: string[]}} Schema as `/v1/status` gives it */
-/** @typedef {{name: string, label: string, sql: string}} Metric */
+/** @typedef {{name: string, label: string, sql: string, measure?: string}} Metric it has the unit of its `measure` */
 
 /**
  * @typedef {object} Investigation
@@ -41,11 +41,14 @@ export const hasFailures = (/** @type {Schema} */ schema) => schema.dimensions.s
  */
 export const metricsOf = schema => [
   {name: 'records', label: 'Records', sql: 'count(*)'},
-  ...hasFailures(schema) ? [{name: 'failures', label: 'Failures (status 500 and up)', sql: `count(*) FILTER (WHERE ${FAILING})`}] : [],
+  ...hasFailures(schema) ? [
+    {name: 'failures', label: 'Failures (status 500 and up)', sql: `count(*) FILTER (WHERE ${FAILING})`},
+    {name: 'failure_share', label: 'Share of failures', sql: `count(*) FILTER (WHERE ${FAILING}) / count(*)`},
+  ] : [],
   ...schema.measures.flatMap(measure => [
-    {name: `total_${measure}`, label: `Total ${measure}`, sql: `sum(${named(measure)})`},
-    {name: `mean_${measure}`, label: `Mean ${measure}`, sql: `avg(${named(measure)})`},
-    {name: `p99_${measure}`, label: `99th percentile of ${measure}`, sql: `percentile_disc(0.99) WITHIN GROUP (ORDER BY ${named(measure)})`},
+    {name: `total_${measure}`, label: `Total ${measure}`, sql: `sum(${named(measure)})`, measure},
+    {name: `mean_${measure}`, label: `Mean ${measure}`, sql: `avg(${named(measure)})`, measure},
+    {name: `p99_${measure}`, label: `99th percentile of ${measure}`, sql: `percentile_disc(0.99) WITHIN GROUP (ORDER BY ${named(measure)})`, measure},
   ]),
 ];
 

@@ -14,6 +14,8 @@ const STATUS_EVERY_MILLIS = 1_000;
 /** A hub gives its status within a second, whatever else it is doing. */
 const STATUS_PATIENCE_MILLIS = 4_000;
 const QUERIES_EVERY_MILLIS = 5_000;
+/** The list of 10,000 queries has megabytes, so a long one is fetched less often. */
+const MILLIS_FOR_EACH_QUERY = 3;
 const QUERIES_LISTED = 100;
 
 let queries = [];
@@ -39,7 +41,7 @@ function signIn(token, error = '') {
 }
 
 async function repeat(everyMillis, task) {
-  for (; ; await pause(everyMillis)) {
+  for (; ; await pause(everyMillis())) {
     await task().catch(trouble => {
       if (trouble.status === 401 || trouble.status === 403) signIn('', 'That is not an operator’s token, or it was revoked.');
     });
@@ -135,8 +137,8 @@ byId('sign-in').onsubmit = event => {
 addEventListener('hashchange', () => location.reload());
 if (sessionStorage.token) {
   byId('sign-out').hidden = false;
-  repeat(STATUS_EVERY_MILLIS, refreshStatus);
-  repeat(QUERIES_EVERY_MILLIS, refreshQueries);
+  repeat(() => STATUS_EVERY_MILLIS, refreshStatus);
+  repeat(() => QUERIES_EVERY_MILLIS + MILLIS_FOR_EACH_QUERY * queries.length, refreshQueries);
 } else {
   byId('sign-in').hidden = false;
   show('sign-in-error', sessionStorage.error);

@@ -4,7 +4,7 @@ import {writeInvestigation} from './address.js';
 import {drawChart} from './chart.js';
 import {byId, html, show, showCard} from './dom.js';
 import {editSql} from './editor.js';
-import {duration, moment, plain, value} from './format.js';
+import {duration, moment, plain, value, withUnitOf} from './format.js';
 import {CHARTED, LISTED, SLICE_MILLIS, breakdownSql, chartSql, hasFailures, linesSql, metricOf, metricsOf, spanBefore, stepMillis} from './investigation.js';
 import {Panel} from './panel.js';
 import {table} from './table.js';
@@ -43,8 +43,11 @@ export function prepareRecords(known, clock) {
 export const filtersOf = (labels, dimensions) => Object.entries(dimensions).flatMap(([name, column]) => {
   const text = labels[name.replace(/\W/g, '_')];
   const isUsable = typeof text === 'string' && Object.hasOwn(schema.dimensions, column) && !/…[0-9a-f]{16}$/.test(text);
-  return isUsable ? [{column, value: schema.dimensions[column] === 'integer' ? Number(text) : text}] : [];
+  return isUsable ? [{column, value: valueOf(column, text)}] : [];
 });
+
+/** @type {(column: string, text: string) => Value} */
+const valueOf = (column, text) => schema.dimensions[column] === 'integer' ? Number(text) : text;
 
 /** @param {Partial<Investigation>} choices */
 export function investigate(choices) {
@@ -74,6 +77,8 @@ function drawControls() {
   byId('metric').value = metricOf(chosen, schema).name;
   show('dimensions', Object.keys(schema.dimensions).map(by =>
     html('button', {id: `by-${by}`, 'aria-current': by === chosen.by, click: () => choose({by})}, by)));
+  show('filter-column', chosen.by);
+  byId('filter-value').type = schema.dimensions[chosen.by] === 'integer' ? 'number' : 'text';
   [byId('from').valueAsNumber, byId('to').valueAsNumber] = [chosen.from, chosen.to];
   byId('lines-failing').hidden = !hasFailures(schema);
   ['all', 'failing'].forEach(which => byId(`lines-${which}`).ariaCurrent = String(chosen.lines === which));
@@ -121,8 +126,9 @@ function drawSteps(answer, leaders) {
     return {...answer, rows, row_count: rows.length, window: {start, end: start + slide}, final: answer.final && start >= chosen.from && start + slide <= chosen.to};
   });
   const keyOf = (/** @type {Record<string, Value>} */ row) => JSON.stringify([plain(row[chosen.by])]);
-  drawChart({prefix: 'trend-', windows, slide, keyOf, series: leaders.map(cell => keyOf({[chosen.by]: cell})), column: metricOf(chosen, schema).name,
-    onSpan: (/** @type {number} */ from, /** @type {number} */ to) => choose({from, to})});
+  const {name, measure = ''} = metricOf(chosen, schema);
+  drawChart({prefix: 'trend-', windows, slide, keyOf, series: leaders.map(cell => keyOf({[chosen.by]: cell})), column: name,
+    tickText: withUnitOf(measure), onSpan: (/** @type {number} */ from, /** @type {number} */ to) => choose({from, to})});
 }
 
 /** @param {Investigation} mine */
@@ -150,6 +156,11 @@ function zoomOut() {
 byId('span').onsubmit = (/** @type {Event} */ event) => {
   event.preventDefault();
   chooseTypedSpan();
+};
+byId('typed-filter').onsubmit = (/** @type {Event} */ event) => {
+  event.preventDefault();
+  choose({filters: [...chosen.filters, {column: chosen.by, value: valueOf(chosen.by, byId('filter-value').value)}]});
+  byId('filter-value').value = '';
 };
 byId('latest').onchange = () => {
   choose(latest(60_000 * Number(byId('latest').value)));

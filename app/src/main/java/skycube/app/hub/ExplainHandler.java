@@ -15,7 +15,6 @@ import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
 import skycube.app.topology.Setting;
-import skycube.hub.Hub;
 import skycube.hub.model.Explanation;
 import skycube.hub.model.QueryRequest;
 import skycube.outer.Dialect;
@@ -53,18 +52,14 @@ record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
     private ObjectNode json(Scope scope, Cut cut, Optional<String> lackOfRoom) {
         List<Explanation> parts =
                 hubCaller.ask((hub, _) -> cut.parts().stream().map(hub::explain).toList());
-        List<OptionalLong> costs = hubCaller.ask(
-                (hub, _) -> parts.stream().map(part -> costOf(part, hub)).toList());
+        boolean isMeasured = parts.stream()
+                .allMatch(
+                        part -> part.bytesPerMinute() > 0 || !part.sharedWith().isEmpty());
+        Long cost = parts.stream().mapToLong(Explanation::bytesPerMinute).sum();
         Optional<Plan> only = onlyPartOf(cut);
         ObjectNode reply = Json.object()
                 .put("view", parts.stream().map(Explanation::view).collect(joining("; ")))
-                .put(
-                        "view_bytes_per_minute",
-                        costs.contains(OptionalLong.empty())
-                                ? null
-                                : Long.valueOf(costs.stream()
-                                        .mapToLong(OptionalLong::getAsLong)
-                                        .sum()))
+                .put("view_bytes_per_minute", isMeasured ? cost : null)
                 .put("no_room", lackOfRoom.orElse(null))
                 .putPOJO("columns", cut.names())
                 .putPOJO(
@@ -118,16 +113,5 @@ record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
         part.keyColumns()
                 .forEach((name, column) -> dimensions.put(cut.hasOuter() ? column.name() : name, column.name()));
         return dimensions;
-    }
-
-    /** A view's cost is known only if a query uses it already. */
-    private static OptionalLong costOf(Explanation part, Hub hub) {
-        return part.sharedWith().stream()
-                .flatMap(name -> hub.query(name).stream())
-                .filter(query -> query.view().equals(part.view()))
-                .mapToLong(query -> query.bytesPerMinute().values().stream()
-                        .mapToLong(Long::longValue)
-                        .sum())
-                .findFirst();
     }
 }

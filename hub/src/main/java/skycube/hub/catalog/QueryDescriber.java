@@ -1,6 +1,7 @@
 package skycube.hub.catalog;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +43,13 @@ public final class QueryDescriber {
         return byName.entrySet().stream()
                 .map(query -> describe(query.getKey(), query.getValue(), isBySite))
                 .toList();
+    }
+
+    /** A view that no query uses any more is still measured for a minute. */
+    public long bytesPerMinute(long view) {
+        var ids = new HashSet<>(Set.of(view));
+        plans.usersOf(view).forEach(user -> plans.viewOf(user).ifPresent(used -> ids.addAll(used.reportedAs())));
+        return ids.stream().mapToLong(this::bytesAtAllSites).sum();
     }
 
     /** The view and its cost are those of all the query's parts together. */

@@ -30,6 +30,7 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
         var options = new ChromeOptions()
                 .setBinary(root.resolve("usr/lib/chromium/chromium").toFile())
                 .addArguments(
+                        "--ignore-certificate-errors",
                         "--headless=new",
                         "--no-sandbox",
                         "--disable-dev-shm-usage",
@@ -77,6 +78,12 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
     void pressEnterOn(String selector) {
         driver.executeScript("document.querySelector(arguments[0]).focus()", selector);
         new Actions(driver).sendKeys(Keys.ENTER).perform();
+    }
+
+    void drag(String from, String to) {
+        new Actions(driver)
+                .dragAndDrop(driver.findElement(By.cssSelector(from)), driver.findElement(By.cssSelector(to)))
+                .perform();
     }
 
     int top(String id) {

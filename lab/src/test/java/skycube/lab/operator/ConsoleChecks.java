@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Dimension;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
 import skycube.app.security.Secrets;
+import skycube.lab.client.Wait;
 
 abstract class ConsoleChecks {
     private final Stage stage = OperatorTest.stage();
@@ -145,6 +148,61 @@ abstract class ConsoleChecks {
             browser.picture("phone");
             assertThat(browser.complaints()).isEmpty();
         }
+    }
+
+    @Test
+    void theRecordsAreFilteredAndZoomedAndEachViewHasItsUnitAndItsMeasuredCost() throws Exception {
+        try (Browser browser = signedIn()) {
+            browser.await("#rows td", Stage.MARKUP);
+            browser.click("#all-records");
+            browser.click("#by-domain");
+            browser.click("#metric option[value=mean_latency_us]");
+            browser.type("filter-value", "plain.example\n");
+            browser.await("#trend-chart-sql", "'plain.example' AND");
+            browser.await("#trend-chart text", "40 µs");
+            browser.await("#breakdown-cost", "on all links");
+            assertThat(browser.texts("#breakdown td:first-child")).containsExactly("plain.example");
+            assertThat(browser.texts("#breakdown-cost").getFirst()).containsPattern("2 sites.* took [1-9]");
+
+            browser.drag("#trend-chart :nth-last-child(3 of .window)", "#trend-chart :nth-last-child(1 of .window)");
+            awaitSteps(browser, 3);
+            browser.driver().executeScript("document.querySelector('#trend-chart [tabindex=\"0\"]').focus()");
+            browser.await("#trend-series", "plain.example 40 at ");
+            browser.picture("zoomed");
+            new Actions(browser.driver()).sendKeys(Keys.ARROW_LEFT, Keys.ENTER).perform();
+            Wait.until(
+                    "a span of one step",
+                    Stage.PATIENCE,
+                    () -> browser.texts("#trend-chart .window").size() < 3);
+            browser.driver().navigate().back();
+            awaitSteps(browser, 3);
+            assertThat(browser.complaints()).isEmpty();
+        }
+    }
+
+    @Test
+    void selectedTextOutlastsNewAnswersAndThePageSaysThatItIsPaused() throws Exception {
+        try (Browser browser = signedIn()) {
+            browser.await("#rows td", "plain.example");
+            browser.driver()
+                    .executeScript(
+                            "getSelection().selectAllChildren(document.querySelector('[title=\"plain.example\"]'))");
+            browser.await("#paused:not([hidden])", "paused");
+            Thread.sleep(Stage.WINDOW_MILLIS);
+            assertThat(browser.driver().executeScript("return String(getSelection())"))
+                    .isEqualTo("plain.example");
+
+            browser.driver().executeScript("getSelection().removeAllRanges()");
+
+            browser.await("#paused[hidden]", "paused");
+        }
+    }
+
+    private static void awaitSteps(Browser browser, int count) throws IOException, InterruptedException {
+        Wait.until(
+                count + " steps",
+                Stage.PATIENCE,
+                () -> browser.texts("#trend-chart .window").size() == count);
     }
 
     private Browser signedIn() throws IOException, InterruptedException {

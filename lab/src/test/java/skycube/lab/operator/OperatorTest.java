@@ -23,7 +23,7 @@ class OperatorTest {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
-        stage = new Stage(folder);
+        stage = new Stage(folder, false);
     }
 
     @AfterEach

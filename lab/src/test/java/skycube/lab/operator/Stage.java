@@ -54,10 +54,10 @@ final class Stage implements AutoCloseable {
     /** The start of a window that is final at both hubs, and full of records. */
     final long settled;
 
-    Stage(Path folder) throws Exception {
+    Stage(Path folder, boolean isHttps) throws Exception {
         this.folder = folder;
         Blueprint blueprint = Blueprint.local(2);
-        blueprint.root().putArray("alertmanagers").add("http://" + alertmanagerAddress);
+        blueprint.root().put("https", isHttps).putArray("alertmanagers").add("http://" + alertmanagerAddress);
         cluster = Cluster.start(blueprint, folder);
         run("query", "add", QUERY, SQL, "--window=5s", "--refresh=1s", "--json").json();
         settled = Wait.next(WINDOW_MILLIS);
