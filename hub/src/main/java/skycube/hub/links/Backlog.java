@@ -1,10 +1,13 @@
 package skycube.hub.links;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.hub.ledger.WindowId;
 import skycube.wire.FrameMessage;
@@ -12,7 +15,8 @@ import skycube.wire.Report;
 
 /**
  * Foretells what one site has yet to send, and how long that will take. The site knows only of the windows that it has
- * loaded. Each of the others is taken to cost what that view's past windows have, and to come at their pace.
+ * loaded. Each of the others is taken to cost what that view's past windows have, and to come at their pace. Only the dearest
+ * views are known by themselves, and the others by their mean, so that a forecast does not grow with the number of views.
  */
 public final class Backlog {
     /** For a view of which no past window has come yet. */
@@ -21,6 +25,7 @@ public final class Backlog {
     private static final long LAST_ROUNDS_MILLIS = 3_000;
 
     private static final long MEMORY_MILLIS = 10_000;
+    private static final int DEAREST_VIEWS = 32;
 
     /**
      * The windows that a site owes.
@@ -42,6 +47,12 @@ public final class Backlog {
                     windows.size(),
                     windows.stream().collect(Collectors.groupingBy(WindowId::view, Collectors.counting())));
         }
+
+        private Stream<Long> viewsAmong(Set<Long> views) {
+            return views.size() < byView.size()
+                    ? views.stream().filter(byView::containsKey)
+                    : byView.keySet().stream().filter(views::contains);
+        }
     }
 
     /** The windows of one view that were sealed already when they were first reported. */
@@ -49,9 +60,14 @@ public final class Backlog {
         long newestEnd = Long.MIN_VALUE;
         long windows;
         long bytes;
+
+        long bytesEach(double scale) {
+            return windows == 0 ? FIRST_WINDOW_BYTES : Math.round(scale * bytes / windows);
+        }
     }
 
     private final Map<Long, Past> pasts = new HashMap<>();
+    private final Past cheapViews = new Past();
     private long loadedBytes;
     private long linkRate;
     private long frameAt;
@@ -80,6 +96,9 @@ public final class Backlog {
         if (pasts.get(report.view()) instanceof Past past
                 && report.statuses().stream().anyMatch(status -> status.window().end() <= past.newestEnd)) {
             past.bytes += bytes;
+        }
+        if (pasts.size() > 2 * DEAREST_VIEWS) {
+            poolCheapViews();
         }
     }
 
@@ -111,27 +130,42 @@ public final class Backlog {
             return loadedBytes;
         }
         // What is loaded and not yet sent belongs to past windows too, and makes them dearer than they seem so far.
-        long pastBytes = pasts.values().stream().mapToLong(past -> past.bytes).sum();
+        long pastBytes = cheapViews.bytes
+                + pasts.values().stream().mapToLong(past -> past.bytes).sum();
         double scale = 1 + loadedBytes / (1.0 + pastBytes);
-        long bytes = loadedBytes + FIRST_WINDOW_BYTES * debt.unsentWindows();
-        for (Map.Entry<Long, Past> view : pasts.entrySet()) {
-            long windows = debt.unsent.stream()
-                    .mapToLong(some -> some.byView.getOrDefault(view.getKey(), 0L))
-                    .sum();
-            long bytesEach = Math.round(scale * view.getValue().bytes / view.getValue().windows);
-            bytes += windows * (bytesEach - FIRST_WINDOW_BYTES);
-        }
-        return bytes;
+        return loadedBytes
+                + debt.unsent.stream().mapToLong(some -> bytesOf(some, scale)).sum();
+    }
+
+    private long bytesOf(Unsent unsent, double scale) {
+        long usual = cheapViews.bytesEach(scale);
+        return usual * unsent.windows
+                + unsent.viewsAmong(pasts.keySet())
+                        .mapToLong(view -> unsent.byView.getOrDefault(view, 0L)
+                                * (pasts.getOrDefault(view, cheapViews).bytesEach(scale) - usual))
+                        .sum();
     }
 
     /** The longer of what the bytes and the windows take: either end's work may be slower than the link. */
-    long millis(Debt debt, Now now) {
+    long millis(Debt debt, long bytes, Now now) {
         // The site's estimate of the rate swings after a change, so it counts for only one second of what has come.
         double bytesPerSecond = (carriedBytes + linkRate) / (busySeconds + 1);
-        long forBytes = Math.round(1_000 * bytes(debt) / Math.max(1, bytesPerSecond));
+        long forBytes = Math.round(1_000 * bytes / Math.max(1, bytesPerSecond));
         long forWindows =
                 now.since(runLastAt) < MEMORY_MILLIS ? debt.unsentWindows() * now.since(runBeganAt) / runWindows : 0;
         return Math.max(forBytes, forWindows) + (debt.windows > 0 ? LAST_ROUNDS_MILLIS : 0) + debt.mergeMillis;
+    }
+
+    private void poolCheapViews() {
+        pasts.entrySet().stream()
+                .sorted(Comparator.comparingLong(view -> -view.getValue().bytesEach(1)))
+                .skip(DEAREST_VIEWS)
+                .toList()
+                .forEach(view -> {
+                    cheapViews.windows += view.getValue().windows;
+                    cheapViews.bytes += view.getValue().bytes;
+                    pasts.remove(view.getKey());
+                });
     }
 
     private void extendRun(Now now) {

@@ -192,6 +192,7 @@ public final class SiteReceiver {
             Keeping keeping,
             Now now) {
         String route = !isSpeaking(now) ? "" : relayed ? otherHub : hub;
+        long backlogBytes = traffic.backlog().bytes(debt);
         return new SiteStatus(
                 site,
                 route,
@@ -206,10 +207,10 @@ public final class SiteReceiver {
                 traffic.meter().perMinute(now),
                 1_000 * progress().kilobytesPerSecond(),
                 traffic.degradedBy(now),
-                traffic.backlog().bytes(debt),
+                backlogBytes,
                 debt.windows(),
                 progress().silentProducers(),
-                isSpeaking(now) ? traffic.backlog().millis(debt, now) : -1,
+                isSpeaking(now) ? traffic.backlog().millis(debt, backlogBytes, now) : -1,
                 keeping);
     }
 
