@@ -6,6 +6,20 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 "The referee" is an outside harness that judged the system through its public interface. It is not in this repository.
 Older entries use [older names of classes](class-names.md).
 
+**The key decisions**
+
+| decision | entries |
+| --- | --- |
+| Records stay at their site, and only totals cross. | [prior-art](prior-art.md) |
+| A site withholds and gives a cap, and never approximates. | [facts](facts.md), [top-k](top-k.md), [relative-caps](relative-caps.md) |
+| Counts are coded against what both ends expect. | [codec](codec.md), [codec-speed](codec-speed.md) |
+| A frame is built when the link can take it, and crosses once. | [link-controller](link-controller.md), [relay](relay.md) |
+| No disk is trusted after a restart. | [site-log](site-log.md), [bad-disks](bad-disks.md) |
+| Finals wait for silent producers, and for a quorum of the sites. | [silent-producer-moves-totals](silent-producer-moves-totals.md), [claims](claims.md) |
+| A hub merges on arrival and sweeps nothing, and a flood's tail goes beside the chain. | [numbered-postings](numbered-postings.md), [agenda](agenda.md), [tail-pages](tail-pages.md) |
+| DuckDB runs the SQL above the totals. | [outer-sql](outer-sql.md) |
+| The protocol runs on a simulated clock too, and is checked from outside. | [simulator](simulator.md), [independent-checks](independent-checks.md) |
+
 **The idea**
 - [prior-art](prior-art.md): why raw records cannot cross, what others have sent in their place, and why this design.
 

@@ -20,5 +20,5 @@ They fail on earlier commits too.
 | 101137 | `CHANGES_LAST` | both hubs are emptied, and a site is written off unheard. An accepted loss that they do not get back is dropped with it, as [documented](../docs/fleet.md#a-hubs-start) |
 | 100544, 101444, 101477, 101692 | `ANSWERS_ARE_FRESH` | an answer by `region` is withheld at a rebooted or emptied hub that hears neither the other hub nor every site, as [documented](../docs/fleet.md#a-hubs-start). The judge has no excuse for that |
 | 101405 | `REFUSALS_CHANGE_NOTHING` | a hub adopts a new site and is emptied at once. The edit is later refused as too late, and the judge still goes by the version that was lost |
-| 100727 | `ANSWERS_ARE_FRESH` | a hub is emptied while a site runs on wrong folders, and counts that log. It refuses the right one when that is back, names the site as missing, and [says why](../docs/operations.md#finals-may-differ) |
+| 100727 | `ANSWERS_ARE_FRESH` | a hub is emptied while a site runs on wrong folders, and counts that log. It refuses the right one when that is back, names the site as missing, and [says why](../docs/runbook.md#finals-may-differ) |
 | 100995 | `ANSWERS_ARE_FRESH` | [a restored site books a record into a final window](restored-site-books-behind-final.md), which is a known issue |

@@ -12,7 +12,7 @@ schema stopped both hubs, also after new secrets. The independent check of secur
 - A forged entry in a site's log hides genuine ones there, so the hub tells the site to drop it.
 - Hubs sign anew after an upgrade or new secrets, and sites replace their copies. For a site that was away, `init` keeps the former authorities' public
   keys. A hub honours those for each site only until it has had that site's whole catalog.
-- Until then an unproved entry may be the only copy of a genuine one. It is neither believed nor dropped, and [an operator decides](../docs/operations.md#a-site-has-entries-without-a-proof).
+- Until then an unproved entry may be the only copy of a genuine one. It is neither believed nor dropped, and [an operator decides](../docs/runbook.md#a-site-has-entries-without-a-proof).
 
 The independent attempt to break the fix stalled both hubs for minutes with one piece of 340,000 overlapping ranges, which were merged into the
 session's notes before they were checked. A session now notes only what is stored, and refuses a piece that is larger than a node sends.

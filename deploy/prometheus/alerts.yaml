@@ -1,5 +1,5 @@
 # Alerts on the cluster's own health. They expect every hub and site node under the job "skycube".
-# Each runbook is a heading in docs/operations.md.
+# Each runbook is a heading in docs/runbook.md.
 groups:
   - name: skycube
     rules:

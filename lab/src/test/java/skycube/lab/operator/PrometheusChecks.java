@@ -57,7 +57,7 @@ abstract class PrometheusChecks {
 
         String rules = Files.readString(DEPLOY.resolve("alerts.yaml"));
         assertThat(found("(skycube_\\w+)", rules)).isNotEmpty().isSubsetOf(found("(?m)^(skycube_\\w+)", served));
-        String runbook = Files.readString(Programs.CHECKOUT.resolve("docs/operations.md"))
+        String runbook = Files.readString(Programs.CHECKOUT.resolve("docs/runbook.md"))
                 .toLowerCase(Locale.ROOT)
                 .replace(' ', '-');
         assertThat(found("runbook: ([a-z-]+)", rules)).isNotEmpty().isSubsetOf(found("(?m)^#+-(.+)", runbook));
