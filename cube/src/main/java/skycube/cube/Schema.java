@@ -1,20 +1,78 @@
 package skycube.cube;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import skycube.cube.Column.Field;
 import skycube.cube.Column.Level;
 import skycube.cube.Column.Type;
 
-/** The table's name and columns. Besides its fields, every record has its two {@link Column.Time}s. */
-public record Schema(String table, List<Field> fields, List<Level> levels) {
+/**
+ * The table's name and columns. Besides its fields, every record has its two {@link Column.Time}s.
+ *
+ * @param added by their names, the columns that the cluster was not founded with. See {@link SchemaGrowth}.
+ */
+public record Schema(String table, List<Field> fields, List<Level> levels, Map<String, Added> added) {
     /** The default: a CDN's request log. */
     public static final Schema CDN = cdn();
+
+    /**
+     * @param step it counts the changes that added columns, from 1
+     * @param isRolledUp whether the column is a dimension that the long-term roll-up keeps
+     */
+    public record Added(int step, boolean isRolledUp) {}
 
     public Schema {
         fields = List.copyOf(fields);
         levels = List.copyOf(levels);
+        added = Map.copyOf(added);
+    }
+
+    /** One that has not grown. */
+    public Schema(String table, List<Field> fields, List<Level> levels) {
+        this(table, fields, levels, Map.of());
+    }
+
+    public boolean isAdded(Column column) {
+        return added.containsKey(column.name());
+    }
+
+    /** Whether that is an added dimension which the roll-up keeps. For the others, each site's {@link RollUpDimensions} decide. */
+    public boolean isAddedToRollUp(Column column) {
+        return added.get(column.name()) instanceof Added one && one.isRolledUp();
+    }
+
+    /** The schema that the cluster was founded with. It is the same at every node, whatever additions that has heard of. */
+    public Schema founding() {
+        return numbered(
+                table,
+                fields.stream().filter(field -> !isAdded(field)).toList(),
+                levels.stream().filter(level -> !isAdded(level)).toList(),
+                Map.of());
+    }
+
+    /** Gives the fields their indexes in that order, and each level the field of its source's name. */
+    static Schema numbered(String table, List<Field> fields, List<Level> levels, Map<String, Added> added) {
+        var byName = new LinkedHashMap<String, Field>();
+        for (Field one : fields) {
+            byName.put(
+                    one.name(),
+                    new Field(
+                            one.name(),
+                            one.type(),
+                            byName.size(),
+                            one.isMeasure(),
+                            one.isOptional() || added.containsKey(one.name())));
+        }
+        List<Level> moved = levels.stream()
+                .map(level -> new Level(
+                        level.name(), requireNonNull(byName.get(level.source().name())), level.rule()))
+                .toList();
+        return new Schema(table, List.copyOf(byName.values()), moved, added);
     }
 
     /** All columns but the times. */
@@ -35,13 +93,20 @@ public record Schema(String table, List<Field> fields, List<Level> levels) {
         return columns().stream().filter(column -> column.name().equals(name)).findFirst();
     }
 
-    /** The first level declared above that column, or the column itself if it has none. */
+    /**
+     * The first level that was declared together with that column, or the column itself if it has none. A level that was added
+     * later does not count, since totals on disk and on their way already go by this choice.
+     */
     public Column coarser(Column column) {
         return levels.stream()
-                .filter(level -> level.source().equals(column))
+                .filter(level -> level.source().equals(column) && stepOf(level) == stepOf(column))
                 .<Column>map(level -> level)
                 .findFirst()
                 .orElse(column);
+    }
+
+    private int stepOf(Column column) {
+        return added.get(column.name()) instanceof Added one ? one.step() : 0;
     }
 
     private static Schema cdn() {

@@ -1,6 +1,7 @@
 package skycube.cube;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,21 @@ public record View(
     public boolean tests(Column column) {
         return filters().anyMatch(one -> one.tests(column))
                 || scalars().anyMatch(scalar -> scalar.columns().contains(column));
+    }
+
+    /** The names of the fields that it reads, itself or through a level or an expression. */
+    public Set<String> fieldNames() {
+        return Stream.of(
+                        keys.stream(),
+                        filters().flatMap(Filter::columns),
+                        measures.stream().flatMap(one -> Stream.ofNullable(one.column)),
+                        distributions.stream().map(Distribution::column),
+                        scalars().flatMap(scalar -> scalar.columns().stream()))
+                .flatMap(some -> some)
+                .map(column -> column instanceof Column.Level level ? level.source() : column)
+                .filter(Column.Field.class::isInstance)
+                .map(Column::name)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Its own filter, then that of each measure, and then that of each distribution. */

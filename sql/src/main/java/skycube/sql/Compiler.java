@@ -47,6 +47,9 @@ final class Compiler {
                     .refuse("there is no table " + select.table().text() + "; the only one is " + schema.table());
         }
         var compiler = new Compiler(schema, select, maxNestedLiterals);
+        if (maxNestedLiterals != Long.MAX_VALUE) {
+            select.groupBy().forEach(compiler::requireUnambiguous);
+        }
         if (LineBinder.applies(select)) {
             return compiler.planOfLines(sql);
         }
@@ -54,6 +57,13 @@ final class Compiler {
         compiler.plan(sql);
         compiler.slots.sort();
         return compiler.plan(sql);
+    }
+
+    /** A stored text would take the alias, as it did before the column was added, but SQL takes the column. */
+    private void requireUnambiguous(Syntax key) {
+        if (names.hidesAddedColumn(key)) {
+            throw key.at().refuse("this is both a column and an alias; give the value another name");
+        }
     }
 
     private CompiledPlan plan(String sql) {

@@ -38,11 +38,11 @@ record QueryNames(Schema schema, List<Syntax.Item> items) {
 
     /**
      * The column that a term of GROUP BY stands for. A column comes before an alias of its name. But a declared column
-     * that has the alias {@code ts} or {@code event_ts} keeps it, since stored queries may be older than those two.
+     * that has the alias {@code ts} or {@code event_ts} keeps it, since stored queries may be older than those two. For the same reason, any alias comes before a column that was added.
      */
     Column key(Syntax term) {
         Column named = term instanceof Syntax.Word word ? column(word).orElse(null) : null;
-        if (named != null && !(named instanceof Column.Time)) {
+        if (named != null && !(named instanceof Column.Time) && !hidesAddedColumn(term)) {
             return named;
         }
         OptionalInt item = item(term);
@@ -50,12 +50,21 @@ record QueryNames(Schema schema, List<Syntax.Item> items) {
         if (value instanceof Syntax.Word word && !(requireColumn(word) instanceof Column.Time)) {
             return requireColumn(word);
         }
-        return switch (named != null ? term : value) {
+        return switch (named instanceof Column.Time ? term : value) {
             case Syntax.Word word -> requireColumn(word);
             case Syntax.TimeBucket bucket -> inSteps(bucket);
             case Syntax.AtSite atSite -> computed(atSite);
             default -> throw term.at().refuse("GROUP BY takes plain columns, and times in steps");
         };
+    }
+
+    /** Whether that term is both an added column and the alias of something else. */
+    boolean hidesAddedColumn(Syntax term) {
+        return term instanceof Syntax.Word word
+                && column(word).filter(schema::isAdded).isPresent()
+                && aliased(word).stream()
+                        .anyMatch(item ->
+                                !(items.get(item).value() instanceof Syntax.Word value && value.is(word.text())));
     }
 
     /** Which item of SELECT has that alias. */

@@ -1,5 +1,7 @@
 package skycube.cube.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,8 @@ import skycube.cube.View.Measure;
  */
 public final class Derivation {
     private static final int LOW_BITS = 62;
+    /** A field with this index is null in every record. */
+    private static final int IN_NO_BATCH = Integer.MAX_VALUE;
 
     private final View source;
     private final Shape shape;
@@ -39,18 +43,25 @@ public final class Derivation {
      * @param wanted bound by {@link Binding}
      */
     public static Optional<Derivation> of(View source, View wanted) {
+        return of(source, wanted, List.of());
+    }
+
+    /** @param nullFields those that are null in all of the source's records, so that it need not hold them */
+    public static Optional<Derivation> of(View source, View wanted, List<Field> nullFields) {
+        List<Column> known = Stream.<Column>concat(source.keys().stream(), nullFields.stream())
+                .toList();
         boolean possible = wanted.distributions().isEmpty()
                 && wanted.measures().stream()
-                        .allMatch(measure -> source.measures().contains(unfiltered(measure)))
+                        .allMatch(measure -> source.measures().contains(unfiltered(measure))
+                                || (measure.column() instanceof Field field && nullFields.contains(field)))
                 && Stream.of(
                                 wanted.keys().stream(),
                                 wanted.filter().columns(),
                                 wanted.measures().stream()
                                         .flatMap(measure -> measure.filter().columns()))
                         .flatMap(columns -> columns)
-                        .allMatch(column -> source.keys().contains(column)
-                                || (column instanceof Column.Level level
-                                        && source.keys().contains(level.source())));
+                        .allMatch(column -> known.contains(column)
+                                || (column instanceof Column.Level level && known.contains(level.source())));
         return possible ? Optional.of(new Derivation(source, wanted)) : Optional.empty();
     }
 
@@ -143,7 +154,8 @@ public final class Derivation {
     }
 
     private Field keyField(Column key) {
-        return new Field(key.name(), key.type(), source.keys().indexOf(key), false, key.canBeNull());
+        int index = source.keys().indexOf(key);
+        return new Field(key.name(), key.type(), index < 0 ? IN_NO_BATCH : index, false, key.canBeNull());
     }
 
     private Column translate(Column column) {
@@ -153,7 +165,12 @@ public final class Derivation {
     }
 
     private Measure translate(Measure measure) {
-        int index = source.keys().size() + source.measures().indexOf(unfiltered(measure));
+        int held = source.measures().indexOf(unfiltered(measure));
+        if (held < 0 && measure.fold() != Fold.NULLS) {
+            return new Measure(measure.fold(), keyField(requireNonNull(measure.column())), translate(measure.filter()));
+        }
+        // A field that is always null has as many nulls as the first measure counts records.
+        int index = source.keys().size() + Math.max(held, 0);
         return new Measure(
                 measure.fold().isAdditive() ? Fold.SUM : measure.fold(),
                 new Field("total", Column.Type.INTEGER, index, true),
