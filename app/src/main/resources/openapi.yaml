@@ -388,6 +388,35 @@ paths:
       responses:
         "200": {description: The status., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/schema:
+    get:
+      tags: [hub]
+      summary: The cluster's schema
+      responses:
+        "200": {description: The schema., content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [hub]
+      summary: Add dimensions, levels and measures for good, with an administrator's token
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}}
+      responses:
+        "200": {description: The schema in force., content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sites/{site}:
+    put:
+      tags: [hub]
+      summary: Add, retire or move a site, with an administrator's token
+      parameters: [{name: site, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [region], properties: {region: {type: string}, since: {type: [integer, "null"]}, until: {type: [integer, "null"]}}}}}
+      responses:
+        "200":
+          description: The site's entry in the fleet.
+          content:
+            application/json:
+              schema: {type: object, required: [site, region, since, until], properties: {site: {type: string}, region: {type: string}, since: {type: [integer, "null"]}, until: {type: [integer, "null"]}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sites/{site}/write-off:
     post:
       tags: [hub]
@@ -472,6 +501,14 @@ components:
     Answer: {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
 
   schemas:
+    Schema:
+      type: object
+      description: A topology's `schema`, with all its columns.
+      properties:
+        table: {type: string, default: requests}
+        dimensions: {type: array, items: {type: object}}
+        measures: {type: array, items: {type: [string, object]}}
+    KeptFrom: {type: object, description: "For each added field that the query reads, the time from which it was kept.", additionalProperties: {type: integer}}
     Names: {type: array, items: {type: string}}
     Duration: {type: string, pattern: "^[0-9]+(ms|s|m|h|d)$"}
     Degradations: {type: array, items: {enum: [time, dimensions, sketch]}}
@@ -596,6 +633,7 @@ components:
               complete: {type: boolean}
               late: {type: integer}
               silent_producers: {type: integer, description: Producers with a lease whose records the window may lack.}
+              kept_from: {$ref: "#/components/schemas/KeptFrom"}
               data_loss: {type: boolean, description: The site may have lost records of this window or is sending it again after a loss.}
               degraded_by: {$ref: "#/components/schemas/Degradations"}
         coverage:
@@ -608,6 +646,7 @@ components:
             late: {type: integer}
             degraded_by: {$ref: "#/components/schemas/Degradations"}
             data_loss: {$ref: "#/components/schemas/Names"}
+            kept_from: {$ref: "#/components/schemas/KeptFrom"}
             silent_producers: {$ref: "#/components/schemas/Names"}
         missing: {$ref: "#/components/schemas/Names"}
         missing_because: {type: object, description: "By site, in a hub's answer to a one-time question.", additionalProperties: {enum: [unreachable, timeout, expired, too_costly]}}

@@ -79,17 +79,24 @@ public record Node(
      * in only to be told so.
      */
     public Tls linkTls(Supplier<Fleet> fleet) {
-        var listed = Set.copyOf(Identity.allIn(topology));
-        return tls(peer -> !peer.equals(identity) && (listed.contains(peer) || isOnlyIn(fleet.get(), peer)));
+        return linkTls(fleet, _ -> false);
     }
 
-    private boolean isOnlyIn(Fleet fleet, Identity peer) {
+    /** @param isStillNeeded whether a site has yet to leave, although its service may have ended */
+    public Tls linkTls(Supplier<Fleet> fleet, Predicate<String> isStillNeeded) {
+        var listed = Set.copyOf(Identity.allIn(topology));
+        return tls(peer ->
+                !peer.equals(identity) && (listed.contains(peer) || isOnlyIn(fleet.get(), isStillNeeded, peer)));
+    }
+
+    private boolean isOnlyIn(Fleet fleet, Predicate<String> isStillNeeded, Identity peer) {
         return peer.role() == Identity.Role.HUB
                 ? fleet.hub(peer.member()).isPresent() || fleet.hasRemoved(peer.member())
                 : topology.layout().site(peer.member()).isEmpty()
                         && fleet.site(peer.member())
-                                .filter(site -> site.isInServiceAt(
-                                        Math.max(site.since(), Clock.now().wall())))
+                                .filter(site -> isStillNeeded.test(site.name())
+                                        || site.isInServiceAt(Math.max(
+                                                site.since(), Clock.now().wall())))
                                 .isPresent();
     }
 

@@ -3,6 +3,7 @@ package skycube.site;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import skycube.wire.Catalog;
+import skycube.wire.KeptFrom;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
@@ -12,6 +13,11 @@ import skycube.wire.vote.LogMark;
 public interface ControlLog {
     /** What is committed. Cheap, and the same object until it changes. */
     Catalog catalog();
+
+    /** It has every added field of a {@link #catalog} that was read before. Cheap. */
+    default KeptFrom keptFrom() {
+        return KeptFrom.NONE;
+    }
 
     /**
      * Tries to commit these, without blocking. Success shows in {@link #catalog}; the caller asks again if it does not.

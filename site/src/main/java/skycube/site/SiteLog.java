@@ -60,13 +60,18 @@ public interface SiteLog extends ControlLog, AutoCloseable {
     record LineRange(int first, int last) {}
 
     /**
-     * All that decides a body's rejected lines, apart from the body itself and the schema.
+     * All that decides a body's rejected lines, apart from the body itself.
      *
      * @param clockMillis the site's time, by which a line was too old or too far ahead
      * @param format the ordinal of the body's {@code Format}
+     * @param gainedFields how many fields the site kept beyond those that its log began with
      */
-    record ParseContext(long clockMillis, int format) {
+    record ParseContext(long clockMillis, int format, int gainedFields) {
         public static final ParseContext UNKNOWN = new ParseContext(0, 0);
+
+        public ParseContext(long clockMillis, int format) {
+            this(clockMillis, format, 0);
+        }
     }
 
     /**

@@ -18,6 +18,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
+import skycube.cube.SchemaGrowth;
 import skycube.wire.vote.Claims;
 
 /**
@@ -153,6 +154,7 @@ public record Fleet(
     /** Whether the two differ in nothing that an operator can ask for. */
     public boolean hasTermsOf(Fleet other) {
         return foundedAt == other.foundedAt
+                && schema.equals(other.schema)
                 && hubs.equals(other.hubs)
                 && sites.equals(other.sites)
                 && finalsMillis == other.finalsMillis
@@ -206,6 +208,10 @@ public record Fleet(
 
     public static String untilOf(FleetSite site) {
         return "the until of " + site.name();
+    }
+
+    public Fleet withSchema(Schema next) {
+        return new Fleet(version, foundedAt, next, hubs, sites, finalsMillis, history, voting, format);
     }
 
     public Fleet withHubs(List<Hub> next) {
@@ -277,13 +283,12 @@ public record Fleet(
 
     /** Says why a site node whose topology gives that schema must not run, if it must not. */
     public Optional<String> conflictWith(Schema siteSchema) {
-        if (schema.equals(siteSchema)) {
+        if (SchemaGrowth.fits(siteSchema, schema)) {
             return Optional.empty();
         }
-        return Optional.of(
-                ("the topology's schema is %s, but the cluster's is %s. It cannot change, since stored totals"
-                                + " and answers rest on it: put the topology right")
-                        .formatted(SchemaFormat.describe(siteSchema), SchemaFormat.describe(schema)));
+        return Optional.of(("the topology's schema is %s, but the cluster's is %s. Stored totals and answers rest on"
+                        + " that, so put the topology right. To add columns, use `skycube apply schema`")
+                .formatted(SchemaFormat.describe(siteSchema), SchemaFormat.describe(schema)));
     }
 
     public boolean supersedes(Fleet other) {

@@ -47,13 +47,17 @@ public sealed interface FrameMessage extends Message {
     /**
      * What a chain's facts are made from, so that a hub can refuse to merge them with facts of another kind.
      *
-     * @param schemaDigest see {@link SchemaFormat#digest}
+     * @param schemaDigest the {@link SchemaFormat#digest} of the founding schema. A site has all later columns from the fleet.
      * @param log the site's log, {@linkplain LogHistory#abridged abridged} to its newest {@link #EPOCHS} epochs
      * @param checkedEpoch the id of the newest epoch that began on copies, and through which every hub has followed the log
      *     without missing a record; or 0. A hub that has lost its disk need not wait for the other to check it again.
      */
-    record Origin(long schemaDigest, LogHistory log, long checkedEpoch) {
+    record Origin(long schemaDigest, LogHistory log, long checkedEpoch, KeptFrom keptFrom) {
         public static final int EPOCHS = 32;
+
+        public Origin(long schemaDigest, LogHistory log, long checkedEpoch) {
+            this(schemaDigest, log, checkedEpoch, KeptFrom.NONE);
+        }
     }
 
     /**

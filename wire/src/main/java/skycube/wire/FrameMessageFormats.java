@@ -55,7 +55,7 @@ final class FrameMessageFormats {
         if (frame.number() == 0) {
             Origin origin = frame.origin().orElseThrow();
             origin.log().write(out.fixed(origin.schemaDigest()));
-            out.varint(origin.checkedEpoch());
+            origin.keptFrom().write(out.varint(origin.checkedEpoch()));
         }
         out.varint(frame.waitedSeconds()).signed(frame.builtSince()).raw(frame.frame(), 0, frame.frame().length);
     }
@@ -75,7 +75,7 @@ final class FrameMessageFormats {
     }
 
     private static Origin readOrigin(ByteReader in) {
-        var origin = new Origin(in.fixed(), LogHistory.read(in), in.varint());
+        var origin = new Origin(in.fixed(), LogHistory.read(in), in.varint(), KeptFrom.read(in));
         if (origin.log().epochs().isEmpty() || origin.log().epochs().size() > LogHistory.MAX_EPOCHS) {
             throw new CorruptException(
                     "a chain's log has " + origin.log().epochs().size() + " epochs");

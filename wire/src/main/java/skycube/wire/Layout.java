@@ -37,6 +37,10 @@ public record Layout(Schema schema, List<String> hubs, List<Site> sites) {
         }
     }
 
+    public Layout withSchema(Schema other) {
+        return new Layout(other, hubs, sites);
+    }
+
     public Optional<Site> site(String name) {
         return sites.stream().filter(site -> site.name().equals(name)).findFirst();
     }

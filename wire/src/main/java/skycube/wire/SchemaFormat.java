@@ -2,6 +2,7 @@ package skycube.wire;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
@@ -54,7 +55,14 @@ public final class SchemaFormat {
         return Stream.concat(fields, levels).collect(Collectors.joining(", ", schema.table() + "(", ")"));
     }
 
+    /** One that has grown begins with an empty text, which is no table's name, and {@code added(name step isRolledUp)*}. */
     static void write(Schema schema, ByteWriter out) {
+        if (!schema.added().isEmpty()) {
+            out.text("").varint(schema.added().size());
+            new TreeMap<>(schema.added())
+                    .forEach(
+                            (name, added) -> out.text(name).varint(added.step()).flag(added.isRolledUp()));
+        }
         out.text(schema.table());
         out.list(
                 schema.fields(),
@@ -69,7 +77,12 @@ public final class SchemaFormat {
     }
 
     static Schema read(ByteReader in) {
-        String table = in.text();
+        String first = in.text();
+        var added = new TreeMap<String, Schema.Added>();
+        for (int left = first.isEmpty() ? in.count() : 0; left > 0; left--) {
+            added.put(in.text(), new Schema.Added(in.below(Integer.MAX_VALUE), in.flag()));
+        }
+        String table = first.isEmpty() ? in.text() : first;
         var fields = new ArrayList<Field>();
         for (int left = in.count(); left > 0; left--) {
             String name = in.text();
@@ -78,7 +91,7 @@ public final class SchemaFormat {
             fields.add(new Field(name, type, fields.size(), (flags & MEASURE) != 0, (flags & OPTIONAL) != 0));
         }
         List<Level> levels = in.list(() -> new Level(in.text(), fields.get(in.below(fields.size())), readRule(in)));
-        return new Schema(table, fields, levels);
+        return new Schema(table, fields, levels, added);
     }
 
     private static String describe(Coarsening rule) {

@@ -127,6 +127,7 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
             if (site.silentProducers() > 0) {
                 json.writeNumberField("silent_producers", site.silentProducers());
             }
+            writeKeptFrom(site.keptFrom().millisByField(), json);
             if (site.dataLoss()) {
                 json.writeBooleanField("data_loss", true);
             }
@@ -149,7 +150,17 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
         writeNames("degraded_by", AnswerPages.words(degradations), json);
         writeNames("data_loss", namesOf(sites, Answer.Coverage::dataLoss), json);
         writeNames("silent_producers", namesOf(sites, site -> site.silentProducers() > 0), json);
+        var keptByAll = new TreeMap<String, Long>();
+        sites.forEach(site ->
+                site.keptFrom().millisByField().forEach((field, from) -> keptByAll.merge(field, from, Math::max)));
+        writeKeptFrom(keptByAll, json);
         json.writeEndObject();
+    }
+
+    private static void writeKeptFrom(Map<String, Long> millisByField, JsonGenerator json) throws IOException {
+        if (!millisByField.isEmpty()) {
+            json.writePOJOField("kept_from", millisByField);
+        }
     }
 
     private static List<String> namesOf(List<Answer.Coverage> sites, Predicate<Answer.Coverage> kind) {

@@ -59,6 +59,12 @@ final class ClusterOptions {
             description = "The cluster's ca.pem (default: $SKYCUBE_CA, or else the topology's).")
     private @Nullable Path authority;
 
+    /** For a command that takes its input from the topology. */
+    Path topologyFile() {
+        return Optional.ofNullable(file)
+                .orElseThrow(() -> new Failure("give the edited topology, with --topology FILE"));
+    }
+
     Client hubs() {
         return client(topology -> Stream.concat(Stream.ofNullable(hub).map(topology::hub), topology.hubs().stream())
                 .map(Topology.Hub::http));

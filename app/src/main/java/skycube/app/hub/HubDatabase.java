@@ -89,6 +89,12 @@ record HubDatabase(HubSql sql, Grant grant, AuditLog audit) implements Database 
         return Stream.of(
                         naming("an operator has written off ", answer.writtenOff().stream()),
                         naming(
+                                "an added column is null in the earlier of the records of ",
+                                answer.sites().stream()
+                                        .filter(site -> site.keptFrom()
+                                                .isAnyAfter(answer.window().start()))
+                                        .map(site -> site.site())),
+                        naming(
                                 "records may have been lost at ",
                                 answer.sites().stream()
                                         .filter(site -> site.dataLoss())

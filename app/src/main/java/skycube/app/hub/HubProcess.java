@@ -55,7 +55,7 @@ record HubProcess(HttpServer http) {
         var alerts = new AlertService(node, new HubFeed(hub, sql.standing()::follow), hub.store());
         warmUp.await();
         var addresses = node.topology().hub(node.name());
-        new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));
+        new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet, hub::isStillNeeded));
         loop.start(hub);
         alerts.start(loop);
         var pages = AnswerPages.start(

@@ -26,6 +26,7 @@ final class HubRoutes {
         AuditLog audit = node.openAudit();
         var postgres = PostgresPort.open(node, sql, audit);
         var sites = new SiteHandlers(hubCaller, monitor, node, alerts);
+        var schema = new SchemaHandlers(hubCaller, node.isFromFirstRelease());
         var routes = new Routes().auditedBy(audit);
         Console.addTo(routes);
 
@@ -76,6 +77,9 @@ final class HubRoutes {
                         "limit",
                         "name")
                 .add("GET", "/v1/status", SCOPED, sites::status)
+                .add("GET", "/v1/schema", SCOPED, schema::get)
+                .add("PUT", "/v1/schema", ADMIN, schema::put)
+                .add("PUT", "/v1/sites/{site}", ADMIN, sites::put)
                 .add("POST", "/v1/sites/{site}/write-off", ADMIN, sites::writeOff)
                 .add("POST", "/v1/sites/{site}/accept-loss", ADMIN, sites::acceptLoss);
     }

@@ -19,11 +19,13 @@ import skycube.app.topology.Setting;
 import skycube.app.topology.Times;
 import skycube.cube.Column;
 import skycube.cube.Now;
+import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.SiteStatus;
 import skycube.wire.FleetSite;
+import skycube.wire.Layout;
 
 /** What the hub knows of the sites, and what an operator can do about a site that has lost data. */
 record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertReports alerts) {
@@ -75,6 +77,27 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
         return warnings;
     }
 
+    void put(Call call) throws IOException {
+        Setting body = call.json("region", "since", "until");
+        FleetSite wanted = Problem.ifInvalid(() -> FleetSite.of(new Layout.Site(
+                new Place(
+                        Setting.checkName(call.segment("site")),
+                        body.get("region").text()),
+                node.name(),
+                body.get("since").as(Times::plausibleInstant, Long.MIN_VALUE),
+                body.get("until").as(Times::plausibleInstant, Long.MAX_VALUE))));
+        requireMade(hubCaller.await((hub, now) -> hub.putSite(wanted, now)));
+        FleetSite inForce = hubCaller.hub().fleet().site(wanted.name()).orElseThrow();
+        call.reply(200, entryOf(inForce).put("region", inForce.place().region()));
+    }
+
+    private static ObjectNode entryOf(FleetSite site) {
+        return Json.object()
+                .put("site", site.name())
+                .put("since", site.since() == Long.MIN_VALUE ? null : site.since())
+                .put("until", site.until() == Long.MAX_VALUE ? null : site.until());
+    }
+
     void writeOff(Call call) throws IOException {
         String site = siteToChange(call);
         Setting body = call.json("from");
@@ -110,7 +133,7 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
         return site;
     }
 
-    private static void requireMade(ChangeOutcome outcome) {
+    static void requireMade(ChangeOutcome outcome) {
         switch (outcome) {
             case ChangeOutcome.Made() -> {}
             case ChangeOutcome.Refused(String reason) -> throw new Problem(409, reason);
@@ -140,16 +163,13 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
 
     private ObjectNode json(SiteStatus site) {
         FleetSite member = site.member();
-        return Json.object()
-                .put("site", site.site())
+        return entryOf(member)
                 .put("region", site.region())
                 .putPOJO("region_changes", regionChangesOf(member))
                 .put("route", site.route().isEmpty() ? null : site.route())
                 .put("reachable", site.reachable())
                 .put("retired", site.isRetired())
                 .put("refused", site.refusal().orElse(null))
-                .put("since", member.since() == Long.MIN_VALUE ? null : member.since())
-                .put("until", member.until() == Long.MAX_VALUE ? null : member.until())
                 .put(
                         "written_off_from",
                         member.writeOff().map(FleetSite.WriteOff::from).orElse(null))

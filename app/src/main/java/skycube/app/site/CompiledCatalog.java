@@ -10,14 +10,15 @@ import org.slf4j.LoggerFactory;
 import skycube.app.Halt;
 import skycube.cube.Demand;
 import skycube.cube.Place;
-import skycube.cube.Schema;
 import skycube.hub.Demands;
 import skycube.site.ControlLog;
-import skycube.site.SiteLog;
+import skycube.site.SiteSchema;
+import skycube.site.log.ReplicatedLog;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
+import skycube.wire.KeptFrom;
 import skycube.wire.Layout;
 import skycube.wire.SignedEntry;
 import skycube.wire.TopologyRefusedException;
@@ -38,30 +39,37 @@ final class CompiledCatalog implements ControlLog {
 
     private static final long LONGEST_REST_NANOS = 500_000_000;
 
-    private final SiteLog log;
-    private final Schema schema;
+    /** They are replaced together, so that a reader of the demands then finds their columns in the catalog. */
+    private record Shown(Catalog catalog, KeptFrom keptFrom, List<Demand> demands) {}
+
+    private final ReplicatedLog log;
     private final ConfirmedSchema confirmed;
     private final Place place;
     private final Consumer<List<Demand>> keepViews;
     private final Demands compiler;
     private long restsUntilNanos = System.nanoTime();
-    private volatile List<Demand> demands = List.of();
-    private volatile Catalog shown = Catalog.EMPTY;
+    private Catalog compiling = Catalog.EMPTY;
+    private volatile Shown shown = new Shown(Catalog.EMPTY, KeptFrom.NONE, List.of());
     private volatile OptionalLong shownInTerm = OptionalLong.empty();
 
-    CompiledCatalog(
-            SiteLog log, Schema schema, ConfirmedSchema confirmed, Place place, Consumer<List<Demand>> keepViews) {
+    CompiledCatalog(ReplicatedLog log, ConfirmedSchema confirmed, Place place, Consumer<List<Demand>> keepViews) {
         this.log = log;
-        this.schema = schema;
+
         this.confirmed = confirmed;
         this.place = place;
         this.keepViews = keepViews;
-        compiler = new Demands(sql -> Plan.compileStored(schema, sql), place.site());
+        var schema = new SiteSchema(confirmed.schema(), () -> compiling);
+        compiler = new Demands(sql -> Plan.compileStored(schema.get(), sql), place.site());
     }
 
     @Override
     public Catalog catalog() {
-        return shown;
+        return shown.catalog();
+    }
+
+    @Override
+    public KeptFrom keptFrom() {
+        return shown.keptFrom();
     }
 
     @Override
@@ -85,7 +93,7 @@ final class CompiledCatalog implements ControlLog {
     }
 
     List<Demand> demands() {
-        return demands;
+        return shown.demands();
     }
 
     /** Held back until all that earlier terms committed is shown: a hub that lost its catalog believes the site's. */
@@ -104,7 +112,7 @@ final class CompiledCatalog implements ControlLog {
     /** Stops the node if its topology may give a column another meaning than the cluster does. */
     private void requireAgreement(Catalog committed) {
         if (!confirmed.isConfirmed() && committed.fleet().orElse(null) instanceof Fleet fleet) {
-            fleet.conflictWith(schema)
+            fleet.conflictWith(confirmed.schema())
                     .ifPresentOrElse(reason -> Halt.because(new TopologyRefusedException(reason)), confirmed::confirm);
         }
     }
@@ -126,19 +134,20 @@ final class CompiledCatalog implements ControlLog {
     void refresh() {
         OptionalLong term = log.leadingTerm();
         Catalog committed = log.catalog();
-        if (committed != shown) {
+        if (committed != shown.catalog()) {
             if (System.nanoTime() - restsUntilNanos < 0) {
                 return;
             }
             long began = System.nanoTime();
             requireAgreement(committed);
+            compiling = committed;
             List<Demand> next = compiler.of(committed);
             keepViews.accept(next);
             regionIn(committed)
-                    .filter(region -> !region.equals(regionIn(shown).orElse("")) && !region.equals(place.region()))
+                    .filter(region ->
+                            !region.equals(regionIn(shown.catalog()).orElse("")) && !region.equals(place.region()))
                     .ifPresent(this::warnOfOtherRegion);
-            demands = next;
-            shown = committed;
+            shown = new Shown(committed, log.fleetNews().keptFrom(), next);
             restsUntilNanos =
                     System.nanoTime() + Math.min(REST_FACTOR * (System.nanoTime() - began), LONGEST_REST_NANOS);
         }

@@ -7,13 +7,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import skycube.app.Failure;
 import skycube.app.Node;
 import skycube.app.link.LinkLoop;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Schema;
+import skycube.cube.SchemaGrowth;
+import skycube.site.log.PeerSchemas;
 import skycube.site.log.ReplicatedLog;
+import skycube.site.log.port.NodeTls;
 import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
@@ -23,7 +27,8 @@ import skycube.wire.Messages;
 import skycube.wire.SchemaFormat;
 
 /**
- * Asks the hubs for the cluster's schema before a node begins a log, whose fields can never change, or goes by a fleet in its log, which may be forged.
+ * Finds the schema with which a site's log began, since the topology file may list columns that were added later. The node's
+ * folder tells, or else the site's other nodes, or else a hub, which also confirms it: a fleet in the log may be forged.
  * A site must also start while it is cut off, so the node goes on if no hub has a fleet to show in time.
  */
 final class SchemaCheck implements Endpoint {
@@ -40,21 +45,39 @@ final class SchemaCheck implements Endpoint {
         this.hubs = hubs;
     }
 
-    /** @throws Failure if the node has no log yet, and the cluster has other dimensions or measures than its topology */
+    /** @throws Failure if the node has no log yet, and its dimensions or measures do not fit the cluster's */
     static ConfirmedSchema run(Node node) throws IOException {
-        Schema own = node.topology().schema();
-        var confirmed = new ConfirmedSchema(node);
-        if (!confirmed.isConfirmed() && askHubs(node).orElse(null) instanceof Schema schema) {
-            if (schema.equals(own)) {
-                confirmed.confirm();
-            } else if (!schema.fields().equals(own.fields()) && !ReplicatedLog.existsIn(SiteNode.logFolder(node))) {
+        Schema file = node.topology().schema();
+        var noted = new ConfirmedSchema(node, firstWithin(file, ConfirmedSchema.notedAt(node).stream()));
+        if (noted.isConfirmed()) {
+            return noted;
+        }
+        Optional<Schema> clusters = askHubs(node);
+        List<Schema> peers = PeerSchemas.ask(
+                SiteNode.logPeers(node),
+                new NodeTls(node.logTls().keys(), node.logTls().trust()));
+        var found = new ConfirmedSchema(
+                node, firstWithin(file, Stream.concat(peers.stream(), clusters.map(Schema::founding).stream())));
+        if (clusters.orElse(null) instanceof Schema schema) {
+            if (SchemaGrowth.fits(found.schema(), schema)) {
+                found.confirm();
+            } else if (!SchemaGrowth.fieldsFit(found.schema(), schema)
+                    && !ReplicatedLog.existsIn(SiteNode.logFolder(node))) {
                 throw new Failure(
                         ("the topology has the schema %s, but the cluster has %s. This node has saved nothing."
                                         + " Give it the cluster's schema, and start it again")
-                                .formatted(SchemaFormat.describe(own), SchemaFormat.describe(schema)));
+                                .formatted(SchemaFormat.describe(file), SchemaFormat.describe(schema)));
             }
         }
-        return confirmed;
+        return found;
+    }
+
+    /** If the file contradicts them all, its own schema is taken, which the log or the fleet then refuses with the reason. */
+    private static Schema firstWithin(Schema file, Stream<Schema> candidates) {
+        return candidates
+                .filter(schema -> SchemaGrowth.contains(file, schema))
+                .findFirst()
+                .orElse(file);
     }
 
     private static Optional<Schema> askHubs(Node node) {

@@ -38,6 +38,7 @@ import skycube.duckdb.DuckDbPool;
 import skycube.site.NodeDisk;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
+import skycube.site.SiteSchema;
 import skycube.site.ingest.BinaryBodyMaker;
 import skycube.site.ingest.Intake;
 import skycube.site.ingest.ServicePeriodCheck;
@@ -68,7 +69,10 @@ final class SiteNode {
 
     private final Node node;
     private final Map<String, String> urlsByNode = new HashMap<>();
-    private final Schema schema;
+    /** The one with which the log began. */
+    private final Schema firstSchema;
+
+    private final SiteSchema schema;
     private final LinkLoop loop = new LinkLoop();
     /** The cube must exist before the log, but needs its records, possibly before {@code open} has returned. */
     private final CompletableFuture<ReplicatedLog> opened = new CompletableFuture<>();
@@ -86,7 +90,8 @@ final class SiteNode {
 
     SiteNode(Node node, ConfirmedSchema confirmed) throws IOException {
         this.node = node;
-        schema = node.topology().schema();
+        firstSchema = confirmed.schema();
+        schema = new SiteSchema(firstSchema, () -> opened.join().catalog());
         node.site()
                 .nodes()
                 .forEach(each -> urlsByNode.put(
@@ -96,20 +101,21 @@ final class SiteNode {
         cube = new SiteCube(cubeParts(spill));
         cube.waitWith(millis -> new CompletableFuture<>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
         cube.evaluateWith(new DuckDbScalars(new DuckDbPool(DuckDbScalars.LIMITS)));
+        cube.followSchema(schema);
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());
         cube.rollUpBy(() -> log.settings().rollUp());
         opened.complete(log);
-        catalog = new CompiledCatalog(log, schema, confirmed, place(), cube::keepFor);
+        catalog = new CompiledCatalog(log, confirmed, place(), cube::keepFor);
         TlsDialer dialer = node.dialer(loop);
         log.serveTunnelsWith(new TunnelServer(dialer)::serve);
         Uplink.Parts uplinkParts = uplinkParts(dialer, new OutboxBudget(HEAP_BYTES, spill::capacityBytes));
         uplink = new Uplink(uplinkParts);
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
-        service = new ServicePeriodCheck(schema, this::member, log::sealedBefore, log::append);
+        service = new ServicePeriodCheck(firstSchema, this::member, log::sealedBefore, log::append);
         intake = new Intake(schema, log::time, service::append, HEAP_BYTES / 4);
-        pages = AnswerPages.start(() -> schema, HEAP_BYTES / 8, folder("cursors"));
+        pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
         repeat("panes", Duration.ofSeconds(1), () -> cube.freeDisk(disk.bytesToFree()));
@@ -131,8 +137,8 @@ final class SiteNode {
         var records =
                 new RecordsApi(this::member, intake, log.attempts(), this::role, this::adviseProducer, log::expect);
         var barrier = new ReadBarrier(log, progress);
-        var export = new ExportApi(this::member, () -> schema, log.records(), barrier);
-        var sql = new SqlApi(() -> schema, this::member, log::fleetNews, log::catalog, cube, barrier, pages);
+        var export = new ExportApi(this::member, schema, log.records(), barrier);
+        var sql = new SqlApi(schema, this::member, log::fleetNews, log::catalog, cube, barrier, pages);
         var leases = new LeasesApi(node.site().name(), log, service, barrier);
         return new Routes()
                 .auditedBy(node.openAudit())
@@ -181,7 +187,7 @@ final class SiteNode {
     /** A producer spares the site the forwarding of its batches if it sends to the leader, and the parsing if it knows the schema. */
     private void adviseProducer(Call call) {
         if (call.header("Skycube-Wants-Schema") != null) {
-            call.replyHeader("Skycube-Schema", BinaryBodyMaker.offerOf(schema));
+            call.replyHeader("Skycube-Schema", BinaryBodyMaker.offerOf(schema.get()));
         }
         log.leader().map(urlsByNode::get).ifPresent(url -> call.replyHeader("Skycube-Leader", url));
     }
@@ -197,7 +203,7 @@ final class SiteNode {
 
     private SiteCube.Parts cubeParts(Spill spill) throws IOException {
         return new SiteCube.Parts(
-                schema,
+                firstSchema,
                 place(),
                 () -> opened.join().records(),
                 () -> opened.join().peersRollUps(),
@@ -215,7 +221,7 @@ final class SiteNode {
                 node.name(),
                 node.site().nodes().stream().map(SiteNode::logMember).toList(),
                 logFolder(node),
-                schema,
+                firstSchema,
                 tls.keys(),
                 tls.trust(),
                 SiteSettings.of(
@@ -223,7 +229,7 @@ final class SiteNode {
                                         retention.recordsMillis(), retention.minutesMillis(), retention.hoursMillis()),
                                 node.site().latenessMillis())
                         .withProducerWait(node.site().producerWaitMillis())
-                        .with(node.topology().rollUp(node.isFromFirstRelease())),
+                        .with(node.topology().rollUp(firstSchema, node.isFromFirstRelease())),
                 () -> hubsNeedFrom.getAsLong(),
                 cube::rolledUpBefore,
                 cube::retainedBefore,
@@ -240,13 +246,20 @@ final class SiteNode {
         Halt.because(cause);
     }
 
+    static List<LogConfig.Member> logPeers(Node node) {
+        return node.site().nodes().stream()
+                .filter(peer -> !peer.name().equals(node.name()))
+                .map(SiteNode::logMember)
+                .toList();
+    }
+
     private static LogConfig.Member logMember(Topology.SiteNode peer) {
         return new LogConfig.Member(peer.name(), peer.log().host(), peer.log().port());
     }
 
     private Uplink.Parts uplinkParts(TlsDialer dialer, OutboxBudget outboxes) {
         return new Uplink.Parts(
-                node.topology().layout(),
+                node.topology().layout().withSchema(firstSchema),
                 node.site().layout(),
                 cube,
                 catalog,

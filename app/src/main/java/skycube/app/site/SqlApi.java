@@ -159,7 +159,8 @@ final class SqlApi implements PartSource {
                 look.late(),
                 Set.of(),
                 site.hasLossIn(span),
-                look.silentProducers());
+                look.silentProducers(),
+                news.get().keptFrom().only(plan.view().fieldNames()));
         return answer(plan, span, List.of(coverage), result, isSettled);
     }
 

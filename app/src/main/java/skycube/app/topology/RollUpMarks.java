@@ -2,6 +2,8 @@ package skycube.app.topology;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import skycube.cube.Column;
 import skycube.cube.RollUpDimensions;
 import skycube.cube.Schema;
 
@@ -21,11 +23,22 @@ public record RollUpMarks(Map<String, Boolean> byName) {
      * Only an explicit {@code false} erases, so that a mark which was lost by mistake destroys nothing.
      */
     public RollUpDimensions choose(Schema schema, boolean isFromFirstRelease) {
-        Set<String> keptByDefault = byName.containsValue(true) ? Set.of() : KEPT_WITHOUT_MARKS;
+
         return RollUpDimensions.of(
                 schema,
-                dimension -> byName.getOrDefault(
-                        dimension.name(), isFromFirstRelease || keptByDefault.contains(dimension.name())),
+                dimension -> keeps(dimension, isFromFirstRelease),
                 dimension -> !byName.getOrDefault(dimension.name(), true));
+    }
+
+    /** The same choice for the dimensions that are added to that schema. One that was added earlier changes only by a mark. */
+    public Predicate<Column.Field> chooseAdded(Schema present, boolean isFromFirstRelease) {
+        return dimension -> present.isAdded(dimension)
+                ? byName.getOrDefault(dimension.name(), present.isAddedToRollUp(dimension))
+                : keeps(dimension, isFromFirstRelease);
+    }
+
+    private boolean keeps(Column.Field dimension, boolean isFromFirstRelease) {
+        Set<String> keptByDefault = byName.containsValue(true) ? Set.of() : KEPT_WITHOUT_MARKS;
+        return byName.getOrDefault(dimension.name(), isFromFirstRelease || keptByDefault.contains(dimension.name()));
     }
 }

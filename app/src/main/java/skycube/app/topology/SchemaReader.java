@@ -10,14 +10,14 @@ import skycube.cube.Column;
 import skycube.cube.Schema;
 
 /** Reads a topology's {@code schema}. Fields are numbered as they are declared: dimensions, then measures. */
-final class SchemaReader {
+public final class SchemaReader {
     private final Set<String> taken = new HashSet<>(List.of("ts", "site", "region", "position", "booked"));
     private final List<Column.Field> fields = new ArrayList<>();
     private final List<Column.Level> levels = new ArrayList<>();
 
     private SchemaReader() {}
 
-    static Schema read(Setting schema) {
+    public static Schema read(Setting schema) {
         schema.allowing("table", "dimensions", "measures");
         var reader = new SchemaReader();
         schema.get("dimensions").items().forEach(reader::dimension);
@@ -27,7 +27,7 @@ final class SchemaReader {
     }
 
     /** Call it after {@link #read}, which checks the names. */
-    static RollUpMarks rollUpMarks(Setting schema) {
+    public static RollUpMarks rollUpMarks(Setting schema) {
         return new RollUpMarks(schema.get("dimensions").items().stream()
                 .filter(dimension -> dimension.get("rollup").isPresent())
                 .collect(Collectors.toMap(

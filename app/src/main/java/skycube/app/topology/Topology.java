@@ -65,8 +65,13 @@ public record Topology(
 
     /** @throws Failure if the marks cannot be followed */
     public RollUpDimensions rollUp(boolean isFromFirstRelease) {
+        return rollUp(schema, isFromFirstRelease);
+    }
+
+    /** The same for a site whose log began with only some of the columns. */
+    public RollUpDimensions rollUp(Schema first, boolean isFromFirstRelease) {
         try {
-            return rollUpMarks.choose(schema, isFromFirstRelease);
+            return rollUpMarks.choose(first, isFromFirstRelease);
         } catch (IllegalArgumentException e) {
             throw new Failure("schema.dimensions: " + e.getMessage());
         }

@@ -62,7 +62,9 @@ final class FinalJob {
         this.finals = finals;
         this.tails = tails;
         fleetVersion = roll.fleetVersion();
-        sites = roll.contributions().stream().map(this::coverageOf).toList();
+        sites = roll.contributions().stream()
+                .map(site -> coverageOf(site, roll))
+                .toList();
         writer = new FinalParts.Writer(pending.sharedPlan().plan(), pending.window());
         slots.add(new Slot(firstPass));
     }
@@ -128,10 +130,17 @@ final class FinalJob {
         return page.size();
     }
 
-    private Coverage coverageOf(SiteContribution site) {
+    private Coverage coverageOf(SiteContribution site, Roll roll) {
         SiteTotals totals = requireNonNull(site.siteTotals());
         boolean hasLoss = pending.sharedPlan().hasLoss(site.site(), pending.window());
         return new Coverage(
-                site.site(), site.through(), true, totals.late(), Set.of(), hasLoss, totals.silentProducers());
+                site.site(),
+                site.through(),
+                true,
+                totals.late(),
+                Set.of(),
+                hasLoss,
+                totals.silentProducers(),
+                roll.keptFrom(site.site()));
     }
 }

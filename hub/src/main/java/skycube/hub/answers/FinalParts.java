@@ -18,6 +18,7 @@ import skycube.hub.model.Store;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
+import skycube.wire.KeptFrom;
 import skycube.wire.Plain;
 
 /**
@@ -31,6 +32,9 @@ import skycube.wire.Plain;
  * </pre>
  */
 final class FinalParts {
+    /** In a site's marks, it says that a {@link KeptFrom} follows. */
+    private static final int HAS_KEPT_FROM = 1 << 30;
+
     static final int MOST_ROWS = 2_048;
 
     /** @param firstRows of each part; null if all but the last have {@link #MOST_ROWS} */
@@ -178,12 +182,17 @@ final class FinalParts {
     /** That is the whole heading, unless some part has ended early. */
     static ByteWriter beginHeading(int rows, long fleetVersion, List<Coverage> sites) {
         var out = new ByteWriter().varint(rows).varint(fleetVersion);
-        return out.list(
-                sites,
-                site -> out.text(site.site())
-                        .varint(site.through())
-                        .varint(site.late())
-                        .varint(2L * site.silentProducers() + (site.dataLoss() ? 1 : 0)));
+        return out.list(sites, site -> writeSite(site, out));
+    }
+
+    private static void writeSite(Coverage site, ByteWriter out) {
+        out.text(site.site()).varint(site.through()).varint(site.late());
+        long marks = 2L * site.silentProducers() + (site.dataLoss() ? 1 : 0);
+        if (site.keptFrom().isEmpty()) {
+            out.varint(marks);
+        } else {
+            site.keptFrom().write(out.varint(marks + HAS_KEPT_FROM));
+        }
     }
 
     private static Coverage readSite(ByteReader in) {
@@ -191,7 +200,8 @@ final class FinalParts {
         long through = in.varint();
         long late = in.varint();
         int marks = in.below(Integer.MAX_VALUE);
-        return new Coverage(site, through, true, late, Set.of(), marks % 2 == 1, marks / 2);
+        KeptFrom keptFrom = marks < HAS_KEPT_FROM ? KeptFrom.NONE : KeptFrom.read(in);
+        return new Coverage(site, through, true, late, Set.of(), marks % 2 == 1, marks % HAS_KEPT_FROM / 2, keptFrom);
     }
 
     static List<Row> decode(byte[] part, int columns) {

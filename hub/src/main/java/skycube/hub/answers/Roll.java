@@ -1,11 +1,14 @@
 package skycube.hub.answers;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import skycube.hub.ledger.SiteContribution;
+import skycube.wire.KeptFrom;
 
 /**
  * The sites that the window is about.
@@ -20,10 +23,22 @@ record Roll(
         List<String> unheard,
         Set<String> unreachable,
         List<String> writtenOff,
-        OpenSites open) {
+        OpenSites open,
+        Map<String, KeptFrom> keptFrom) {
     /** More sites can be added to it, if they can to that list. */
     Roll(long fleetVersion, List<SiteContribution> contributions) {
-        this(fleetVersion, contributions, new ArrayList<>(), new HashSet<>(), new ArrayList<>(), new OpenSites());
+        this(
+                fleetVersion,
+                contributions,
+                new ArrayList<>(),
+                new HashSet<>(),
+                new ArrayList<>(),
+                new OpenSites(),
+                new HashMap<>());
+    }
+
+    KeptFrom keptFrom(String site) {
+        return keptFrom.getOrDefault(site, KeptFrom.NONE);
     }
 
     List<String> missing() {

@@ -20,6 +20,7 @@ import skycube.hub.links.SiteReceiver;
 import skycube.hub.links.SiteRecency;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
+import skycube.wire.KeptFrom;
 
 /** Finds out which sites a window is about, and what each has delivered. Workers may call it while the hub's thread waits for them. */
 final class RollCall {
@@ -77,6 +78,13 @@ final class RollCall {
             }
             Optional<SiteContribution> part = contributionOf(site, pending, reader, leftOut);
             part.ifPresentOrElse(roll.contributions()::add, () -> roll.unheard().add(site.name()));
+            KeptFrom kept = links.sites()
+                    .keptFields()
+                    .of(site.name())
+                    .only(pending.sharedPlan().fieldNames());
+            if (!kept.isEmpty()) {
+                roll.keptFrom().put(site.name(), kept);
+            }
             if (part.isEmpty() || !part.get().isComplete()) {
                 noteOpen(links.sites().get(site.name()), part.orElse(null), window, reader, roll, now);
             }

@@ -40,6 +40,7 @@ final class SharedPlan {
 
     private final long ownView;
     private final String viewText;
+    private final Set<String> fieldNames;
     private final Shape shape;
     private final Agenda<SharedPlan> agenda;
     private final SiteSelection.Pool selections;
@@ -66,6 +67,7 @@ final class SharedPlan {
         this.agenda = agenda;
         ownView = plan.view().id();
         viewText = plan.view().canonical();
+        fieldNames = plan.view().fieldNames();
         this.selections = selections;
         this.plan = plan;
         rolledUp = plan.rolledUp(fleet.schema(), ROLLUP_ROWS);
@@ -74,6 +76,10 @@ final class SharedPlan {
         finalsMillis = fleet.finalsMillis();
         selection = selections.of(plan, fleet);
         views = viewsUnder(fleet);
+    }
+
+    Set<String> fieldNames() {
+        return fieldNames;
     }
 
     void onFleet(Fleet fleet) {

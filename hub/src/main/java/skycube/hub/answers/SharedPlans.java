@@ -3,7 +3,6 @@ package skycube.hub.answers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.View;
@@ -51,7 +51,9 @@ public final class SharedPlans implements KnownViews {
     private final Map<Long, List<SharedPlan>> byView = new HashMap<>();
     private final Map<Long, Long> savedProgress = new HashMap<>();
     private final Set<SharedPlan> progressed = new LinkedHashSet<>();
-    private final Set<Long> unfit = new HashSet<>();
+    /** A query can arrive before the fleet that has its columns, so these are tried again with each new schema. */
+    private final SortedMap<Long, Definition> unfit = new TreeMap<>();
+
     private final SiteNumbers siteNumbers;
     private final SiteSelection.Pool selections;
     private final Agenda<SharedPlan> agenda = new Agenda<>();
@@ -156,19 +158,33 @@ public final class SharedPlans implements KnownViews {
     }
 
     public Optional<Suspension> suspensionOf(Definition definition) {
-        return unfit.contains(definition.id())
+        return unfit.containsKey(definition.id())
                 ? Optional.of(new Suspension("this hub cannot compile it, as its log tells", List.of()))
                 : query(definition).flatMap(Query::suspension);
     }
 
     void onFleet(Fleet next) {
+        Schema before = fleet.schema();
         fleet = next;
+        if (!next.schema().equals(before)) {
+            compileAgain(!next.schema().founding().equals(before.founding()));
+        }
         byView.clear();
         for (SharedPlan sharedPlan : all()) {
             sharedPlan.onFleet(next);
             sharedPlan.wake();
             index(sharedPlan);
         }
+    }
+
+    /** @param wasGuessed whether the plans were made under a topology file's schema, which takes added columns for founding ones */
+    private void compileAgain(boolean wasGuessed) {
+        if (wasGuessed) {
+            startOver();
+        }
+        List<Definition> waiting = List.copyOf(unfit.values());
+        unfit.clear();
+        update(List.of(), waiting);
     }
 
     /** Forgets how far the queries have become final, so that all their windows are opened again. */
@@ -188,7 +204,7 @@ public final class SharedPlans implements KnownViews {
                     query(definition).ifPresent(this::remove);
                 });
         added.stream()
-                .filter(definition -> !queries.containsKey(definition.id()) && !unfit.contains(definition.id()))
+                .filter(definition -> !queries.containsKey(definition.id()) && !unfit.containsKey(definition.id()))
                 .forEach(this::add);
     }
 
@@ -253,7 +269,7 @@ public final class SharedPlans implements KnownViews {
                     "The query {} cannot be compiled for this hub's schema, and is not answered: {}",
                     definition.name(),
                     e.getMessage());
-            unfit.add(definition.id());
+            unfit.put(definition.id(), definition);
             return;
         }
         SharedPlan sharedPlan =

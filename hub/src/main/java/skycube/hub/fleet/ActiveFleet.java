@@ -7,6 +7,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
+import skycube.cube.SchemaGrowth;
 import skycube.hub.answers.Answers;
 import skycube.hub.claims.ClaimSender;
 import skycube.hub.ledger.WindowStore;
@@ -40,7 +41,7 @@ public final class ActiveFleet {
 
     /**
      * @param file the topology file, as a draft
-     * @throws TopologyRefusedException if the file's schema is not the cluster's
+     * @throws TopologyRefusedException if the file lacks or changes a column that the cluster was founded with
      */
     public ActiveFleet(
             String self,
@@ -83,7 +84,7 @@ public final class ActiveFleet {
     /**
      * Goes by that version from now on, unless the present one is as new.
      *
-     * @throws TopologyRefusedException if the file's schema is not the cluster's
+     * @throws TopologyRefusedException if the file lacks or changes a column that the cluster was founded with
      */
     public void adopt(Fleet next, Now now) {
         if (!next.supersedes(fleet)) {
@@ -96,7 +97,8 @@ public final class ActiveFleet {
             noteDoubtfulFinals(next, now);
         }
         if (!wasAskedAbout(next)
-                && !(next.sites().equals(fleet.sites()) && next.schema().equals(fleet.schema()))) {
+                && !(next.sites().equals(fleet.sites())
+                        && next.schema().founding().equals(fleet.schema().founding()))) {
             answers.discardFinals();
         }
         write(store, KEY, next);
@@ -148,10 +150,10 @@ public final class ActiveFleet {
     }
 
     private void activate(Now now) {
-        if (!fleet.schema().equals(file.schema())) {
+        if (!SchemaGrowth.contains(file.schema(), fleet.schema().founding())) {
             throw new TopologyRefusedException(
                     ("the topology's schema is %s, but the cluster's is %s. Stored totals and"
-                                    + " answers were made under that one, so it cannot change: put it back, or start a new cluster")
+                                    + " answers were made under that one, so it can only gain columns: put it back, or start a new cluster")
                             .formatted(SchemaFormat.describe(file.schema()), SchemaFormat.describe(fleet.schema())));
         }
         whyNotMember = hasSelf() ? Optional.empty() : Optional.of(explainAbsence());

@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
+import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.answers.Answers;
 import skycube.hub.ledger.KnownLog;
@@ -137,6 +139,25 @@ public final class FleetKeeper {
 
     public void logWarnings(Now now) {
         warnings(now).forEach(warning -> LOG.warn("Note that {}", warning));
+    }
+
+    /** @param growth makes the next schema from the one in force when the change is proposed. It refuses by an {@link IllegalArgumentException}. */
+    public CompletableFuture<ChangeOutcome> growSchema(UnaryOperator<Schema> growth, Now now) {
+        return changes.askByCommand(
+                (fleet, _, _) -> {
+                    try {
+                        return fleet.withSchema(growth.apply(fleet.schema()));
+                    } catch (IllegalArgumentException e) {
+                        throw new TopologyRefusedException(
+                                "a schema can only gain columns, and nothing has changed: " + e.getMessage());
+                    }
+                },
+                now);
+    }
+
+    /** Adds the site or changes its entry, just as if a hub were restarted with a file in which only that had been edited. */
+    public CompletableFuture<ChangeOutcome> putSite(FleetSite wanted, Now now) {
+        return changes.askByCommand((fleet, agreedBy, _) -> TopologyRequest.withSite(fleet, wanted, agreedBy), now);
     }
 
     public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {

@@ -6,8 +6,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import skycube.cube.SchemaGrowth;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
+import skycube.wire.SchemaFormat;
 import skycube.wire.TopologyRefusedException;
 
 /**
@@ -46,6 +48,26 @@ record TopologyRequest(Fleet last, Fleet file) {
                     + " add it under a new name");
         }
         return changesHubs(fleet) ? next.withHubs(hubsAfter(fleet)) : next;
+    }
+
+    /** Applies one site's entry. The rest of the file is not at hand, so this checks what a file's reader would. */
+    static Fleet withSite(Fleet fleet, FleetSite wanted, long agreedBy) {
+        var request = new TopologyRequest(fleet, fleet.with(wanted));
+        if (fleet.hub(wanted.name()).isPresent() || fleet.hasRemoved(wanted.name())) {
+            throw new TopologyRefusedException(wanted.name() + " is the name of a hub");
+        }
+        if (!request.outdatedIn(fleet).isEmpty()) {
+            throw new TopologyRefusedException(
+                    "the cluster has already replaced that value for " + String.join(" and ", request.outdatedIn(fleet))
+                            + ". If it is meant, give one that the cluster has not had");
+        }
+        Fleet next = request.applyTo(fleet, agreedBy);
+        if (next.site(wanted.name())
+                .filter(site -> site.since() >= site.until())
+                .isPresent()) {
+            throw new TopologyRefusedException("the `until` of " + wanted.name() + " must be after its `since`");
+        }
+        return next;
     }
 
     boolean changesHubs(Fleet fleet) {
@@ -88,6 +110,10 @@ record TopologyRequest(Fleet last, Fleet file) {
         var found = new ArrayList<String>();
         if (!file.hubNames().equals(fleet.hubNames())) {
             found.add("the hubs are " + fleet.hubNames());
+        }
+        if (!SchemaGrowth.contains(fleet.schema(), file.schema())) {
+            found.add("the schema is " + SchemaFormat.describe(fleet.schema())
+                    + ", to which only `skycube apply schema` adds columns");
         }
         if (file.finalsMillis() != fleet.finalsMillis()) {
             found.add("final answers are kept for " + fleet.finalsMillis() + " ms");

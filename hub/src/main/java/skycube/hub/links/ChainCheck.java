@@ -101,7 +101,7 @@ final class ChainCheck {
     }
 
     private Optional<Refusal> otherSchema(EncodedFrame first, Schema schema) {
-        if (first.origin().orElseThrow().schemaDigest() == SchemaFormat.digest(schema, site)) {
+        if (first.origin().orElseThrow().schemaDigest() == SchemaFormat.digest(schema.founding(), site)) {
             return Optional.empty();
         }
         String reason = "its topology gives it another schema. The cluster's is " + SchemaFormat.describe(schema);

@@ -58,9 +58,8 @@ public final class FrameIntake {
     /** Queues the frame. Returns why the site's frames are refused, if they are. */
     Optional<String> onFrame(String site, EncodedFrame frame, boolean isRelayed, long arrivedAt, Now now) {
         if (!(sites.find(site).orElse(null) instanceof SiteReceiver receiver)) {
-            return Optional.of(
-                    "the cluster has no such site. Add it to a hub's topology with a `since` in the future, and"
-                            + " restart that hub while the other runs");
+            return Optional.of("the cluster has no such site. Add it to the topology with a `since` in the future, and"
+                    + " run `skycube apply site " + site + "`");
         }
         sites.activate(receiver);
         Optional<String> refusal = membership
@@ -70,6 +69,7 @@ public final class FrameIntake {
         if (refusal.isPresent()) {
             return refusal;
         }
+        frame.origin().ifPresent(origin -> sites.keptFields().note(site, origin.keptFrom()));
         if (!isRelayed
                 && frame.role() == Role.LEAD_AND_RELAY
                 && peer.session() instanceof Session relay

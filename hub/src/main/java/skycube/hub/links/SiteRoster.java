@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowStore;
@@ -26,6 +27,7 @@ public final class SiteRoster {
 
     private final WindowStore windowStore;
     private final ClusterTime time;
+    private final KeptFields keptFields;
     private final SortedMap<String, SiteReceiver> all = new TreeMap<>();
     /** The same, less the retired sites whose nodes have stopped. */
     private final SortedMap<String, SiteReceiver> active = new TreeMap<>();
@@ -33,13 +35,15 @@ public final class SiteRoster {
     private final Map<String, SiteReceiver> everKnown = new HashMap<>();
 
     private Fleet fleet;
-    private Set<String> voters = Set.of();
+    private volatile Set<String> voters = Set.of();
+    private volatile Set<String> leaving = Set.of();
     private boolean hasCaughtUp;
 
     SiteRoster(HubParts parts, WindowStore windowStore, Now start) {
         this.windowStore = windowStore;
         time = new ClusterTime(parts.store(), active.values(), start);
         fleet = parts.draft();
+        keptFields = new KeptFields(parts.store());
     }
 
     /** @param newReceiver makes the receiver of a site that no earlier version had */
@@ -107,6 +111,12 @@ public final class SiteRoster {
 
     /** Leaves those of the long silent sites that have stopped for good out of all turns, until they send a frame again. */
     void deactivateSilent(Predicate<FleetSite> hasStopped, Now now) {
+        leaving = all().stream()
+                .map(SiteReceiver::site)
+                .filter(site ->
+                        site.until() != Long.MAX_VALUE && site.writeOff().isEmpty() && !hasStopped.test(site))
+                .map(FleetSite::name)
+                .collect(Collectors.toUnmodifiableSet());
         for (SiteReceiver receiver : List.copyOf(active())) {
             if (receiver.recency().silentMillis(now) > STOPPED_MILLIS && hasStopped.test(receiver.site())) {
                 forgetReports(receiver.site().name());
@@ -138,6 +148,11 @@ public final class SiteRoster {
         return voters.contains(site);
     }
 
+    /** Whether the site still votes, or is retiring and owes a window. Any thread may ask. */
+    public boolean isStillNeeded(String site) {
+        return isVoter(site) || leaving.contains(site);
+    }
+
     public boolean hasRetired(String site, Now now) {
         return all.get(site) instanceof SiteReceiver receiver
                 && receiver.site().until() != Long.MAX_VALUE
@@ -146,6 +161,10 @@ public final class SiteRoster {
 
     public boolean hasLeftBy(String site, Span window) {
         return all.get(site) instanceof SiteReceiver receiver && receiver.site().hasLeftBy(window);
+    }
+
+    public KeptFields keptFields() {
+        return keptFields;
     }
 
     public ClusterTime time() {

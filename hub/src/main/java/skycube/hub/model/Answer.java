@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.sql.Row;
 import skycube.sql.Rows;
+import skycube.wire.KeptFrom;
 
 /**
  * One revision of one window's answer, as the contract describes it. Immutable, and safe for any thread. Queries with
@@ -138,6 +139,7 @@ public record Answer(
      * @param dataLoss whether the site may have lost some of the window's records, after giving receipts for them
      * @param silentProducers how many producers with a lease have fallen silent, so that the window may lack their records.
      *     Once the site is complete, it counts those for which the site stopped waiting, and never changes.
+     * @param keptFrom for the added fields that the query reads
      */
     public record Coverage(
             String site,
@@ -146,7 +148,19 @@ public record Answer(
             long late,
             Set<Degradation> degradedBy,
             boolean dataLoss,
-            int silentProducers) {
+            int silentProducers,
+            KeptFrom keptFrom) {
+        public Coverage(
+                String site,
+                long through,
+                boolean complete,
+                long late,
+                Set<Degradation> degradedBy,
+                boolean dataLoss,
+                int silentProducers) {
+            this(site, through, complete, late, degradedBy, dataLoss, silentProducers, KeptFrom.NONE);
+        }
+
         public Coverage(String site, long through, boolean complete, long late, Set<Degradation> degradedBy) {
             this(site, through, complete, late, degradedBy, false, 0);
         }

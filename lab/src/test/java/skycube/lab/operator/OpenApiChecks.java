@@ -137,6 +137,16 @@ abstract class OpenApiChecks {
         expect(404, "hub", "GET /v1/stream?queries=" + Stage.QUERY + ",statuses", "", null);
         expect(404, "hub", "GET /v1/stream?queries=" + Stage.QUERY + ":0123456789abcdef", "", null);
         expect(200, "hub", "GET /v1/status", "", null);
+        expect(200, "hub", "GET /v1/schema", "", null);
+        expect(200, "hub", "PUT /v1/schema", "", node("hub").read("/v1/schema").toString());
+        expect(409, "hub", "PUT /v1/schema", "", "{\"measures\": [\"bytes\"]}");
+        expect(
+                200,
+                "hub",
+                "PUT /v1/sites/{site}",
+                "s0",
+                "{\"region\": " + node("hub").read("/v1/status").at("/sites/0/region") + "}");
+        expect(409, "hub", "PUT /v1/sites/{site}", "new", "{\"region\": \"asia\"}");
         expect(200, "hub", "GET /v1/alerts?limit=1", "", null);
         expect(200, "hub", "POST /v1/sites/{site}/accept-loss", "s0", null);
         expect(404, "hub", "POST /v1/sites/{site}/write-off", "nowhere", "{\"from\": 0}");

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -20,7 +19,9 @@ import skycube.site.SiteLog.ParseContext;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
+import skycube.site.SiteSchema;
 import skycube.site.SiteTime;
+import skycube.wire.Catalog;
 
 /** Takes bodies at one node, each on its caller's thread, and sees them into the log. Safe for any thread. */
 public final class Intake {
@@ -62,11 +63,13 @@ public final class Intake {
     /** @param copy empty unless the producer has a name */
     private record ReadBody(Submission submission, Parsed parsed, long hash, BodyCopy copy) {}
 
-    private final Schema schema;
+    private record IdleReader(Schema schema, NdjsonReader reader) {}
+
+    private final SiteSchema siteSchema;
     private final Supplier<SiteTime> clock;
     private final Function<Submission, CompletableFuture<Outcome>> log;
     private final Allowance allowance;
-    private final Queue<NdjsonReader> idleReaders = new ArrayBlockingQueue<>(MAX_IDLE_READERS);
+    private final Queue<IdleReader> idleReaders = new ArrayBlockingQueue<>(MAX_IDLE_READERS);
     private final RejectedLines rejectedLines = new RejectedLines();
     private final LongAdder decodedBytes = new LongAdder();
     private final LongAdder savedRecords = new LongAdder();
@@ -78,14 +81,23 @@ public final class Intake {
      * @param memoryBytes how much all requests together may hold
      */
     public Intake(
+            SiteSchema schema,
+            Supplier<SiteTime> clock,
+            Function<Submission, CompletableFuture<Outcome>> log,
+            long memoryBytes) {
+        this.siteSchema = schema;
+        this.clock = clock;
+        this.log = log;
+        this.allowance = new Allowance(memoryBytes);
+    }
+
+    /** For a schema that does not grow. */
+    public Intake(
             Schema schema,
             Supplier<SiteTime> clock,
             Function<Submission, CompletableFuture<Outcome>> log,
             long memoryBytes) {
-        this.schema = schema;
-        this.clock = clock;
-        this.log = log;
-        this.allowance = new Allowance(memoryBytes);
+        this(new SiteSchema(schema, () -> Catalog.EMPTY), clock, log, memoryBytes);
     }
 
     /** Blocks until the outcome is known. A receipt that saved nothing means that no line was good. */
@@ -131,18 +143,22 @@ public final class Intake {
     private ReadBody read(Request request, Allowance.Share share) throws BodyException {
         try (var body = new DecodedBody(request.body(), request.encoding(), share)) {
             SiteTime now = clock.get();
+            Schema schema = siteSchema.get();
             Sequence sequence = request.sequence();
             var copy = new BodyCopy(body, share);
             BinaryBody binary =
                     request.format() == Format.BINARY ? BinaryBody.read(body.readAllBytes(), schema, now, share) : null;
             Parsed parsed = binary != null
                     ? new Parsed(binary.batch(), List.of(), 0, List.of())
-                    : parse(request.format().toLines(sequence == null ? body : copy, schema, share), now);
+                    : parse(request.format().toLines(sequence == null ? body : copy, schema, share), schema, now);
             decodedBytes.add(body.length());
             rejectedLines.add(parsed, sequence == null ? request.peer() : sequence.producer(), now.millis());
             long hash = binary != null ? binary.hash() : body.hash();
             Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), hash);
-            var context = new ParseContext(now.millis(), (binary != null ? Format.NDJSON : request.format()).ordinal());
+            var context = new ParseContext(
+                    now.millis(),
+                    (binary != null ? Format.NDJSON : request.format()).ordinal(),
+                    siteSchema.fieldsGainedIn(schema));
             var submission =
                     new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context);
             return new ReadBody(submission.withRenewal(renewalOf(request, now)), parsed, hash, copy);
@@ -175,10 +191,12 @@ public final class Intake {
     /** The log has recognised the body by its hash, so this gives the bad lines that the first receipt listed. */
     private Parsed parseAgain(BodyCopy body, ParseContext first, Allowance.Share share) throws BodyException {
         long rejectsBefore = clock.get().rejectsBefore();
+        Schema schema = siteSchema.afterGaining(first.gainedFields());
         try {
             // A batch from before the site went back to old folders lost no line for that.
             return parse(
                     Format.values()[first.format()].toLines(body.replay(), schema, share),
+                    schema,
                     SiteTime.exactly(first.clockMillis())
                             .rejectingBefore(first.clockMillis() >= rejectsBefore ? rejectsBefore : 0));
         } catch (BodyException e) {
@@ -188,11 +206,14 @@ public final class Intake {
         }
     }
 
-    private Parsed parse(InputStream lines, SiteTime now) throws IOException {
-        NdjsonReader reader = Objects.requireNonNullElseGet(idleReaders.poll(), () -> new NdjsonReader(schema));
+    private Parsed parse(InputStream lines, Schema schema, SiteTime now) throws IOException {
+        NdjsonReader reader =
+                idleReaders.poll() instanceof IdleReader idle && idle.schema().equals(schema)
+                        ? idle.reader()
+                        : new NdjsonReader(schema);
         Parsed parsed = reader.read(lines, now);
         if (parsed.batch().memoryBytes() <= MAX_RETAINED_BYTES) {
-            idleReaders.offer(reader);
+            idleReaders.offer(new IdleReader(schema, reader));
         }
         return parsed;
     }

@@ -63,7 +63,8 @@ final class CommandRouter {
         List<SignedEntry> news =
                 entries.stream().filter(entry -> !catalog().has(entry)).toList();
         if (!news.isEmpty() && remembering.isDone()) {
-            remembering = route(Commands.encode(new Command.Remember(news)));
+            remembering = route(
+                    Commands.encode(new Command.Remember(news, parts.siteNow().wall())));
         }
     }
 

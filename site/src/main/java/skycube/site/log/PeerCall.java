@@ -27,7 +27,9 @@ enum PeerCall {
     /** The id of an attempt that the node took, for whether it has ended without a 200. The reply waits for that end. */
     ATTEMPT(_ -> Attempts.PATIENCE),
     /** Nothing, for a {@link ReadIndex.Report}. */
-    READ_INDEX(_ -> Duration.ofSeconds(1));
+    READ_INDEX(_ -> Duration.ofSeconds(1)),
+    /** Nothing, for the schema with which the site's log began. */
+    SCHEMA(_ -> Duration.ofSeconds(3));
 
     /** Each lane has a connection of its own, so that a status never waits behind a large batch or a slow disk. */
     enum Lane {
@@ -58,7 +60,7 @@ enum PeerCall {
 
     Lane lane() {
         return switch (this) {
-            case STATUS, CONFIGURE, ATTEMPT, READ_INDEX -> Lane.CONTROL;
+            case STATUS, CONFIGURE, ATTEMPT, READ_INDEX, SCHEMA -> Lane.CONTROL;
             case FORWARD -> Lane.BATCHES;
             case PANE -> Lane.PANES;
             case CHECKPOINT, SEGMENT, ROLL_UP -> Lane.FILES;

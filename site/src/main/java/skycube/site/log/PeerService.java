@@ -12,6 +12,7 @@ import skycube.site.RollUpSource;
 import skycube.site.log.raft.Raft;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.SegmentRepairer;
+import skycube.wire.SchemaFormat;
 
 /** Answers the other nodes' {@link PeerCall}s. Safe for any thread. */
 record PeerService(LogParts parts, NodeCondition condition, CommandRouter commands, long fieldsDigest) {
@@ -42,6 +43,7 @@ record PeerService(LogParts parts, NodeCondition condition, CommandRouter comman
                 parts.attempts
                         .hasFailedHere(in.fixed())
                         .thenApply(failed -> new ByteWriter().flag(failed).toArray());
+            case SCHEMA -> CompletableFuture.completedFuture(SchemaFormat.encode(parts.config.schema()));
             case READ_INDEX -> readIndexReport().thenApply(ReadIndex.Report::encode);
         };
     }

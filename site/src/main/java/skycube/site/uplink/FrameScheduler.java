@@ -117,7 +117,7 @@ final class FrameScheduler {
         var before = new TreeMap<>(channels);
         channels.clear();
         Cube cube = parts.cube();
-        Schema schema = parts.layout().schema();
+        Schema schema = parts.schema();
         byView.forEach((id, demands) -> {
             View view = demands.getFirst().view();
             Channel channel = before.get(id) instanceof Channel kept && kept.reports(view)

@@ -17,10 +17,13 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
 import skycube.cube.Demand;
 import skycube.cube.Now;
+import skycube.cube.Schema;
+import skycube.cube.SchemaGrowth;
 import skycube.cube.Spill;
 import skycube.site.ControlLog;
 import skycube.site.Cube;
 import skycube.site.RecordsBehindException;
+import skycube.site.SiteSchema;
 import skycube.site.log.state.CopyCheck;
 import skycube.wire.Catalog;
 import skycube.wire.CatalogMessage;
@@ -35,6 +38,7 @@ import skycube.wire.FrameMessage;
 import skycube.wire.FrameMessage.Ack;
 import skycube.wire.FrameMessage.Lost;
 import skycube.wire.FrameMessage.Origin;
+import skycube.wire.KeptFrom;
 import skycube.wire.Layout;
 import skycube.wire.LinkControl;
 import skycube.wire.LogHistory;
@@ -87,6 +91,11 @@ public final class Uplink implements Endpoint {
             OutboxBudget outboxes,
             LongSupplier clock,
             LeadDoubt leadDoubt) {
+        /** It has the columns of all {@link #demands} that were read before. */
+        Schema schema() {
+            return new SiteSchema(layout.schema(), catalog::catalog).get();
+        }
+
         /** For a node that is never in doubt whether it still leads. */
         public Parts(
                 Layout layout,
@@ -146,6 +155,7 @@ public final class Uplink implements Endpoint {
     private LogHistory history = LogHistory.EMPTY;
 
     private @Nullable Broadcast broadcast;
+    private KeptFrom toldKeptFrom = KeptFrom.NONE;
     private boolean chainHasOrders;
     private long newestEpochOnCopies;
     private long turnAt = Now.LONG_AGO;
@@ -432,23 +442,27 @@ public final class Uplink implements Endpoint {
     /** A node stops if its log holds a fleet that its topology contradicts, and the records' fields cannot be changed. */
     private boolean fitsRecords(Catalog.Entry entry) {
         return !(entry instanceof Fleet fleet)
-                || fleet.schema().fields().equals(parts.layout().schema().fields());
+                || SchemaGrowth.fieldsFit(parts.layout().schema(), fleet.schema());
     }
 
     private void renewChain(long leadingTerm, Now now) {
         if (broadcast != null) {
             boolean broken = broadcast.delivery().isBroken() && now.since(broadcast.beganAt()) >= CHAIN_GAP_MILLIS;
-            if (broken || now.since(broadcast.delivery().heardAt()) > ABANDON_MILLIS) {
+            // Only a chain's first frame tells the hubs from when the site has kept a field.
+            boolean isOutdated = !toldKeptFrom.equals(parts.catalog().keptFrom());
+            if (broken || isOutdated || now.since(broadcast.delivery().heardAt()) > ABANDON_MILLIS) {
                 endChain();
             }
         }
         if (broadcast == null && lines.stream().anyMatch(HubConnection::isUp)) {
             var chain = new Chain(leadingTerm, chainsBegun++);
             LOG.info("Beginning {}", chain);
+            toldKeptFrom = parts.catalog().keptFrom();
             var origin = new Origin(
-                    SchemaFormat.digest(parts.layout().schema(), parts.site().name()),
+                    SchemaFormat.digest(parts.schema().founding(), parts.site().name()),
                     history.abridged(Origin.EPOCHS),
-                    storedCheckedEpoch);
+                    storedCheckedEpoch,
+                    toldKeptFrom);
             broadcast = new Broadcast(
                     new FrameScheduler(parts, now),
                     new Delivery(chain, origin, lines, budget, now),

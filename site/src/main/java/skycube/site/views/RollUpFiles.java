@@ -8,7 +8,9 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Column.Field;
+import skycube.cube.Place;
 import skycube.cube.RollUpDimensions;
+import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Derivation;
 import skycube.site.Horizon;
@@ -22,7 +24,9 @@ import skycube.site.RollUpSource;
  */
 final class RollUpFiles {
 
-    private final RollUpLayout all;
+    private final Schema first;
+    private final Supplier<Schema> schema;
+    private final Place place;
     private final Supplier<RollUpDimensions> kept;
     private final Panes panes;
     private final Scanner scanner;
@@ -30,11 +34,12 @@ final class RollUpFiles {
     private final DurablePanes durable;
     private final long scratchBytes;
 
-    RollUpFiles(SiteCube.Parts parts, Supplier<RollUpDimensions> kept, Scanner scanner) {
-        this.all = RollUpLayout.ofAll(parts.schema(), parts.place());
+    RollUpFiles(SiteCube.Parts parts, Supplier<Schema> schema, Supplier<RollUpDimensions> kept, Scanner scanner) {
+        this.first = parts.schema();
+        this.schema = schema;
+        this.place = parts.place();
         this.kept = kept;
-        this.durable = new DurablePanes(
-                parts, RollUpSource.Family.STANDING, file -> layoutOf(file).isPresent());
+        this.durable = new DurablePanes(parts, RollUpSource.Family.STANDING, file -> all().mayRead(file));
         this.panes = durable.panes();
         this.scanner = scanner;
         this.records = parts.records();
@@ -58,12 +63,26 @@ final class RollUpFiles {
 
     /** What new files hold. An older file is used for no more than this, whatever else it holds. */
     RollUpLayout layout() {
-        return all.keepingOnly(kept.get().keptIn(all.schema()));
+        return all().keepingOnly(withAddedDimensions(kept.get().keptIn(first)));
     }
 
     /** The dimensions that are not to be erased. */
     List<Field> spared() {
-        return kept.get().sparedIn(all.schema());
+        return withAddedDimensions(kept.get().sparedIn(first));
+    }
+
+    /** The site's own settings choose among the dimensions that its log began with, and the fleet's schema among the others. */
+    private List<Field> withAddedDimensions(List<Field> chosen) {
+        Schema present = schema.get();
+        return present.fields().stream()
+                .filter(field -> field.index() < first.fields().size()
+                        ? chosen.contains(first.fields().get(field.index()))
+                        : present.isAddedToRollUp(field))
+                .toList();
+    }
+
+    private RollUpLayout all() {
+        return RollUpLayout.ofAll(first, schema.get(), place);
     }
 
     /** The span's totals of that view, if it has a file from which they can be derived. */
@@ -109,7 +128,7 @@ final class RollUpFiles {
     private RollUpLayout commonLayoutOfMinutesIn(Span hour) {
         return panes.endingIn(hour.start(), hour.end()).stream()
                 .flatMap(minute -> layoutOf(minute).stream())
-                .reduce(layout(), (common, minute) -> common.keepingOnly(minute.dimensions()));
+                .reduce(layout(), (common, minute) -> common.keepingOnly(minute.derivableFields()));
     }
 
     private void writeMerged(Span span, RollUpLayout layout, List<ChunkSource> sources, long sealedBefore) {
@@ -121,11 +140,12 @@ final class RollUpFiles {
     }
 
     private Optional<ChunkSource> derive(BoundView wanted, Panes.Pane pane) {
-        return layoutOf(pane).map(RollUpLayout::view).flatMap(held -> {
+        return layoutOf(pane).flatMap(layout -> {
+            BoundView held = layout.view();
             Optional<ChunkSource> totals = panes.find(held, pane);
             return held.id() == wanted.id()
                     ? totals
-                    : Derivation.of(held.view(), wanted.view())
+                    : Derivation.of(held.view(), wanted.view(), layout.laterFields())
                             .flatMap(derivation -> totals.map(source -> (_, reader) ->
                                     source.read(Part.TOTALS, chunk -> reader.accept(derivation.apply(chunk)))));
         });
@@ -136,7 +156,7 @@ final class RollUpFiles {
     }
 
     private Optional<RollUpLayout> layoutOf(PaneFormat.Directory file) {
-        return RollUpLayout.of(file, all.schema(), all.place());
+        return all().asIn(file);
     }
 
     private static Stream<Span> spans(Grain grain, long from, long end) {

@@ -107,6 +107,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private final AtomicLong feedSerials = new AtomicLong();
     private volatile BooleanSupplier knowsAllQueries = () -> false;
     private volatile Supplier<RollUpDimensions> rollUpDimensions = () -> RollUpDimensions.ALL;
+    private volatile Supplier<Schema> schema;
     private volatile Scalar.Evaluator evaluator = Scalar.Evaluator.NONE;
     private volatile LongFunction<CompletableFuture<?>> timer = CompletableFuture::completedFuture;
     private volatile long logPosition;
@@ -133,7 +134,8 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         projectedCuts = new ProjectedCuts(scalars, parts.executor, parts.settings.tallyBytes(), parts.elapsedMillis);
         var lister = new RecordLister(scanner, present, parts.settings.lookBytes());
         panes = new ViewPanes(parts, scanner, () -> kept, () -> leader);
-        var standing = new StandingRollUp(parts, () -> rollUpDimensions.get(), scanner);
+        schema = parts::schema;
+        var standing = new StandingRollUp(parts, () -> schema.get(), () -> rollUpDimensions.get(), scanner);
         rollUp = standing.files().durable();
         keeper = new RollUpKeeper(standing.files(), parts.records, () -> leader.isPresent());
         retained = new RetainedTotals(parts, scanner);
@@ -249,6 +251,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
      */
     public void retainTotalsWhile(BooleanSupplier knowsAllQueries) {
         this.knowsAllQueries = knowsAllQueries;
+    }
+
+    /** Without this call, the roll-up goes by the schema with which the log began. */
+    public void followSchema(Supplier<Schema> present) {
+        schema = present;
     }
 
     /** @param inForce the choice in the site's log, as far as this node has applied it */

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import skycube.cube.RollUpDimensions;
+import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.Derivation;
@@ -21,8 +22,8 @@ final class StandingRollUp {
     private final RollUpFiles files;
     private final Supplier<Records> records;
 
-    StandingRollUp(SiteCube.Parts parts, Supplier<RollUpDimensions> kept, Scanner scanner) {
-        this.files = new RollUpFiles(parts, kept, scanner);
+    StandingRollUp(SiteCube.Parts parts, Supplier<Schema> schema, Supplier<RollUpDimensions> kept, Scanner scanner) {
+        this.files = new RollUpFiles(parts, schema, kept, scanner);
         this.records = parts.records();
     }
 

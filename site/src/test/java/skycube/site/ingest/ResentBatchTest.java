@@ -8,6 +8,7 @@ import static skycube.site.ingest.NdjsonReaderTest.NOW;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -16,16 +17,22 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Column;
 import skycube.cube.Schema;
+import skycube.cube.SchemaGrowth;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Submission;
+import skycube.site.SiteSchema;
 import skycube.site.SiteTime;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.Outcomes;
+import skycube.wire.Fleet;
+import skycube.wire.Layout;
+import skycube.wire.SignedEntry;
 
 /** An intake over the log's state, with bytes between them as between nodes. The oracle is the first receipt. */
 class ResentBatchTest {
@@ -34,7 +41,8 @@ class ResentBatchTest {
 
     private LogState state = new LogState(new MemoryRecords());
     private long clock = NOW;
-    private final Intake intake = new Intake(Schema.CDN, () -> SiteTime.exactly(clock), this::append, 0);
+    private final Intake intake = new Intake(
+            new SiteSchema(Schema.CDN, () -> state.catalog()), () -> SiteTime.exactly(clock), this::append, 0);
 
     @BeforeEach
     void begin() {
@@ -69,6 +77,21 @@ class ResentBatchTest {
         assertThat(send("array", 1, array, Format.JSON_ARRAY)).isEqualTo(ofArray);
         assertThat(send("array", 1, array, Format.NDJSON)).isEqualTo(ofArray);
         assertThat(intake.stats().heldBytes()).isZero();
+    }
+
+    @Test
+    void aLineThatWasSavedIsNotListedAsBadOnceItsIgnoredFieldHasBecomeAColumn() throws IOException {
+        String body = GOOD.replace("{", "{\"origin_us\":\"slow\",") + ("\n" + BAD).repeat(150);
+        Receipt first = send("edge", 1, body, Format.NDJSON);
+
+        var fields = new ArrayList<>(Schema.CDN.fields());
+        fields.add(new Column.Field("origin_us", Column.Type.INTEGER, 5, true));
+        Schema grown = SchemaGrowth.grown(Schema.CDN, new Schema("requests", fields, Schema.CDN.levels()), _ -> false);
+        state.apply(new Command.Remember(
+                SignedEntry.unsigned(List.of(Fleet.draft(new Layout(grown, List.of(), List.of()), 1)))));
+
+        assertThat(send("edge", 1, body, Format.NDJSON)).isEqualTo(first);
+        assertThat(send("edge", 2, body, Format.NDJSON).rejectedCount()).isEqualTo(151);
     }
 
     /**

@@ -42,7 +42,10 @@ class RetentionTest {
 
     @Test
     void theDefaultSchemaRollsUpByDomainSectionAndStatus() {
-        assertThat(RollUpLayout.ofAll(Schema.CDN, Oracle.PLACE).view().view().keys())
+        assertThat(RollUpLayout.ofAll(Schema.CDN, Schema.CDN, Oracle.PLACE)
+                        .view()
+                        .view()
+                        .keys())
                 .map(Column::name)
                 .containsExactly("domain", "section", "status");
     }
@@ -52,7 +55,8 @@ class RetentionTest {
         live(6 * HOUR);
         rig.restart();
         assertThat(rig.records.keptFrom()).isEqualTo(START + 4 * HOUR);
-        View standing = RollUpLayout.ofAll(Schema.CDN, Oracle.PLACE).view().view();
+        View standing =
+                RollUpLayout.ofAll(Schema.CDN, Schema.CDN, Oracle.PLACE).view().view();
 
         int answered = 0;
         for (int i = 0; i < 600; i++) {

@@ -22,6 +22,7 @@ import skycube.site.Horizon;
 import skycube.site.PaneSource;
 import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
+import skycube.site.SiteSchema;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.CopyCheck;
 import skycube.site.log.state.LogState;
@@ -36,6 +37,7 @@ import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
 import skycube.wire.FrameCodec;
+import skycube.wire.KeptFrom;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.SignedEntry;
@@ -59,6 +61,7 @@ public final class SimulatedNode implements ControlLog {
     private final Machine machine;
     private MemoryRecords records = new MemoryRecords();
     private LogState state = new LogState(records);
+    private SiteSchema schema;
     private Demands compiler;
     private List<Demand> demands = List.of();
     private MemoryPaneStore panes = new MemoryPaneStore();
@@ -79,7 +82,8 @@ public final class SimulatedNode implements ControlLog {
         this.world = world;
         this.site = site;
         this.file = file;
-        this.compiler = compilerFor(file.schema());
+        this.schema = schemaFor(file);
+        this.compiler = new Demands(this::compile, site.layout().name());
         this.memoryBytes = memoryBytes;
         this.random = world.random();
         this.machine = new Machine(site.layout().name(), world.timeline(), random);
@@ -103,6 +107,7 @@ public final class SimulatedNode implements ControlLog {
                 panes,
                 machine.executor(),
                 settings));
+        cube.followSchema(schema);
         var parts = new Uplink.Parts(
                 file,
                 entry(),
@@ -135,7 +140,8 @@ public final class SimulatedNode implements ControlLog {
     public void restartWith(Layout next) {
         kill();
         file = next;
-        compiler = compilerFor(file.schema());
+        schema = schemaFor(file);
+        compiler = new Demands(this::compile, site.layout().name());
         world.timeline().after(RESTART_MILLIS, this::start);
     }
 
@@ -169,6 +175,16 @@ public final class SimulatedNode implements ControlLog {
     @Override
     public Catalog catalog() {
         return shown;
+    }
+
+    @Override
+    public KeptFrom keptFrom() {
+        return state.fleetNews().keptFrom();
+    }
+
+    /** The one by which it would parse a body now. */
+    public Schema schema() {
+        return schema.get();
     }
 
     @Override
@@ -323,8 +339,12 @@ public final class SimulatedNode implements ControlLog {
         return believedTerm != NO_TERM && cubeListens ? OptionalLong.of(believedTerm) : OptionalLong.empty();
     }
 
-    private Demands compilerFor(Schema schema) {
-        return new Demands(sql -> Plan.compile(schema, sql), site.layout().name());
+    private SiteSchema schemaFor(Layout layout) {
+        return new SiteSchema(layout.schema(), () -> state.catalog());
+    }
+
+    private Plan compile(String sql) {
+        return Plan.compileStored(schema.get(), sql);
     }
 
     private Layout.Site entry() {

@@ -130,7 +130,7 @@ public final class SimulatedSite {
 
     void remember(SimulatedNode asker, List<SignedEntry> entries) {
         if (asker.isInTouch() && leader().isPresent() && !entries.stream().allMatch(catalog()::has)) {
-            commit(new Command.Remember(entries));
+            commit(new Command.Remember(entries, world.timeline().now()));
         }
     }
 

@@ -29,7 +29,12 @@ public sealed interface Command {
         }
     }
 
-    record Remember(List<SignedEntry> entries) implements Command {}
+    record Remember(List<SignedEntry> entries, long clockMillis) implements Command {
+        /** For entries that add no field to the schema, so that the time does not matter. */
+        public Remember(List<SignedEntry> entries) {
+            this(entries, 0);
+        }
+    }
 
     /** Drops the catalog's entries with those digests. */
     record Forget(List<Long> digests) implements Command {}

@@ -20,7 +20,7 @@ import skycube.wire.SignedEntry;
  * <pre>
  * 0 named? [producer sequence bodyHash] rejections rejectedCount batch [context]     see {@link Outcomes}, {@link BatchCodec}
  * 1 before keepFrom                                                        only read: 7 has replaced it
- * 2 count entry*                                                           see {@link SignedEntry}
+ * 2 count entry* [clockMillis]                                             see {@link SignedEntry}
  * 3 term id:8 startMillis
  * 4 changes     see {@link SiteSettings}
  * 5 asOf keepFrom                                                          only read: 8 has replaced it
@@ -36,7 +36,7 @@ import skycube.wire.SignedEntry;
  * 40 like 3, for an epoch that begins on folders that are known to be copies
  * </pre>
  *
- * An entry of an earlier release has no context.
+ * An entry of an earlier release has neither a context nor the time of 2.
  */
 public final class Commands {
     private Commands() {}
@@ -58,7 +58,10 @@ public final class Commands {
             }
             case Command.Seal(long before, long keepFrom, long neededFrom) ->
                 out.oneByte(7).varint(before).varint(keepFrom).varint(neededFrom);
-            case Command.Remember(List<SignedEntry> entries) -> SignedEntry.write(entries, out.oneByte(2));
+            case Command.Remember(List<SignedEntry> entries, long clockMillis) -> {
+                SignedEntry.write(entries, out.oneByte(2));
+                out.signed(clockMillis);
+            }
             case Command.Forget(List<Long> digests) -> out.oneByte(10).list(digests, out::fixed);
             case Command.Vote(var request) -> out.oneByte(11).bytes(ControlMessages.encode(request));
             case Command.NoteFleetNews(FleetNews news) -> news.write(out.oneByte(9));
@@ -79,7 +82,7 @@ public final class Commands {
         return switch (kind) {
             case 0, 22 -> readSave(schema, kind == 22, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
-            case 2 -> new Command.Remember(SignedEntry.read(in));
+            case 2 -> new Command.Remember(SignedEntry.read(in), in.remaining() > 0 ? in.signed() : 0);
             case 3 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
             case 4 -> new Command.Configure(SiteSettings.read(in));
             case 5 -> new Command.Expire(in.varint(), in.varint());

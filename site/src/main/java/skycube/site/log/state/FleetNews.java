@@ -3,13 +3,15 @@ package skycube.site.log.state;
 import java.util.Optional;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Schema;
+import skycube.wire.KeptFrom;
 
 /**
  * What the site's leaders have learnt from the hubs that the fleet itself does not say. It is kept in the log, so that every
  * node knows it, also after an election or a restart.
  *
  * <pre>
- * regionsKnownThrough flags [schemaConflict] [checkedEpoch:8] [epoch:8 rejectsBefore]      flags: 1, 2 and 4 say which follow
+ * regionsKnownThrough flags [schemaConflict] [checkedEpoch:8] [epoch:8 rejectsBefore] [keptFrom]      flags: 1, 2, 4 and 8 say which follow
  * </pre>
  *
  * @param regionsKnownThrough the site's catalog has every change of region that holds from this time or an earlier one
@@ -17,8 +19,28 @@ import skycube.cube.ByteWriter;
  * @param checkedEpoch see {@link skycube.wire.FrameMessage.Origin#checkedEpoch}
  */
 public record FleetNews(
-        long regionsKnownThrough, Optional<String> schemaConflict, long checkedEpoch, CopyCheck copyCheck) {
+        long regionsKnownThrough,
+        Optional<String> schemaConflict,
+        long checkedEpoch,
+        CopyCheck copyCheck,
+        KeptFrom keptFrom) {
     public static final FleetNews NONE = new FleetNews(0, Optional.empty(), 0, CopyCheck.NONE);
+
+    /** For what the uplink has learnt. The log itself notes from when it keeps a field. */
+    public FleetNews(
+            long regionsKnownThrough, Optional<String> schemaConflict, long checkedEpoch, CopyCheck copyCheck) {
+        this(regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, KeptFrom.NONE);
+    }
+
+    /** Notes that time for each added field that has none yet. */
+    FleetNews keeping(Schema schema, long fromMillis) {
+        return new FleetNews(
+                regionsKnownThrough,
+                schemaConflict,
+                checkedEpoch,
+                copyCheck,
+                keptFrom.withFieldsOf(schema, fromMillis));
+    }
 
     /** All that either of the two says. */
     public FleetNews with(FleetNews later) {
@@ -26,13 +48,17 @@ public record FleetNews(
                 Math.max(regionsKnownThrough, later.regionsKnownThrough),
                 later.schemaConflict.or(() -> schemaConflict),
                 later.checkedEpoch == 0 ? checkedEpoch : later.checkedEpoch,
-                copyCheck.with(later.copyCheck));
+                copyCheck.with(later.copyCheck),
+                keptFrom.with(later.keptFrom));
     }
 
     void write(ByteWriter out) {
         boolean hasCopyCheck = !copyCheck.equals(CopyCheck.NONE);
         out.varint(regionsKnownThrough)
-                .varint((schemaConflict.isPresent() ? 1 : 0) | (checkedEpoch == 0 ? 0 : 2) | (hasCopyCheck ? 4 : 0));
+                .varint((schemaConflict.isPresent() ? 1 : 0)
+                        | (checkedEpoch == 0 ? 0 : 2)
+                        | (hasCopyCheck ? 4 : 0)
+                        | (keptFrom.isEmpty() ? 0 : 8));
         schemaConflict.ifPresent(out::text);
         if (checkedEpoch != 0) {
             out.fixed(checkedEpoch);
@@ -40,15 +66,19 @@ public record FleetNews(
         if (hasCopyCheck) {
             out.fixed(copyCheck.epoch()).varint(copyCheck.rejectsBefore());
         }
+        if (!keptFrom.isEmpty()) {
+            keptFrom.write(out);
+        }
     }
 
     static FleetNews read(ByteReader in) {
         long regionsKnownThrough = in.varint();
-        int flags = in.below(8);
+        int flags = in.below(16);
         return new FleetNews(
                 regionsKnownThrough,
                 (flags & 1) == 0 ? Optional.empty() : Optional.of(in.text()),
                 (flags & 2) == 0 ? 0 : in.fixed(),
-                (flags & 4) == 0 ? CopyCheck.NONE : new CopyCheck(in.fixed(), in.varint()));
+                (flags & 4) == 0 ? CopyCheck.NONE : new CopyCheck(in.fixed(), in.varint()),
+                (flags & 8) == 0 ? KeptFrom.NONE : KeptFrom.read(in));
     }
 }

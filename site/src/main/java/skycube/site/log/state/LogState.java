@@ -41,6 +41,9 @@ public final class LogState {
     private static final int FIRST_VERSION_WITH_VOTES = 10;
     private static final int FIRST_VERSION_WITH_LEASES = 10;
 
+    /** The time in which the nodes that take batches have applied what their leader proposed. */
+    private static final long SPREAD_MILLIS = 2_000;
+
     private static final Refusal BEGINNING = new Refusal(Trouble.UNAVAILABLE, "the site's log is only just beginning");
     private static final Refusal NO_ROOM_FOR_LEASE = new Refusal(
             Trouble.OVERLOADED,
@@ -90,7 +93,7 @@ public final class LogState {
             }
             case Command.Seal(long before, long keepFrom, long neededFrom) -> seal(before, keepFrom, neededFrom);
             case Command.Expire(long asOf, long keepFrom, long neededFrom) -> expire(asOf, keepFrom, neededFrom);
-            case Command.Remember(List<SignedEntry> entries) -> catalog = catalog.with(entries);
+            case Command.Remember(List<SignedEntry> entries, long clockMillis) -> remember(entries, clockMillis);
             case Command.Forget(List<Long> digests) -> catalog = catalog.without(digests);
             case Command.NoteFleetNews(FleetNews news) -> fleetNews = fleetNews.with(news);
             case Command.Vote(var request) -> vote(request);
@@ -212,6 +215,11 @@ public final class LogState {
             state.bodies.read(in);
         }
         return state;
+    }
+
+    private void remember(List<SignedEntry> entries, long clockMillis) {
+        catalog = catalog.with(entries);
+        catalog.fleet().ifPresent(fleet -> fleetNews = fleetNews.keeping(fleet.schema(), clockMillis + SPREAD_MILLIS));
     }
 
     /** The initial settings were never in force if they are replaced before the first seal. */

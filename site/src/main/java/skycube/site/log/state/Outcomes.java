@@ -21,7 +21,7 @@ import skycube.site.SiteLog.Trouble;
  * 0 position saved late sealedBefore rejections rejectedCount     rejections = count (line text)*
  * 1 newestSequence
  * 2 trouble text
- * 3 like 0, and then a context                                    context = clockMillis format
+ * 3 like 0, and then a context                                    context = clockMillis format+256*gainedFields
  * 4 count attempt:8* newestPosition
  * 5 held? [Lease] isKnown sealedBefore
  * </pre>
@@ -75,11 +75,13 @@ public final class Outcomes {
     }
 
     static void writeContext(ParseContext context, ByteWriter out) {
-        out.signed(context.clockMillis()).varint(context.format());
+        out.signed(context.clockMillis()).varint(context.format() + 256L * context.gainedFields());
     }
 
     static ParseContext readContext(ByteReader in) {
-        return new ParseContext(in.signed(), number(in));
+        long clockMillis = in.signed();
+        int both = number(in);
+        return new ParseContext(clockMillis, both % 256, both / 256);
     }
 
     static void writeRejections(List<Rejection> rejections, ByteWriter out) {

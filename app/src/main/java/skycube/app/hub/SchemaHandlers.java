@@ -1,0 +1,73 @@
+package skycube.app.hub;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.Locale;
+import skycube.app.http.Call;
+import skycube.app.http.Json;
+import skycube.app.http.Problem;
+import skycube.app.topology.RollUpMarks;
+import skycube.app.topology.SchemaReader;
+import skycube.app.topology.Setting;
+import skycube.cube.Coarsening;
+import skycube.cube.Column;
+import skycube.cube.Schema;
+import skycube.cube.SchemaGrowth;
+
+/** {@code /v1/schema}: the fleet's schema in the form that a topology gives it, and additions to it. */
+record SchemaHandlers(HubCaller hubCaller, boolean isFromFirstRelease) {
+    void get(Call call) throws IOException {
+        call.reply(200, json(hubCaller.ask((hub, _) -> hub.schema())));
+    }
+
+    void put(Call call) throws IOException {
+        Setting body = call.json("table", "dimensions", "measures");
+        Schema wanted = Problem.ifInvalid(() -> SchemaReader.read(body));
+        RollUpMarks marks = Problem.ifInvalid(() -> SchemaReader.rollUpMarks(body));
+        SiteHandlers.requireMade(hubCaller.await((hub, now) -> hub.growSchema(
+                present -> SchemaGrowth.grown(present, wanted, marks.chooseAdded(present, isFromFirstRelease)), now)));
+        call.reply(200, json(hubCaller.hub().schema()));
+    }
+
+    private static ObjectNode json(Schema schema) {
+        ObjectNode reply = Json.object().put("table", schema.table());
+        ArrayNode dimensions = reply.putArray("dimensions");
+        ArrayNode measures = reply.putArray("measures");
+        for (Column.Field field : schema.fields()) {
+            if (!field.isMeasure()) {
+                dimensions.add(dimension(field, schema));
+            } else if (field.isOptional()) {
+                measures.addObject().put("name", field.name()).put("optional", true);
+            } else {
+                measures.add(field.name());
+            }
+        }
+        return reply;
+    }
+
+    private static ObjectNode dimension(Column.Field field, Schema schema) {
+        ObjectNode json = Json.object()
+                .put("name", field.name())
+                .put("type", field.type().name().toLowerCase(Locale.ROOT));
+        if (field.isOptional()) {
+            json.put("optional", true);
+        }
+        if (schema.isAddedToRollUp(field)) {
+            json.put("rollup", true);
+        }
+        schema.levels().stream()
+                .filter(level -> level.source().equals(field))
+                .forEach(level -> json.withArrayProperty("levels").add(level(level)));
+        return json;
+    }
+
+    private static ObjectNode level(Column.Level level) {
+        ObjectNode json = Json.object().put("name", level.name());
+        return switch (level.rule()) {
+            case Coarsening.AfterFirst(char separator) -> json.put("after_first", String.valueOf(separator));
+            case Coarsening.BeforeSecond(char separator) -> json.put("before_second", String.valueOf(separator));
+            case Coarsening.DivideBy(long divisor) -> json.put("divide_by", divisor);
+        };
+    }
+}

@@ -1,0 +1,136 @@
+package skycube.lab.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.http.HttpRequest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.app.Main;
+import skycube.cube.Place;
+import skycube.cube.Span;
+import skycube.lab.client.Api;
+import skycube.lab.client.Folders;
+import skycube.lab.client.Wait;
+import skycube.lab.shaper.Link;
+
+/** Real processes follow docs/schema.md, and add and retire a site while the hubs run. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class GrowingFleetTest {
+    private static final String GROWN = """
+            {"measures": ["bytes", "latency_us", "origin_us"], "dimensions": [
+              {"name": "city", "levels": [{"name": "country", "after_first": "."}]},
+              {"name": "domain", "levels": [{"name": "parent_domain", "after_first": "."}]},
+              {"name": "path", "levels": [{"name": "section", "before_second": "/"}]},
+              {"name": "status", "type": "integer", "levels": [{"name": "status_class", "divide_by": 100}]}]}""";
+    private static final String RECORD = """
+            {"ts":%d,"domain":"a.example","path":"/","status":200,"bytes":1,"latency_us":1,"city":"ulm.bw.de","origin_us":7}""";
+    private static final String SQL =
+            "SELECT upper(country) AS place, count(*) AS n, sum(origin_us) AS total FROM requests GROUP BY place ORDER BY place";
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    @TempDir
+    Path folder;
+
+    private final Blueprint blueprint = Blueprint.local(1);
+
+    @Test
+    void nodesWithTheEditedFileJoinThoseWithoutItAlsoOnEmptyFoldersAndWhileCutOff() throws Exception {
+        try (Cluster cluster = Cluster.start(blueprint, folder)) {
+            long from = save(cluster, "s0");
+            blueprint.root().set("schema", Api.JSON.readTree(GROWN.replace("\"divide_by\": 100", "\"divide_by\": 10")));
+            assertThat(apply("schema")).contains("cannot become the level status_class(status divide_by 10)");
+            blueprint.root().set("schema", Api.JSON.readTree(GROWN));
+            Wait.until("the change", PATIENCE, () -> apply("schema").contains("origin_us"));
+            long since = System.currentTimeMillis() + 15_000;
+            ObjectNode newSite = blueprint.addSite(new Place("s1", "asia")).put("since", since);
+            assertThat(apply("site", "s1")).contains("The fleet has s1 in asia since");
+
+            cluster.link("s0").cut(true);
+            empty(cluster.node("s0-1"));
+            cluster.startOn(_ -> true, _ -> cutLink());
+            cluster.awaitHealthy();
+            List.of("s0", "s1").forEach(site -> cluster.link(site).cut(false));
+            Wait.until(since);
+            save(cluster, "s0");
+            long to = save(cluster, "s1") + Span.SLICE_MILLIS;
+            newSite.put("until", System.currentTimeMillis() + 3_600_000);
+            Wait.until("the retirement", PATIENCE, () -> apply("site", "s1").matches("(?s)The fleet has .* until .*"));
+
+            JsonNode answer = awaitFinal(cluster.clients().node("east"), from, to);
+            assertThat(answer.get("rows"))
+                    .hasToString(
+                            "[{\"place\":\"BW.DE\",\"n\":2,\"total\":14},{\"place\":null,\"n\":1,\"total\":null}]");
+            assertThat(answer.at("/sites/s0/kept_from/city").asLong()).isGreaterThan(from);
+            assertThat(awaitFinal(cluster.clients().node("west"), from, to).get("sites"))
+                    .isEqualTo(answer.get("sites"));
+            assertThat(cluster.clients().node("s0-1").open("/v1/records?from=" + from + "&to=" + to))
+                    .asString(UTF_8)
+                    .contains("\"city\":null,\"origin_us\":null", "\"city\":\"ulm.bw.de\",\"origin_us\":7");
+            assertThat(cluster.crashes()).isEmpty();
+        }
+    }
+
+    private String apply(String... what) throws IOException {
+        Path file = folder.resolve(Cluster.TOPOLOGY);
+        blueprint.write(file);
+        String[] arguments = Stream.concat(Stream.of("apply", "--topology", file.toString()), Stream.of(what))
+                .toArray(String[]::new);
+        var said = new StringWriter();
+        var out = new PrintWriter(said, true);
+        Main.commandLine(arguments).setOut(out).setErr(out).execute(arguments);
+        return said.toString();
+    }
+
+    private static Link cutLink() {
+        var link = new Link(20, Duration.ofMillis(40));
+        link.cut(true);
+        return link;
+    }
+
+    private static void empty(NodeProcess node) throws IOException {
+        node.kill();
+        Folders.delete(node.data());
+        node.start();
+    }
+
+    /** Returns the start of the slice in which the record is booked. */
+    private static long save(Cluster cluster, String site) throws Exception {
+        long now = System.currentTimeMillis();
+        Api.Reply receipt =
+                post(cluster.clients().ingestAt(site).getFirst(), "/v1/records", "x-ndjson", RECORD.formatted(now));
+        assertThat(receipt.status()).as("%s", receipt.body()).isEqualTo(200);
+        return Span.sliceOf(Math.max(now, receipt.body().get("sealed_before").asLong()));
+    }
+
+    private static JsonNode awaitFinal(Api hub, long from, long to) throws Exception {
+        String question = Api.JSON.writeValueAsString(Map.of("sql", SQL, "from", from, "to", to));
+        var answers = new ArrayList<JsonNode>();
+        Wait.until(
+                "the final at " + hub,
+                PATIENCE,
+                () -> answers.add(post(hub, "/v1/sql", "json", question).body())
+                        && answers.getLast().path("final").asBoolean());
+        return answers.getLast();
+    }
+
+    private static Api.Reply post(Api node, String path, String type, String body)
+            throws IOException, InterruptedException {
+        return node.send(node.request(path)
+                .header("Content-Type", "application/" + type)
+                .POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+}
