@@ -153,7 +153,7 @@ public final class ActiveFleet {
         if (!SchemaGrowth.contains(file.schema(), fleet.schema().founding())) {
             throw new TopologyRefusedException(
                     ("the topology's schema is %s, but the cluster's is %s. Stored totals and"
-                                    + " answers were made under that one, so it can only gain columns: put it back, or start a new cluster")
+                                    + " answers were made under that one, so it cannot change, except by gaining columns: put it back, or start a new cluster")
                             .formatted(SchemaFormat.describe(file.schema()), SchemaFormat.describe(fleet.schema())));
         }
         whyNotMember = hasSelf() ? Optional.empty() : Optional.of(explainAbsence());
