@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.cube.Schema;
@@ -67,6 +68,7 @@ final class FrameScheduler {
     }
 
     private final Uplink.Parts parts;
+    private final Supplier<Schema> presentSchema;
     private final FrameCodec.Encoder encoder;
     private final WorkTimer timer;
     private final SortedMap<Long, Channel> channels = new TreeMap<>();
@@ -91,7 +93,13 @@ final class FrameScheduler {
     private long tailBytes;
     private long creditBytes = Long.MAX_VALUE;
 
+    /** For a schema that does not grow. */
     FrameScheduler(Uplink.Parts parts, Now now) {
+        this(parts, parts.layout()::schema, now);
+    }
+
+    FrameScheduler(Uplink.Parts parts, Supplier<Schema> presentSchema, Now now) {
+        this.presentSchema = presentSchema;
         this.parts = parts;
         admission = new LoadAdmission(parts.outboxes(), parts.memoryBytes());
         encoder = parts.codec().encoder();
@@ -117,7 +125,7 @@ final class FrameScheduler {
         var before = new TreeMap<>(channels);
         channels.clear();
         Cube cube = parts.cube();
-        Schema schema = parts.schema();
+        Schema schema = presentSchema.get();
         byView.forEach((id, demands) -> {
             View view = demands.getFirst().view();
             Channel channel = before.get(id) instanceof Channel kept && kept.reports(view)

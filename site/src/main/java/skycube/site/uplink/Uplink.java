@@ -17,7 +17,6 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
 import skycube.cube.Demand;
 import skycube.cube.Now;
-import skycube.cube.Schema;
 import skycube.cube.SchemaGrowth;
 import skycube.cube.Spill;
 import skycube.site.ControlLog;
@@ -91,10 +90,6 @@ public final class Uplink implements Endpoint {
             OutboxBudget outboxes,
             LongSupplier clock,
             LeadDoubt leadDoubt) {
-        /** It has the columns of all {@link #demands} that were read before. */
-        Schema schema() {
-            return new SiteSchema(layout.schema(), catalog::catalog).get();
-        }
 
         /** For a node that is never in doubt whether it still leads. */
         public Parts(
@@ -144,6 +139,7 @@ public final class Uplink implements Endpoint {
     private record Broadcast(FrameScheduler feed, Delivery delivery, FrameCredit credit, long beganAt) {}
 
     private final Parts parts;
+    private final SiteSchema schema;
     private final LinkControl budget;
     private final List<HubConnection> lines;
     private final ControlHandler control;
@@ -174,6 +170,7 @@ public final class Uplink implements Endpoint {
 
     public Uplink(Parts parts) {
         this.parts = parts;
+        schema = new SiteSchema(parts.layout().schema(), parts.catalog()::catalog);
         budget = parts.budget();
         control = new ControlHandler(parts.catalog(), this::fitsRecords);
         lines = parts.layout().hubs().stream()
@@ -459,12 +456,12 @@ public final class Uplink implements Endpoint {
             LOG.info("Beginning {}", chain);
             toldKeptFrom = parts.catalog().keptFrom();
             var origin = new Origin(
-                    SchemaFormat.digest(parts.schema().founding(), parts.site().name()),
+                    SchemaFormat.digest(schema.get().founding(), parts.site().name()),
                     history.abridged(Origin.EPOCHS),
                     storedCheckedEpoch,
                     toldKeptFrom);
             broadcast = new Broadcast(
-                    new FrameScheduler(parts, now),
+                    new FrameScheduler(parts, schema, now),
                     new Delivery(chain, origin, lines, budget, now),
                     new FrameCredit(),
                     now.elapsed());
