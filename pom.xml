@@ -16,6 +16,7 @@
     <module>duckdb</module>
     <module>postgres</module>
     <module>wire</module>
+    <module>formats</module>
     <module>site</module>
     <module>hub</module>
     <module>outer</module>

@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>skycube</groupId>
+      <artifactId>skycube-formats</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>skycube</groupId>
       <artifactId>skycube-cube</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -18,6 +18,11 @@
   <dependencies>
     <dependency>
       <groupId>skycube</groupId>
+      <artifactId>skycube-formats</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>skycube</groupId>
       <artifactId>skycube-wire</artifactId>
       <version>${project.version}</version>
     </dependency>

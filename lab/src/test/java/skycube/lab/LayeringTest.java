@@ -33,6 +33,7 @@ class LayeringTest {
                 "duckdb",
                 "postgres",
                 "wire",
+                "formats",
                 "site",
                 "hub",
                 "outer",
@@ -53,11 +54,13 @@ class LayeringTest {
                 .whereLayer("wire")
                 .mayOnlyAccessLayers("cube")
                 .whereLayer("site")
-                .mayOnlyAccessLayers("cube", "wire")
+                .mayOnlyAccessLayers("cube", "wire", "formats")
+                .whereLayer("formats")
+                .mayNotAccessAnyLayer()
                 .whereLayer("hub")
                 .mayOnlyAccessLayers("cube", "wire", "sql")
                 .whereLayer("shipper")
-                .mayOnlyAccessLayers("cube")
+                .mayOnlyAccessLayers("cube", "formats")
                 .whereLayer("outer")
                 .mayOnlyAccessLayers("cube", "wire", "sql", "duckdb", "hub")
                 .whereLayer("lab")

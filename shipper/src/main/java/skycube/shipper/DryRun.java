@@ -8,13 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
+import skycube.formats.ParsedLine;
 import skycube.shipper.files.Content;
 import skycube.shipper.files.ListedFile;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.LogFinder;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
-import skycube.shipper.format.ParsedLine;
 import skycube.shipper.refusal.Refusal;
 
 /** Prints the records that a format makes of some files, of any age and in order. It needs no site and no state. */

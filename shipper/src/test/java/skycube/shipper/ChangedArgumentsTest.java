@@ -16,9 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skycube.cube.Disk;
+import skycube.formats.Formats;
 import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
-import skycube.shipper.format.Formats;
 import skycube.shipper.refusal.WhenUnsure;
 
 /** A shipper is started with other logs, another site, another format or another state than before. */

@@ -16,10 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.formats.Lines;
 import skycube.shipper.files.Compression;
 import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.follow.LogFollower;
-import skycube.shipper.format.Lines;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /** The server itself compresses the log, one piece at each flush, as nginx does with {@code access_log … gzip}. */

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.formats.Formats;
 import skycube.shipper.files.Compression;
-import skycube.shipper.format.Formats;
 import skycube.shipper.refusal.WhenUnsure;
 import skycube.testing.KnownBug;
 

@@ -15,12 +15,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import skycube.formats.Json;
+import skycube.formats.LineFormat;
 import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.delivery.SiteMarks;
-import skycube.shipper.format.Json;
-import skycube.shipper.format.LineFormat;
 
 /**
  * Keeps the contract's rules of sequences, receipts and leases, and can end the shipper just before or just after it

@@ -19,12 +19,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.formats.Formats;
 import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.files.Compression;
-import skycube.shipper.format.Formats;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.state.ShipperCheckpoint;
 

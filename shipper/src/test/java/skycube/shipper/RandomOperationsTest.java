@@ -20,11 +20,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Disk;
+import skycube.formats.Formats;
+import skycube.formats.LineFormat;
 import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.follow.FollowOptions;
-import skycube.shipper.format.Formats;
-import skycube.shipper.format.LineFormat;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.refusal.WhenUnsure;
 

@@ -20,10 +20,10 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Disk;
+import skycube.formats.LineFormat;
 import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.follow.FollowOptions;
-import skycube.shipper.format.LineFormat;
 import skycube.shipper.refusal.WhenUnsure;
 
 /** A log, a state and a site, with the arguments of the next start as fields that a test may change. */

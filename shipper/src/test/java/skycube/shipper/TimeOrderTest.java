@@ -13,11 +13,11 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import skycube.formats.Lines;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.files.Compression;
 import skycube.shipper.follow.LogLines;
 import skycube.shipper.follow.Reading;
-import skycube.shipper.format.Lines;
 import skycube.shipper.state.Backlog;
 
 /** A site holds its seal only as far back as a producer has got, so no log may run ahead of another's backlog. */

@@ -31,6 +31,9 @@ import skycube.app.Subcommand;
 import skycube.app.security.Secrets;
 import skycube.app.security.Tls;
 import skycube.app.topology.Address;
+import skycube.formats.FormatException;
+import skycube.formats.Formats;
+import skycube.formats.LineFormat;
 import skycube.shipper.DryRun;
 import skycube.shipper.Limits;
 import skycube.shipper.SendOptions;
@@ -39,8 +42,6 @@ import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.SiteClient;
 import skycube.shipper.follow.FollowOptions;
-import skycube.shipper.format.Formats;
-import skycube.shipper.format.LineFormat;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.refusal.WhenUnsure;
 import skycube.site.ingest.BinaryBodyMaker;
@@ -226,6 +227,10 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     }
 
     private LineFormat lineFormat() {
-        return Formats.of(format, Optional.ofNullable(logFormat), fields);
+        try {
+            return Formats.of(format, Optional.ofNullable(logFormat), fields);
+        } catch (FormatException e) {
+            throw new Failure(Failure.MISCONFIGURED, String.valueOf(e.getMessage()));
+        }
     }
 }

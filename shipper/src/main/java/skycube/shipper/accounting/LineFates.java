@@ -5,9 +5,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
 import skycube.shipper.delivery.Verdict;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
 
 /** Reads from a receipt what became of each line of its batch. */
 final class LineFates {

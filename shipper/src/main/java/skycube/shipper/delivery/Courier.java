@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.shipper.format.Json;
+import skycube.formats.Json;
 import skycube.shipper.refusal.Refusal;
 
 /** Sends one request, to node after node, until the site has judged it. It never gives up on trouble that can pass. */

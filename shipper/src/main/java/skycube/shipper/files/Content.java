@@ -3,7 +3,7 @@ package skycube.shipper.files;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.function.Predicate;
-import skycube.shipper.format.Lines;
+import skycube.formats.Lines;
 
 /** The text of a log file, whether or not the file is compressed. */
 public interface Content extends Closeable {

@@ -14,7 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
-import skycube.shipper.format.Lines;
+import skycube.formats.Lines;
 
 /**
  * The text of a gzip file, member by member. A server that compresses its log adds a member at each flush. So reading can begin at

@@ -3,7 +3,7 @@ package skycube.shipper.files;
 import com.dynatrace.hash4j.hashing.Hashing;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.shipper.format.Lines;
+import skycube.formats.Lines;
 
 /** The place and the hash of one line that was read. A file that has the same line there is probably the same log. */
 public record SampledLine(long offset, int length, long hash) {

@@ -5,11 +5,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
 import skycube.shipper.files.Content;
 import skycube.shipper.files.ListedFile;
 import skycube.shipper.files.LogFile;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
 import skycube.shipper.progress.FileProgress;
 
 /** A file's mark is a hash of how it begins. This tells which marks a file may have, and when a site must be given one. */

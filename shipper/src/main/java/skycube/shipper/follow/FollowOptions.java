@@ -2,7 +2,7 @@ package skycube.shipper.follow;
 
 import java.nio.file.Path;
 import java.util.List;
-import skycube.shipper.format.LineFormat;
+import skycube.formats.LineFormat;
 import skycube.shipper.refusal.WhenUnsure;
 
 /**

@@ -4,8 +4,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import skycube.formats.Lines;
 import skycube.shipper.files.LogFile;
-import skycube.shipper.format.Lines;
 import skycube.shipper.progress.FileProgress;
 
 /** The lines that one look at the logs has read, file by file. */

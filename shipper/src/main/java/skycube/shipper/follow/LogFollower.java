@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.formats.Lines;
 import skycube.shipper.files.FolderSearch;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.LogFinder;
 import skycube.shipper.files.LogLocks;
 import skycube.shipper.files.MissedLinkTargets;
 import skycube.shipper.files.OpenFiles;
-import skycube.shipper.format.Lines;
 import skycube.shipper.progress.FileProgress;
 import skycube.shipper.progress.ProgressTable;
 

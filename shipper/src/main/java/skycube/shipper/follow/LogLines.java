@@ -4,7 +4,7 @@ import com.github.luben.zstd.Zstd;
 import java.util.List;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.shipper.format.LineFormat;
+import skycube.formats.LineFormat;
 
 /**
  * Lines of one file, as the file had them. They become records only when they are sent, so a mended format still applies to them.

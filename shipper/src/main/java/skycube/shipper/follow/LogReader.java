@@ -8,13 +8,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.OpenFiles;
 import skycube.shipper.follow.UnsentLines.AtEnd;
 import skycube.shipper.follow.UnsentLines.Outcome;
 import skycube.shipper.follow.UnsentLines.Pause;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
 import skycube.shipper.progress.FileProgress;
 import skycube.shipper.progress.ProgressTable;
 

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.formats.LineFormat;
 import skycube.shipper.files.ListedFile;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.LogFinder;
-import skycube.shipper.format.LineFormat;
 import skycube.shipper.progress.ProgressTable;
 import skycube.shipper.refusal.WhenUnsure;
 

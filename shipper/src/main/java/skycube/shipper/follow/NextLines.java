@@ -3,10 +3,10 @@ package skycube.shipper.follow;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
 import skycube.shipper.files.Content;
 import skycube.shipper.files.LogFile;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
 
 /**
  * The lines of a file from some offset on, as far as they fit a batch.

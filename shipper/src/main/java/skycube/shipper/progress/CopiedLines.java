@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.SampledLine;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
 
 /**
  * Searches the unread part of a file for lines that were sampled from any text, at whatever offset. So it notices a file

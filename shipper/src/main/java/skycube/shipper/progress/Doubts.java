@@ -3,10 +3,10 @@ package skycube.shipper.progress;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import skycube.formats.LineFormat;
 import skycube.shipper.files.Content;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.SampledLine;
-import skycube.shipper.format.LineFormat;
 import skycube.shipper.progress.Match.Kind;
 
 /** Finds the cases in which a file's lines may be saved already, though its match says that they are new. */

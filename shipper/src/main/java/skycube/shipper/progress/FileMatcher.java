@@ -10,10 +10,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.SampledLine;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
 import skycube.shipper.progress.Match.Kind;
 
 /**

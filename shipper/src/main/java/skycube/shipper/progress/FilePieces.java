@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
 import skycube.shipper.files.LogFile;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
 
 /**
  * Notices a file that was made of some lines of another, as by {@code grep 404 access.log > access.log.404}. A sample

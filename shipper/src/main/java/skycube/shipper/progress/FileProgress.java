@@ -12,13 +12,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
 import skycube.shipper.files.Content;
 import skycube.shipper.files.ListedFile;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.SampledLine;
 import skycube.shipper.files.SampledLine.Found;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
 import skycube.shipper.progress.Match.Kind;
 
 /**

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
 import skycube.shipper.files.SampledLine;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
 
 /**
  * The last few lines that were read of a text, and the last one with an earlier time. They give away a file that holds

@@ -3,9 +3,9 @@ package skycube.shipper.progress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
 import skycube.shipper.files.LogFile;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
 
 /**
  * Tells where the server itself may have written lines that equal sampled ones, so that they prove no copy.

@@ -3,9 +3,9 @@ package skycube.shipper.progress;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.stream.Stream;
+import skycube.formats.LineFormat;
+import skycube.formats.Lines;
 import skycube.shipper.files.LogFile;
-import skycube.shipper.format.LineFormat;
-import skycube.shipper.format.Lines;
 
 /** The times of the first and the last record of some lines. Those between are taken to be roughly in order. */
 public record TimeSpan(long firstMillis, long lastMillis) {

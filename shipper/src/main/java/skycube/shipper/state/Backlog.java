@@ -14,9 +14,9 @@ import java.util.function.Predicate;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Disk;
+import skycube.formats.Lines;
 import skycube.shipper.follow.LogLines;
 import skycube.shipper.follow.Reading;
-import skycube.shipper.format.Lines;
 import skycube.shipper.refusal.Refusal;
 
 /**

@@ -24,10 +24,10 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Disk;
+import skycube.formats.Lines;
 import skycube.shipper.files.LogFinder;
 import skycube.shipper.follow.LogLines;
 import skycube.shipper.follow.Reading;
-import skycube.shipper.format.Lines;
 
 /**
  * The lines that did not count, as their logs had them, in files that an operator can read and the shipper can send again.

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import skycube.shipper.format.LineFormat;
+import skycube.formats.LineFormat;
 
 class ProgressTableTest {
     private final ProgressTable table = new ProgressTable();

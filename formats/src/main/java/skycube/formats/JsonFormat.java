@@ -1,0 +1,26 @@
+package skycube.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+/** Each line is a record as it stands. One that surely is none stays on this machine, since it may hold anything. */
+final class JsonFormat implements LineFormat {
+    @Override
+    public ParsedLine parseText(byte[] text) {
+        String line = new String(text, ISO_8859_1).stripLeading();
+        if (line.startsWith("#")) {
+            return new ParsedLine.NoRequest();
+        }
+        if (!line.startsWith("{")) {
+            return ParsedLine.Misfit.ofLayout("the line is not a JSON object, as --format json needs");
+        }
+        return line.contains("\"ts\"")
+                ? new ParsedLine.Request(text)
+                : ParsedLine.Misfit.ofLayout(
+                        "the line has no \"ts\". If nginx wrote it, give its layout as --log-format");
+    }
+
+    @Override
+    public String description() {
+        return "json";
+    }
+}

@@ -1,0 +1,69 @@
+package skycube.formats;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A JSON object, perhaps after syslog's prefix. A nested member's name has dots, as in {@code request.host}. */
+final class JsonLayout implements Layout {
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .build();
+
+    /** Without {@code escape=json}, nginx writes a byte in a way that JSON lacks. */
+    private static final Pattern BYTE_ESCAPE = Pattern.compile("\\\\(?:x(\\p{XDigit}{2})|\\\\)");
+
+    private static final ParsedLine NO_OBJECT = ParsedLine.Misfit.ofLayout("the line is not one JSON object");
+
+    @Override
+    public boolean has(String name) {
+        return true;
+    }
+
+    @Override
+    public ParsedLine split(String line, Function<Fields, ParsedLine> mapping) {
+        String object = line.substring(Math.max(0, line.indexOf('{')));
+        if (object.contains("\\x")) {
+            object = BYTE_ESCAPE.matcher(object).replaceAll(escape -> Matcher.quoteReplacement(inJson(escape)));
+        }
+        var fields = new HashMap<String, String>();
+        try (JsonParser json = JSON.createParser(Escapes.NONE.undo(object))) {
+            if (json.nextToken() != JsonToken.START_OBJECT) {
+                return NO_OBJECT;
+            }
+            readMembers(json, "", fields);
+            return json.nextToken() == null ? mapping.apply(fields::get) : NO_OBJECT;
+        } catch (IOException _) {
+            return NO_OBJECT;
+        }
+    }
+
+    private static void readMembers(JsonParser json, String prefix, Map<String, String> fields) throws IOException {
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            switch (json.nextToken()) {
+                case START_OBJECT -> readMembers(json, prefix + name + ".", fields);
+                case START_ARRAY -> json.skipChildren();
+                case VALUE_NULL -> fields.put(prefix + name, "");
+                default -> fields.put(prefix + name, json.getText());
+            }
+        }
+    }
+
+    private static String inJson(MatchResult escape) {
+        if (escape.group(1) == null) {
+            return escape.group();
+        }
+        int value = HexFormat.fromHexDigits(escape.group(1));
+        return value < 0x80 ? "\\u00" + escape.group(1) : Character.toString(value);
+    }
+}

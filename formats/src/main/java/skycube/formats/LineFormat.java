@@ -1,0 +1,98 @@
+package skycube.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Turns a line of a log into a record, the line of JSON that a site takes. */
+public interface LineFormat {
+    LineFormat JSON = new JsonFormat();
+
+    Pattern TIME = Pattern.compile("\"ts\"\\s*:([^,}]+)");
+
+    Pattern WHOLE_SECOND = Pattern.compile("\\s*([1-9]\\d*000|\"[^\".]*\")\\s*");
+
+    /** Within one whole second, two files can have fewer different lines than this in common by chance. */
+    int CONVINCING_LINES = 4;
+
+    /** Whether that many different lines with this one time are more than two logs have in common by chance. */
+    static boolean isConvincing(int lines, String time) {
+        return lines >= CONVINCING_LINES || !WHOLE_SECOND.matcher(time).matches();
+    }
+
+    /** The meaning of what {@link #timeOf} gives, if it has one. */
+    static Optional<Long> millisOf(String time) {
+        String text = time.strip().replace("\"", "");
+        try {
+            return Optional.of(
+                    text.matches("\\d{1,18}")
+                            ? Long.parseLong(text)
+                            : OffsetDateTime.parse(text).toInstant().toEpochMilli());
+        } catch (DateTimeException | ArithmeticException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** @param text a line that is not blank, without its end or a byte order mark */
+    ParsedLine parseText(byte[] text);
+
+    /** Two formats with the same description read every line alike. */
+    default String description() {
+        return "";
+    }
+
+    default ParsedLine parse(byte[] line) {
+        byte[] text = Lines.textOf(line);
+        if (Lines.isBlank(text)) {
+            return new ParsedLine.NoRequest();
+        }
+        for (byte each : text) {
+            if (each == 0) {
+                return ParsedLine.Misfit.ofLayout(
+                        "the line has zero bytes, as after a power cut or in UTF-16. Logs must be UTF-8");
+            }
+            if (each == '\r') {
+                return ParsedLine.Misfit.ofLayout(
+                        "the line has a carriage return in it. Lines must end with LF or CRLF");
+            }
+        }
+        return parseText(text);
+    }
+
+    /** Whether a site might save the line. It saves none without a time, such as a header or a blank line. */
+    default boolean hasRecord(byte[] line) {
+        return recordOf(line).contains("\"ts\"");
+    }
+
+    /** The text of the line's time, if it has one. */
+    default Optional<String> timeOf(byte[] line) {
+        return TIME.matcher(recordOf(line)).results().findFirst().map(found -> found.group(1));
+    }
+
+    default Optional<Long> millisOfLine(byte[] line) {
+        return timeOf(line).flatMap(LineFormat::millisOf);
+    }
+
+    /** What equal requests have in common. */
+    default String withoutTime(byte[] line) {
+        return TIME.matcher(recordOf(line)).replaceFirst("");
+    }
+
+    /** Whether the line is a whole record as it stands, with or without a line feed. */
+    default boolean isWholeRecord(byte[] line) {
+        try {
+            return Json.MAPPER.readTree(recordOf(line)).has("ts");
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Has a character for each byte, and is empty if the line is no request. */
+    private String recordOf(byte[] line) {
+        return parse(line) instanceof ParsedLine.Request(byte[] json) ? new String(json, ISO_8859_1) : "";
+    }
+}

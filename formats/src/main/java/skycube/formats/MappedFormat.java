@@ -1,0 +1,24 @@
+package skycube.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** @param skip matches the lines that a server writes beside its requests */
+record MappedFormat(String description, Layout layout, Optional<Pattern> skip, Mapping mapping) implements LineFormat {
+    @Override
+    public ParsedLine parseText(byte[] text) {
+        var line = new String(text, ISO_8859_1);
+        try {
+            return skip.isPresent() && skip.get().matcher(new BoundedText(line)).lookingAt()
+                    ? new ParsedLine.NoRequest()
+                    : layout.split(line, mapping::apply);
+        } catch (BadValue e) {
+            return ParsedLine.Misfit.ofValue(String.valueOf(e.getMessage()));
+        } catch (BoundedText.TooManyReads _) {
+            return ParsedLine.Misfit.ofValue(
+                    "the line can be split in too many ways. Have the server put the values that can hold spaces between quotes");
+        }
+    }
+}

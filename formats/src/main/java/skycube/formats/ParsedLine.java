@@ -1,0 +1,24 @@
+package skycube.formats;
+
+/** What a format makes of one line of a log. */
+public sealed interface ParsedLine {
+    /** @param json the record, without a line feed */
+    record Request(byte[] json) implements ParsedLine {}
+
+    /**
+     * @param reason is shown at the site, so it quotes nothing of the line
+     * @param isOtherLayout whether no request could have made the server write this line in the expected layout
+     */
+    record Misfit(String reason, boolean isOtherLayout) implements ParsedLine {
+        static Misfit ofLayout(String reason) {
+            return new Misfit(reason, true);
+        }
+
+        static Misfit ofValue(String reason) {
+            return new Misfit(reason, false);
+        }
+    }
+
+    /** A blank line or a header. There is nothing in it to count or to keep. */
+    record NoRequest() implements ParsedLine {}
+}

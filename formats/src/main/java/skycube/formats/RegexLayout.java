@@ -1,0 +1,21 @@
+package skycube.formats;
+
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The fields are the named groups of a regular expression. */
+record RegexLayout(Pattern pattern, Escapes escapes) implements Layout {
+    @Override
+    public boolean has(String name) {
+        return pattern.namedGroups().containsKey(name);
+    }
+
+    @Override
+    public ParsedLine split(String line, Function<Fields, ParsedLine> mapping) {
+        Matcher groups = pattern.matcher(new BoundedText(line.stripTrailing()));
+        return groups.matches()
+                ? mapping.apply(name -> groups.group(name) instanceof String value ? escapes.undo(value) : "")
+                : ParsedLine.Misfit.ofLayout("the line does not have the layout of --format");
+    }
+}

@@ -1,0 +1,84 @@
+package skycube.formats;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the fields of a log hold, and so how they become a column's value. Numbers in several fields are added. */
+enum Unit {
+    TEXT,
+    HOST,
+    /** A path or a whole URL, perhaps with a query. */
+    TARGET,
+    /** A path that may lack its first slash. */
+    RELATIVE_PATH,
+    /** A request line, of which the host of a whole URL is taken. */
+    REQUEST_HOST,
+    REQUEST_PATH,
+    /** A time that is local unless it names its zone. Several fields are its parts. */
+    TIME,
+    UTC_TIME,
+    NUMBER,
+    /** Durations, which become microseconds. */
+    SECONDS,
+    MILLISECONDS,
+    NANOSECONDS,
+    /** The microseconds from the first field's time to the second's. */
+    ELAPSED;
+
+    /** No number that is in range needs more, in digits or in its exponent. Far more would take minutes to convert. */
+    private static final int MAX_DIGITS = 40;
+
+    /** Text is a dash, which every text column takes. A number is null, and never 0. */
+    @Nullable
+    Object usualDefault() {
+        return compareTo(REQUEST_PATH) <= 0 ? "-" : null;
+    }
+
+    /** Gives a String or a Long. Empty text and a negative number mean that there is no value. */
+    Object read(List<String> fields) {
+        String first = fields.getFirst();
+        return switch (this) {
+            case TEXT -> String.join(" ", fields);
+            case HOST -> RequestFields.domainOf(first);
+            case TARGET -> RequestFields.pathOfTarget(first);
+            case RELATIVE_PATH -> RequestFields.pathOfTarget(first.startsWith("/") ? first : "/" + first);
+            case REQUEST_HOST -> RequestFields.domainOfTarget(RequestFields.targetOf(first));
+            case REQUEST_PATH -> RequestFields.pathOfTarget(RequestFields.targetOf(first));
+            case TIME, UTC_TIME -> nanosOf(String.join(" ", fields)) / Times.NANOS_PER_MILLI;
+            case NUMBER -> sum(fields, 0);
+            case SECONDS -> sum(fields, 6);
+            case MILLISECONDS -> sum(fields, 3);
+            case NANOSECONDS -> sum(fields, -3);
+            case ELAPSED -> fields.size() < 2 ? -1L : Math.floorDiv(nanosOf(fields.get(1)) - nanosOf(first), 1_000);
+        };
+    }
+
+    /** Moves the decimal point to the right, and rounds down. In doubles, 1.001 s would be 1,000,999 microseconds. */
+    static long shifted(String decimal, int places) {
+        try {
+            BigDecimal number = new BigDecimal(decimal.length() > MAX_DIGITS ? "" : decimal);
+            if (Math.abs((long) number.scale()) > MAX_DIGITS) {
+                throw new ArithmeticException();
+            }
+            return number.movePointRight(places).setScale(0, RoundingMode.FLOOR).longValueExact();
+        } catch (NumberFormatException | ArithmeticException _) {
+            throw new BadValue("the line has no number where --format expects one");
+        }
+    }
+
+    private long nanosOf(String time) {
+        return Times.nanosOf(time, this == TIME ? ZoneId.systemDefault() : ZoneOffset.UTC);
+    }
+
+    private static long sum(List<String> decimals, int places) {
+        long sum = 0;
+        for (String decimal : decimals) {
+            sum += shifted(decimal, places);
+        }
+        return sum;
+    }
+}
