@@ -77,6 +77,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} rejects over 1% of its lines", runbook: lines-are-rejected}
+      - alert: SkycubeRecordsLate
+        expr: rate(skycube_ingest_late_records_total[10m]) > 0.05 * rate(skycube_ingest_records_total[10m])
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} books over 5% of its records into later windows", runbook: records-are-late}
       - alert: SkycubeLoopSaturated
         expr: rate(skycube_loop_busy_seconds_total[5m]) > 0.8
         for: 10m

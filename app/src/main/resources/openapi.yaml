@@ -37,6 +37,8 @@ paths:
       summary: Save a batch of records
       security: [{ingest: []}]
       parameters:
+        - {$ref: "#/components/parameters/lineFormat"}
+        - {$ref: "#/components/parameters/lineMap"}
         - {name: Skycube-Producer, in: header, description: "Names that begin with skycube-mark: are the shipper's.", schema: {type: string, maxLength: 128}}
         - {name: Skycube-Sequence, in: header, schema: {type: integer, minimum: 0}}
         - {name: Skycube-Sent-Through, in: header, description: Takes or renews the producer's lease., schema: {type: integer}}
@@ -48,7 +50,8 @@ paths:
         content:
           application/x-ndjson: {}
           application/x-skycube-batch: {}
-          application/json: {schema: {type: array, items: {type: object}}}
+          text/plain: {}
+          application/json: {schema: {type: [array, object], items: {type: object}}}
       responses:
         "200":
           description: The batch is fsynced on two nodes.
@@ -69,9 +72,15 @@ paths:
       tags: [site]
       summary: Save OpenTelemetry log records (OTLP/HTTP)
       security: [{ingest: []}]
+      parameters:
+        - {$ref: "#/components/parameters/lineFormat"}
+        - {$ref: "#/components/parameters/lineMap"}
       requestBody: {required: true, content: {application/x-protobuf: {}, application/json: {}}}
       responses:
         "200": {description: OTLP's reply., content: {application/x-protobuf: {}, application/json: {}}}
+        "400": {description: "What was wrong, as a Status message.", content: {application/x-protobuf: {}, application/json: {}}}
+        "429": {description: "Why to try again, as a Status message.", content: {application/x-protobuf: {}, application/json: {}}}
+        "503": {description: "Why to try again, as a Status message.", content: {application/x-protobuf: {}, application/json: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/leases:
     get:
@@ -451,6 +460,8 @@ components:
     ingest: {type: http, scheme: bearer, description: ingest.token.}
 
   parameters:
+    lineFormat: {name: format, in: query, description: "A stock log format, or json for loose records.", schema: {type: string}}
+    lineMap: {name: map, in: query, description: "Lines of a format file, with semicolons between them.", schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 100000, default: 1000}}
     sort: {name: sort, in: query, description: A column by which all rows are sorted before they are paged., schema: {type: string}}

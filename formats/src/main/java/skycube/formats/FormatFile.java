@@ -1,5 +1,6 @@
 package skycube.formats;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -15,14 +16,25 @@ import java.util.regex.PatternSyntaxException;
 
 /** The lines {@code name = value} that define a format, as docs/formats.md describes them. Nothing in a value is escaped. */
 final class FormatFile {
-    private static final Pattern SETTING = Pattern.compile("(\\w+)\\s*=\\s*(.+)");
-    private static final Set<String> NOT_COLUMNS = Set.of("layout", "escapes", "skip");
+    /** A column's name may follow this word, and must if it is also the name of a setting. */
+    private static final String COLUMN = "column ";
+
+    private static final Pattern SETTING = Pattern.compile("((?:column )?\\w+)\\s*=\\s*(.+)");
+    private static final Set<String> NOT_COLUMNS = Set.of("layout", "escapes", "skip", "envelope", "delay");
+
+    /** With the time between a lease's renewals, a longer delay would make a site name the shipper as silent. */
+    private static final int MAX_DELAY_SECONDS = 12;
 
     private final Map<String, String> settings = new LinkedHashMap<>();
     /** The columns for which the layout must have a field. */
     private final Set<String> required = new HashSet<>(Set.of(Mapping.TIME));
 
     FormatFile(String text) {
+        add(text);
+    }
+
+    /** Those lines replace earlier ones. Returns the names that they set. */
+    Set<String> add(String text) {
         var seen = new HashSet<String>();
         for (String line : text.replace("\uFEFF", "").lines().map(String::strip).toList()) {
             Matcher setting = SETTING.matcher(line);
@@ -32,11 +44,12 @@ final class FormatFile {
                 throw new FormatException("expected NAME = VALUE in UTF-8, with each name once, but found " + line);
             }
         }
+        return seen;
     }
 
     void set(String name, String value) {
         if (!name.equals("like")) {
-            settings.put(name, value);
+            settings.put(NOT_COLUMNS.contains(name) || name.startsWith(COLUMN) ? name : COLUMN + name, value);
         } else if (List.of(Formats.STOCK.split(", ", -1)).contains(value)) {
             Formats.read(value).settings.forEach(settings::putIfAbsent);
         } else {
@@ -45,27 +58,50 @@ final class FormatFile {
     }
 
     void require(String column, String sources) {
-        settings.put(column, sources);
+        settings.put(COLUMN + column, sources);
         required.add(column);
     }
 
     LineFormat toFormat() {
-        if (!settings.containsKey(Mapping.TIME)) {
+        if (!settings.containsKey(COLUMN + Mapping.TIME)) {
             throw new FormatException("it does not say where ts comes from");
         }
-        Layout layout = layout();
-        List<Mapping.Column> columns = settings.entrySet().stream()
-                .filter(setting -> !NOT_COLUMNS.contains(setting.getKey()))
-                .map(setting -> column(setting.getKey(), setting.getValue(), layout))
-                .toList();
+        var asWritten = new Mapping(settings.entrySet().stream()
+                .filter(setting -> setting.getKey().startsWith(COLUMN))
+                .map(setting -> column(setting.getKey().substring(COLUMN.length()), setting.getValue()))
+                .toList());
+        Layout layout = layout(asWritten.fields());
+        var mapping = new Mapping(asWritten.columns().stream()
+                .map(column -> fitted(column, layout))
+                .toList());
         Optional<Pattern> skip = Optional.ofNullable(settings.get("skip")).map(FormatFile::pattern);
-        return new MappedFormat(settings.toString(), layout, skip, new Mapping(columns));
+        var format = new MappedFormat(settings.toString(), layout, skip, mapping, delay());
+        return settings.get("envelope") instanceof String member ? new Envelope(member, format) : format;
     }
 
-    private Layout layout() {
+    private Mapping.Column fitted(Mapping.Column asWritten, Layout layout) {
+        Mapping.Column column = asWritten.readableBy(layout);
+        if (column.sources().isEmpty() && required.contains(column.name())) {
+            throw new FormatException("the layout has no field for %s = %s"
+                    .formatted(column.name(), settings.get(COLUMN + column.name())));
+        }
+        return column;
+    }
+
+    private Duration delay() {
+        String text = settings.getOrDefault("delay", "0s");
+        int seconds = text.matches("\\d{1,2}s") ? Integer.parseInt(text.replace("s", "")) : Integer.MAX_VALUE;
+        if (seconds > MAX_DELAY_SECONDS) {
+            throw new FormatException(
+                    "delay must be 0s to %ds. For more, raise the site's lateness".formatted(MAX_DELAY_SECONDS));
+        }
+        return Duration.ofSeconds(seconds);
+    }
+
+    private Layout layout(Set<String> fields) {
         String[] words = (settings.getOrDefault("layout", "") + " ").split(" ", 2);
         return switch (words[0]) {
-            case "json" -> new JsonLayout();
+            case "json" -> new JsonLayout(fields);
             case "nginx" -> new NginxTemplate(words[1]);
             case "tabs" -> new TabLayout(words[1]);
             case "regex" ->
@@ -75,7 +111,7 @@ final class FormatFile {
         };
     }
 
-    private Mapping.Column column(String name, String choices, Layout layout) {
+    private static Mapping.Column column(String name, String choices) {
         var sources = new ArrayList<Mapping.Source>();
         Object otherwise = null;
         for (String choice : choices.split("\\|", -1)) {
@@ -91,11 +127,7 @@ final class FormatFile {
                 otherwise = sources.getLast().unit().usualDefault();
             }
         }
-        sources.removeIf(source -> !source.fields().stream().allMatch(layout::has));
-        if (sources.isEmpty() && required.contains(name)) {
-            throw new FormatException("the layout has no field for " + name + " = " + choices);
-        }
-        return new Mapping.Column(name, List.copyOf(sources), otherwise);
+        return new Mapping.Column(name, List.copyOf(sources), otherwise, !choices.endsWith("default null"));
     }
 
     private static <T extends Enum<T>> T named(T[] constants, String word) {

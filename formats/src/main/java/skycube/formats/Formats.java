@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Finds the format that a shipper's arguments name. The stock ones are {@link FormatFile}s beside this class. */
 public final class Formats {
@@ -34,6 +36,15 @@ public final class Formats {
 
     public static LineFormat nginx(String logFormat, Map<String, String> extras) {
         return of("nginx", Optional.of(logFormat), extras);
+    }
+
+    /** A format that a sender asks a site for. It may bring no pattern of its own, since one can take hours to match. */
+    public static LineFormat forRequest(String base, String changes) {
+        var file = new FormatFile(base);
+        if (!Collections.disjoint(file.add(changes), Set.of("layout", "skip"))) {
+            throw new FormatException("only the shipper takes a layout or skip of your own");
+        }
+        return file.toFormat();
     }
 
     static FormatFile read(String name) {

@@ -3,27 +3,37 @@ package skycube.formats;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A JSON object, perhaps after syslog's prefix. A nested member's name has dots, as in {@code request.host}. */
+/** A JSON object, perhaps after syslog's prefix. A nested member's name has dots, as in {@code request.host}. An array stands for its first element. */
 final class JsonLayout implements Layout {
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .streamReadConstraints(
+                    StreamReadConstraints.builder().maxNestingDepth(128).build())
             .build();
 
     /** Without {@code escape=json}, nginx writes a byte in a way that JSON lacks. */
     private static final Pattern BYTE_ESCAPE = Pattern.compile("\\\\(?:x(\\p{XDigit}{2})|\\\\)");
 
     private static final ParsedLine NO_OBJECT = ParsedLine.Misfit.ofLayout("the line is not one JSON object");
+
+    private final Set<String> wanted;
+
+    JsonLayout(Set<String> wanted) {
+        this.wanted = wanted;
+    }
 
     @Override
     public boolean has(String name) {
@@ -48,13 +58,25 @@ final class JsonLayout implements Layout {
         }
     }
 
-    private static void readMembers(JsonParser json, String prefix, Map<String, String> fields) throws IOException {
+    private void readMembers(JsonParser json, String prefix, Map<String, String> fields) throws IOException {
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-            switch (json.nextToken()) {
-                case START_OBJECT -> readMembers(json, prefix + name + ".", fields);
-                case START_ARRAY -> json.skipChildren();
-                case VALUE_NULL -> fields.put(prefix + name, "");
-                default -> fields.put(prefix + name, json.getText());
+            json.nextToken();
+            readValue(json, prefix.isEmpty() ? name : prefix + name, fields);
+        }
+    }
+
+    private void readValue(JsonParser json, String name, Map<String, String> fields) throws IOException {
+        switch (json.currentToken()) {
+            case START_OBJECT -> readMembers(json, name + ".", fields);
+            case START_ARRAY -> {
+                while (json.nextToken() != JsonToken.END_ARRAY) {
+                    readValue(json, name, fields);
+                }
+            }
+            default -> {
+                if (wanted.contains(name)) {
+                    fields.putIfAbsent(name, json.hasToken(JsonToken.VALUE_NULL) ? "" : json.getText());
+                }
             }
         }
     }

@@ -3,9 +3,9 @@ package skycube.formats;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.time.DateTimeException;
-import java.time.OffsetDateTime;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Turns a line of a log into a record, the line of JSON that a site takes. */
@@ -14,7 +14,7 @@ public interface LineFormat {
 
     Pattern TIME = Pattern.compile("\"ts\"\\s*:([^,}]+)");
 
-    Pattern WHOLE_SECOND = Pattern.compile("\\s*([1-9]\\d*000|\"[^\".]*\")\\s*");
+    Pattern WHOLE_SECOND = Pattern.compile("\\s*([1-9]\\d*000|\\d{10}|\"[^\".]*\")\\s*");
 
     /** Within one whole second, two files can have fewer different lines than this in common by chance. */
     int CONVINCING_LINES = 4;
@@ -26,15 +26,7 @@ public interface LineFormat {
 
     /** The meaning of what {@link #timeOf} gives, if it has one. */
     static Optional<Long> millisOf(String time) {
-        String text = time.strip().replace("\"", "");
-        try {
-            return Optional.of(
-                    text.matches("\\d{1,18}")
-                            ? Long.parseLong(text)
-                            : OffsetDateTime.parse(text).toInstant().toEpochMilli());
-        } catch (DateTimeException | ArithmeticException _) {
-            return Optional.empty();
-        }
+        return Times.millisOf(time.strip().replace("\"", "")).stream().boxed().findFirst();
     }
 
     /** @param text a line that is not blank, without its end or a byte order mark */
@@ -43,6 +35,16 @@ public interface LineFormat {
     /** Two formats with the same description read every line alike. */
     default String description() {
         return "";
+    }
+
+    /** The fields that a mapping reads. */
+    default Set<String> fields() {
+        return Set.of();
+    }
+
+    /** How long after its time a line may appear in the log. */
+    default Duration delay() {
+        return Duration.ZERO;
     }
 
     default ParsedLine parse(byte[] line) {

@@ -2,11 +2,19 @@ package skycube.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** @param skip matches the lines that a server writes beside its requests */
-record MappedFormat(String description, Layout layout, Optional<Pattern> skip, Mapping mapping) implements LineFormat {
+record MappedFormat(String description, Layout layout, Optional<Pattern> skip, Mapping mapping, Duration delay)
+        implements LineFormat {
+    @Override
+    public Set<String> fields() {
+        return mapping.fields();
+    }
+
     @Override
     public ParsedLine parseText(byte[] text) {
         var line = new String(text, ISO_8859_1);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a record of a line's fields. A request counts although it lacks a value, which is then null. */
@@ -15,13 +16,29 @@ record Mapping(List<Column> columns) {
     /** A site rejects longer text. A request that has such a value counts without it. */
     private static final int MAX_TEXT_BYTES = 16_384;
 
-    private static final Set<String> NO_VALUE = Set.of("", "-", "(null)");
-
     record Source(Unit unit, List<String> fields) {}
 
-    /** It takes the first source that has a value, or else the default. */
+    /**
+     * It takes the first source that has a value, or else the default.
+     *
+     * @param isExpected whether lines of the right layout usually have its fields
+     */
     record Column(
-            String name, List<Source> sources, @Nullable Object otherwise) {}
+            String name, List<Source> sources, @Nullable Object otherwise, boolean isExpected) {
+        Column readableBy(Layout layout) {
+            List<Source> readable = sources.stream()
+                    .filter(source -> source.fields.stream().allMatch(layout::has))
+                    .toList();
+            return new Column(name, readable, otherwise, isExpected && !readable.isEmpty());
+        }
+    }
+
+    Set<String> fields() {
+        return columns.stream()
+                .flatMap(column -> column.sources.stream())
+                .flatMap(source -> source.fields.stream())
+                .collect(Collectors.toSet());
+    }
 
     ParsedLine apply(Layout.Fields line) {
         var json = new StringBuilder(256);
@@ -30,7 +47,8 @@ record Mapping(List<Column> columns) {
             Object value = valueOf(column, line);
             if (value == null
                     && (column.name.equals(TIME) || (isAbsent(column, line) && 2 * ++absent > columns.size()))) {
-                return ParsedLine.Misfit.ofLayout("the line lacks the field from which --format takes " + column.name);
+                return ParsedLine.Misfit.ofLayout(
+                        "the line lacks the field from which the format takes " + column.name);
             }
             json.append(json.isEmpty() ? "{\"" : ",\"").append(column.name).append("\":");
             append(value == null ? column.otherwise : value, json);
@@ -40,7 +58,7 @@ record Mapping(List<Column> columns) {
 
     /** A server may leave a few members out. A line that lacks most of them has another layout. */
     private static boolean isAbsent(Column column, Layout.Fields line) {
-        return !column.sources.isEmpty()
+        return column.isExpected
                 && column.sources.stream()
                         .flatMap(source -> source.fields.stream())
                         .allMatch(name -> line.get(name) == null);
@@ -50,7 +68,7 @@ record Mapping(List<Column> columns) {
         for (Source source : column.sources) {
             var texts = new ArrayList<String>(source.fields.size());
             for (String name : source.fields) {
-                if (line.get(name) instanceof String text && !NO_VALUE.contains(text)) {
+                if (line.get(name) instanceof String text && !Values.isMissing(text)) {
                     texts.add(text);
                 }
             }

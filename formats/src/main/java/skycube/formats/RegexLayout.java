@@ -16,6 +16,6 @@ record RegexLayout(Pattern pattern, Escapes escapes) implements Layout {
         Matcher groups = pattern.matcher(new BoundedText(line.stripTrailing()));
         return groups.matches()
                 ? mapping.apply(name -> groups.group(name) instanceof String value ? escapes.undo(value) : "")
-                : ParsedLine.Misfit.ofLayout("the line does not have the layout of --format");
+                : ParsedLine.Misfit.ofLayout("the line does not have the format's layout");
     }
 }

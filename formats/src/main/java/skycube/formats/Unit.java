@@ -1,10 +1,10 @@
 package skycube.formats;
 
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What the fields of a log hold, and so how they become a column's value. Numbers in several fields are added. */
@@ -29,13 +29,13 @@ enum Unit {
     /** The microseconds from the first field's time to the second's. */
     ELAPSED;
 
-    /** No number that is in range needs more, in digits or in its exponent. Far more would take minutes to convert. */
-    private static final int MAX_DIGITS = 40;
+    /** nginx joins the values of several upstream servers so. */
+    private static final Pattern LIST_SEPARATOR = Pattern.compile(", | : ");
 
-    /** Text is a dash, which every text column takes. A number is null, and never 0. */
+    /** A missing number is null, and never 0. */
     @Nullable
     Object usualDefault() {
-        return compareTo(REQUEST_PATH) <= 0 ? "-" : null;
+        return compareTo(REQUEST_PATH) <= 0 ? Values.NO_TEXT : null;
     }
 
     /** Gives a String or a Long. Empty text and a negative number mean that there is no value. */
@@ -57,28 +57,20 @@ enum Unit {
         };
     }
 
-    /** Moves the decimal point to the right, and rounds down. In doubles, 1.001 s would be 1,000,999 microseconds. */
-    static long shifted(String decimal, int places) {
-        try {
-            BigDecimal number = new BigDecimal(decimal.length() > MAX_DIGITS ? "" : decimal);
-            if (Math.abs((long) number.scale()) > MAX_DIGITS) {
-                throw new ArithmeticException();
-            }
-            return number.movePointRight(places).setScale(0, RoundingMode.FLOOR).longValueExact();
-        } catch (NumberFormatException | ArithmeticException _) {
-            throw new BadValue("the line has no number where --format expects one");
-        }
-    }
-
     private long nanosOf(String time) {
         return Times.nanosOf(time, this == TIME ? ZoneId.systemDefault() : ZoneOffset.UTC);
     }
 
-    private static long sum(List<String> decimals, int places) {
-        long sum = 0;
-        for (String decimal : decimals) {
-            sum += shifted(decimal, places);
+    private static long sum(List<String> fields, int places) {
+        BigDecimal sum = null;
+        for (String field : fields) {
+            for (String item : field.indexOf(' ') < 0 ? new String[] {field} : LIST_SEPARATOR.split(field, -1)) {
+                BigDecimal number = Values.isMissing(item) ? null : Values.decimal(item);
+                if (number != null && number.signum() >= 0) {
+                    sum = sum == null ? number : sum.add(number);
+                }
+            }
         }
-        return sum;
+        return sum == null ? -1 : Values.shifted(sum, places);
     }
 }

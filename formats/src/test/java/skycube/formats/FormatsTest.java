@@ -23,6 +23,7 @@ class FormatsTest {
     nginx-json | 1001000 | {"msec":"1799082005.000","host":"a.b","uri":"/\\x78","status":"200","bytes_sent":"9","request_time":"1.001"}
     caddy | 12 | {"level":"info","ts":1799082005.0004,"logger":"http.log.access","request":{"host":"a.b:1","uri":"/x?y"},"duration":1.29e-5,"size":9,"status":200}
     envoy | 7000 | [2027-01-04T17:00:05.000Z] "GET /x HTTP/2" 200 - 0 9 7 - "-" "a "b" c" "id" "a.b." "-"
+    envoy | 7000 | [2027-01-04T17:00:05.000Z] "GET /x HTTP/1.1" 200 - via_upstream - "-" 0 9 7 6 "-" "c" "id" "a.b:80" "10.0.0.1:80" inbound 10.0.0.2:1 - default
     envoy-json | null | {"start_time":"2027-01-04T17:00:05Z","authority":"a.b","path":"/x","response_code":200.0,"bytes_sent":9,"duration":null}
     traefik | 3 | {"StartUTC":"2027-01-04T17:00:05.000999Z","RequestAddr":"a.b","RequestPath":"/x","DownstreamStatus":200,"DownstreamContentSize":9,"Duration":3999}
     haproxy | 4000 | lb haproxy[1]: ::1:5 [04/Jan/2027:17:00:05.000 +0000] f b/s 0/0/-1/1/+4 200 +9 - - ---- 1/1/1/1/0 0/0 {a.b} "GET /#78 HTTP/1.1"
@@ -34,6 +35,34 @@ class FormatsTest {
     void aStockFormatReadsItsOwnLineAndNoOther(String name, String latency, String line) {
         assertThat(read(format(name), line)).isEqualTo(RECORD.formatted(latency));
         assertThat(format(name).parse("1799082005 GET /x".getBytes(UTF_8))).isInstanceOf(ParsedLine.Misfit.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+    caddy | {"ts": 1799082005.1, "level": "error", "msg": "refused", "logger": "http.log.error", "request": {"host": "a.b", "uri": "/x"}, "status": 502}
+    traefik | {"entryPointName":"web","level":"debug","msg":"Starting","time":"2027-01-04T17:00:05Z"}
+    haproxy | Jan  4 17:00:05 lb haproxy[1]: 10.0.0.1:5 [04/Jan/2027:17:00:05.000] edge/1: SSL handshake failure
+    """)
+    void aServersOwnMessageIsNoRequest(String name, String line) {
+        assertThat(format(name).parse(line.getBytes(UTF_8))).isInstanceOf(ParsedLine.NoRequest.class);
+    }
+
+    @Test
+    void aFieldThatWasAppendedToEnvoysDoesNotShiftTheDomain() {
+        String line = """
+                [2027-01-04T17:00:05.000Z] "GET /x HTTP/2" 200 - 0 9 7 - "-" "c" "id" "a.b" "10.0.0.1:80" "HIT"
+                """;
+
+        assertThat(format("envoy").parse(line.getBytes(UTF_8))).isInstanceOf(ParsedLine.Misfit.class);
+    }
+
+    @Test
+    void theTimesOfSeveralUpstreamServersAreAdded() {
+        LineFormat format = Formats.forRequest("like = nginx-json", "latency_us = seconds upstream");
+        String line = """
+                {"msec":"1799082005","host":"a.b","uri":"/x","status":200,"bytes_sent":9,"upstream":"5.004, - : 0.120"}""";
+
+        assertThat(read(format, line)).isEqualTo(RECORD.formatted("5124000"));
     }
 
     @Test

@@ -2,6 +2,7 @@ package skycube.app.site;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.app.http.Call;
@@ -17,15 +18,45 @@ record OtlpApi(RecordsApi records) {
     // Protobuf tags: a field's number times eight, plus 0 for a varint or 2 for bytes that follow their length.
     private static final int PARTIAL_SUCCESS = 1 << 3 | 2;
     private static final int REJECTED_LOG_RECORDS = 1 << 3;
+    private static final int CODE = 1 << 3;
     private static final int ERROR_MESSAGE = 2 << 3 | 2;
+
+    private static final int INVALID_ARGUMENT = 3;
+    private static final int UNAVAILABLE = 14;
+
+    /** Like those for a wrong token, these are HTTP's own refusals, whose number gives the reason. */
+    private static final Set<Integer> PLAIN_STATUSES = Set.of(413, 415);
 
     void save(Call call) throws IOException, InterruptedException {
         try {
             records.serve(call, OtlpApi::formatOf, receipt -> replyTo(receipt, RecordsApi.mediaType(call)));
         } catch (Problem problem) {
-            // OTLP's clients would drop a batch on these two, which are worth another try.
-            boolean retry = problem.status() == 507 || problem.status() == 408;
-            throw retry ? new Problem(503, String.valueOf(problem.getMessage())) : problem;
+            if (PLAIN_STATUSES.contains(problem.status())) {
+                throw problem;
+            }
+            replyWithStatus(call, problem);
+        }
+    }
+
+    /** OTLP's clients show an error's reason only if it comes as a {@code Status} message, in the encoding of the request. */
+    private static void replyWithStatus(Call call, Problem problem) throws IOException {
+        // They would drop a batch on these two, which are worth another try.
+        int status = problem.status() == 507 || problem.status() == 408 ? 503 : problem.status();
+        boolean invitesRetry = status == 503 || status == 429;
+        if (invitesRetry) {
+            call.replyHeader("Retry-After", "1");
+        }
+        int code = invitesRetry ? UNAVAILABLE : INVALID_ARGUMENT;
+        String reason = String.valueOf(problem.getMessage());
+        if (RecordsApi.mediaType(call).equals(PROTOBUF)) {
+            var message = new ByteWriter()
+                    .oneByte(CODE)
+                    .varint(code)
+                    .oneByte(ERROR_MESSAGE)
+                    .text(reason);
+            call.reply(status, PROTOBUF, message.toArray());
+        } else {
+            call.reply(status, Json.object().put("code", code).put("message", reason));
         }
     }
 

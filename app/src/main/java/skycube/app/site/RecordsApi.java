@@ -1,5 +1,7 @@
 package skycube.app.site;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +26,7 @@ import skycube.site.ingest.BodyException;
 import skycube.site.ingest.Encoding;
 import skycube.site.ingest.Format;
 import skycube.site.ingest.Intake;
+import skycube.site.ingest.LineSyntax;
 import skycube.site.ingest.RejectedLines;
 import skycube.site.ingest.UnnamedRequest;
 import skycube.wire.FleetSite;
@@ -35,7 +38,8 @@ record RecordsApi(
         Attempts attempts,
         Runnable requireServing,
         Consumer<Call> adviseProducer,
-        Supplier<SiteLog.Expected> expect) {
+        Supplier<SiteLog.Expected> expect,
+        LaggingSenders laggingSenders) {
     /** A client that is still sending cannot hear a refusal, so this much more of its body is read and dropped. */
     private static final long MAX_DRAINED_BYTES = 64 << 20;
 
@@ -51,12 +55,16 @@ record RecordsApi(
     }
 
     void save(Call call) throws IOException, InterruptedException {
-        serve(call, RecordsApi::formatOf, receipt -> {
-            if (receipt.saved() == 0) {
-                throw Receipts.noGoodLine(receipt);
-            }
-            return new Reply("application/json", Json.MAPPER.writeValueAsBytes(Receipts.toJson(receipt, member.get())));
-        });
+        serve(
+                call,
+                type -> type.equals("text/plain") && namesSyntax(call) ? Format.NDJSON : formatOf(type),
+                receipt -> {
+                    if (receipt.saved() == 0) {
+                        throw Receipts.noGoodLine(receipt);
+                    }
+                    return new Reply(
+                            "application/json", Json.MAPPER.writeValueAsBytes(Receipts.toJson(receipt, member.get())));
+                });
     }
 
     void listRejected(Call call) throws IOException {
@@ -84,7 +92,11 @@ record RecordsApi(
             return;
         }
         try (var unnamed = new UnnamedRequest(attempts, call.peer() + " " + call.bearer(), call::hasHungUp)) {
-            deliver(call, replier.replyTo(Receipts.shortened(take(call, formats, unnamed))));
+            Receipt receipt = take(call, formats, unnamed);
+            if (unnamed.hasLaggingRecords()) {
+                laggingSenders.holdSeal();
+            }
+            deliver(call, replier.replyTo(Receipts.shortened(receipt)));
             unnamed.onAnswered();
         }
     }
@@ -110,9 +122,11 @@ record RecordsApi(
         InputStream body = call.bodyStream();
         try (var _ = expect.get()) {
             SiteHeader.requireSite(call, member.get().name());
+            Format format = formats.apply(mediaType(call));
             var request = new Intake.Request(
                     body,
-                    formats.apply(mediaType(call)),
+                    format,
+                    syntaxOf(call, format),
                     encodingOf(call),
                     ProducerHeaders.ofBatch(call),
                     call.peer(),
@@ -124,6 +138,21 @@ record RecordsApi(
         } catch (Problem problem) {
             throw afterDraining(body, problem);
         }
+    }
+
+    /** Plain lines come from a program that is written for this API, and whose slips should show. All else comes from log agents. */
+    private LineSyntax syntaxOf(Call call, Format format) {
+        if (!namesSyntax(call)) {
+            return format == Format.NDJSON ? LineSyntax.STRICT : LineSyntax.LOOSE;
+        }
+        return Problem.ifInvalid(() -> LineSyntax.of(
+                requireNonNullElse(call.parameter("format"), "json"),
+                requireNonNullElse(call.parameter("map"), "").replace(';', '\n'),
+                intake.schema()));
+    }
+
+    private static boolean namesSyntax(Call call) {
+        return call.parameter("format") != null || call.parameter("map") != null;
     }
 
     private static Problem afterDraining(InputStream body, Problem problem) throws IOException {

@@ -134,8 +134,14 @@ final class SiteNode {
     }
 
     Routes routes() {
-        var records =
-                new RecordsApi(this::member, intake, log.attempts(), this::role, this::adviseProducer, log::expect);
+        var records = new RecordsApi(
+                this::member,
+                intake,
+                log.attempts(),
+                this::role,
+                this::adviseProducer,
+                log::expect,
+                new LaggingSenders(log::expect));
         var barrier = new ReadBarrier(log, progress);
         var export = new ExportApi(this::member, schema, log.records(), barrier);
         var sql = new SqlApi(schema, this::member, log::fleetNews, log::catalog, cube, barrier, pages);
@@ -144,8 +150,8 @@ final class SiteNode {
                 .auditedBy(node.openAudit())
                 .health(this::health)
                 .metrics(node, new SiteMetrics(log, cube, intake, loop, uplink)::report)
-                .add("POST", "/v1/records", Access.INGEST, records::save)
-                .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save)
+                .add("POST", "/v1/records", Access.INGEST, records::save, "format", "map")
+                .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save, "format", "map")
                 .add("PUT", "/v1/leases/{name}", Access.INGEST, leases::renew)
                 .add("DELETE", "/v1/leases/{name}", Access.INGEST_OR_OPERATOR, leases::end)
                 .add("GET", "/v1/leases", Access.OPERATOR, leases::list)

@@ -5,20 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.Zstd;
+import com.google.protobuf.UnknownFieldSet;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -184,7 +189,7 @@ class SiteApiTest {
         assertProblem(400, "milliseconds", post(0, good, named("p", 1, "Skycube-Sent-Through", "" + now() / 1_000)));
         assertProblem(400, "any of /", post(0, good, named("a/b", 1, "Skycube-Sent-Through", "" + now())));
         assertProblem(400, "not valid gzip", post(0, good, named("p", 1, "Content-Encoding", "gzip")));
-        assertProblem(400, "one array", post(0, good, "Content-Type", "application/json"));
+        assertProblem(400, "one array", post(0, bytes("[{}"), "Content-Type", "application/json"));
         assertProblem(413, "16 MiB", post(0, new byte[20 << 20], "Content-Type", NDJSON));
         assertProblem(
                 413, "16 MiB", post(0, Zstd.compress(new byte[64 << 20]), named("p", 1, "Content-Encoding", "zstd")));
@@ -194,6 +199,57 @@ class SiteApiTest {
         assertProblem(400, "nothing", sql(0, "SELECT nothing FROM requests", new Span(0, 5_000)));
         assertThat(operators.getFirst().read("/v1/rejected").toString())
                 .contains("\"error\":\"ts: missing\",\"text\":\"{}\"");
+    }
+
+    @Test
+    void anAgentsObjectCountsAsItIsAndAServersLineThroughItsFormat() throws Exception {
+        String event = line(now() / 1_000, "/agent")
+                .replace("\"ts\"", "\"@timestamp\"")
+                .replace(":200", ":\"200\"");
+        String logged =
+                "[%s] \"GET /agent HTTP/2\" 200 - 0 9 7 - \"-\" \"-\" \"-\" \"a\" \"-\"".formatted(Instant.now());
+
+        assertThat(post(0, bytes(event), "Content-Type", "application/json").status())
+                .isEqualTo(200);
+        assertThat(postText("?format=envoy&map=bytes=number+code;domain=default+b", logged)
+                        .status())
+                .isEqualTo(200);
+        assertProblem(400, "found numbr", postText("?format=envoy&map=bytes=numbr+code", logged));
+        assertThat(saved("/agent")).isEqualTo(2);
+    }
+
+    @Test
+    void anErrorOfOtlpIsAStatusMessageInTheEncodingOfItsRequest() throws Exception {
+        Api api = producers.getFirst();
+        byte[] oneEmptyRecord = HexFormat.of().parseHex("0a0412021200");
+        var request = api.request("/v1/logs")
+                .header("Content-Type", "application/x-protobuf")
+                .POST(BodyPublishers.ofByteArray(oneEmptyRecord));
+
+        try (var http = HttpClient.newHttpClient()) {
+            var reply = http.send(request.build(), BodyHandlers.ofByteArray());
+
+            assertThat(reply.statusCode()).isEqualTo(400);
+            assertThat(UnknownFieldSet.parseFrom(reply.body())
+                            .getField(2)
+                            .getLengthDelimitedList()
+                            .getFirst()
+                            .toStringUtf8())
+                    .isEqualTo("no line is good; line 1: ts: missing");
+        }
+    }
+
+    @Test
+    void aLogThatIsFlushedEveryEightSecondsIsPunctualFromItsSecondFlushOn() throws Exception {
+        Wait.until(
+                "the seal to catch up",
+                Duration.ofMinutes(2),
+                () -> flush(now()).path("sealed_before").asLong() > now() - 9_000);
+        flush(now() - 8_000);
+        long oldestUnflushed = now();
+        Wait.until(oldestUnflushed + 8_000);
+
+        assertThat(flush(oldestUnflushed).path("late").asInt()).isZero();
     }
 
     @Test
@@ -335,6 +391,17 @@ class SiteApiTest {
     private static Reply post(int node, byte[] body, String... headers) throws IOException, InterruptedException {
         Api api = producers.get(node);
         return api.send(api.request("/v1/records").headers(headers).POST(BodyPublishers.ofByteArray(body)));
+    }
+
+    private static Reply postText(String parameters, String body) throws IOException, InterruptedException {
+        Api api = producers.getFirst();
+        return api.send(api.request("/v1/records" + parameters)
+                .header("Content-Type", "text/plain")
+                .POST(BodyPublishers.ofString(body)));
+    }
+
+    private static JsonNode flush(long time) throws IOException, InterruptedException {
+        return post(1, bytes(line(time, "/flushed")), "Content-Type", NDJSON).body();
     }
 
     private static long saved(String path) throws IOException, InterruptedException {

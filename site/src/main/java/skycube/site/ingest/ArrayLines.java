@@ -4,12 +4,13 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /**
- * Turns one JSON array into lines, an element to each, byte for byte. It follows only strings and brackets and leaves
- * the rest to the reader of lines, so that one bad element does not take the others with it.
+ * Turns one JSON array, or objects without an array around them, into a line for each, byte for byte. It follows only
+ * strings and brackets and leaves the rest to the reader of lines, so that one bad element does not take the others with it.
  */
 final class ArrayLines extends BulkStream {
     private final InputStream array;
     private boolean begun;
+    private boolean isArray;
     private boolean inString;
     private boolean escaped;
     private int depth;
@@ -22,7 +23,7 @@ final class ArrayLines extends BulkStream {
     public int read(byte[] into, int from, int length) throws IOException {
         int count = array.read(into, from, length);
         if (count < 0 && (depth > 0 || !begun)) {
-            throw malformed("it ends before the array does");
+            throw malformed("it ends too soon");
         }
         for (int at = from; at < from + count; at++) {
             into[at] = inString ? withinString(into[at]) : depth == 0 ? outsideArray(into[at]) : withinArray(into[at]);
@@ -43,29 +44,30 @@ final class ArrayLines extends BulkStream {
             case ']', '}' -> depth--;
             default -> {}
         }
-        if (depth == 0 && next != ']') {
+        if (depth == 0 && next != (isArray ? ']' : '}')) {
             throw malformed("its brackets do not match");
         }
-        if (next == '\n' || depth == 0) {
+        if (next == '\n' || next == '\r' || (depth == 0 && isArray)) {
             return ' ';
         }
-        return next == ',' && depth == 1 ? (byte) '\n' : next;
+        return next == ',' && depth == 1 && isArray ? (byte) '\n' : next;
     }
 
     private byte outsideArray(byte next) throws BodyException {
-        if (next == '[' && !begun) {
+        if (next == '[' ? !begun : next == '{' && !isArray) {
             begun = true;
+            isArray = next == '[';
             depth = 1;
         } else if (" \t\r\n".indexOf(next) < 0) {
-            throw malformed(begun ? "it goes on after the array" : "it does not begin with [");
+            throw malformed(begun ? "it goes on after them" : "it begins with neither [ nor {");
         }
-        return ' ';
+        return begun && !isArray ? next : (byte) ' ';
     }
 
     private static BodyException malformed(String why) {
         return new BodyException(
                 BodyException.Reason.MALFORMED,
-                "a body of type application/json must be one array of records, but " + why
+                "a body of type application/json must be records, or one array of them, but " + why
                         + "; for one record to a line, send Content-Type: application/x-ndjson");
     }
 }

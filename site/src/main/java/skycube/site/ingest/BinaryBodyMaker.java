@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.Optional;
 import skycube.cube.Schema;
+import skycube.site.SiteTime;
 import skycube.wire.SchemaFormat;
 
 /** Parses a producer's lines with the site's own parser, and makes a {@link BinaryBody} of them. For one thread at a time. */
@@ -35,9 +36,9 @@ public final class BinaryBodyMaker {
         if (length <= 0 || length > MAX_LINE_BYTES) {
             return Optional.empty();
         }
-        try (var lines =
-                new DecodedBody(new ByteArrayInputStream(zstdLines), Encoding.ZSTD, new Allowance(0).new Share())) {
-            Parsed parsed = reader.read(lines, nowMillis);
+        try (var lines = new DecodedBody(
+                new ByteArrayInputStream(zstdLines), Encoding.ZSTD, MAX_LINE_BYTES, new Allowance(0).new Share())) {
+            Parsed parsed = reader.read(lines, LineSyntax.LOOSE, SiteTime.exactly(nowMillis));
             return parsed.badLineCount() > 0 || parsed.batch().size() == 0
                     ? Optional.empty()
                     : Optional.of(new BinaryBody(parsed.batch(), lines.hash()).encode(schemaDigest));

@@ -24,6 +24,13 @@ public final class BodyException extends IOException {
         this.reason = reason;
     }
 
+    static BodyException timeUnknown(String line) {
+        return new BodyException(
+                Reason.TIME_UNKNOWN,
+                "no two clocks of the site agree on whether the time of %s is acceptable; send the batch again"
+                        .formatted(line));
+    }
+
     public Reason reason() {
         return reason;
     }

@@ -14,10 +14,12 @@ import skycube.site.ingest.BodyException.Reason;
  */
 final class DecodedBody extends BulkStream {
     static final int MAX_BYTES = 16 << 20;
+    static final int MAX_OTLP_BYTES = 64 << 20;
     /** Compression may make a body a little larger, but a stream that never yields anything must end too. */
-    private static final int MAX_ENCODED_BYTES = MAX_BYTES + (1 << 20);
+    private static final int MAX_ENCODING_BYTES = 1 << 20;
 
     private final Encoding encoding;
+    private final int maxBytes;
     private final InputStream decoded;
     private final Allowance.Share share;
     // Processors compute both at the speed of memory. Only a producer that wants to fool itself can make them collide.
@@ -25,7 +27,8 @@ final class DecodedBody extends BulkStream {
     private final CRC32 lowHash = new CRC32();
     private long length;
 
-    DecodedBody(InputStream sent, Encoding encoding, Allowance.Share share) throws BodyException {
+    DecodedBody(InputStream sent, Encoding encoding, int maxBytes, Allowance.Share share) throws BodyException {
+        this.maxBytes = maxBytes;
         this.encoding = encoding;
         this.share = share;
         try {
@@ -41,7 +44,7 @@ final class DecodedBody extends BulkStream {
             int count = decoded.read(into, from, wanted);
             if (count > 0) {
                 length += count;
-                requireAtMost(MAX_BYTES, length);
+                requireAtMost(maxBytes, length);
                 share.growFor(count);
                 highHash.update(into, from, count);
                 lowHash.update(into, from, count);
@@ -68,7 +71,9 @@ final class DecodedBody extends BulkStream {
 
     static void requireAtMost(int limit, long length) throws BodyException {
         if (length > limit) {
-            throw new BodyException(Reason.TOO_LARGE, "the body is over 16 MiB once decoded; send smaller batches");
+            throw new BodyException(
+                    Reason.TOO_LARGE,
+                    "the body is over %d MiB once decoded; send smaller batches".formatted(limit >> 20));
         }
     }
 
@@ -82,7 +87,7 @@ final class DecodedBody extends BulkStream {
                                 .formatted(encoding.name().toLowerCase(Locale.ROOT), why));
     }
 
-    private static final class Encoded extends BulkStream {
+    private final class Encoded extends BulkStream {
         private final InputStream sent;
         private long length;
 
@@ -99,7 +104,7 @@ final class DecodedBody extends BulkStream {
                 throw new BodyException(Reason.BROKEN_OFF, "the body stopped arriving; send it again");
             }
             length += Math.max(0, count);
-            requireAtMost(MAX_ENCODED_BYTES, length);
+            requireAtMost(maxBytes, length - MAX_ENCODING_BYTES);
             return count;
         }
     }

@@ -47,12 +47,13 @@ public final class Intake {
     public record Request(
             InputStream body,
             Format format,
+            LineSyntax syntax,
             Encoding encoding,
             @Nullable Sequence sequence,
             String peer,
             @Nullable UnnamedRequest unnamed) {
         public Request(InputStream body, Format format, Encoding encoding, @Nullable Sequence sequence, String peer) {
-            this(body, format, encoding, sequence, peer, null);
+            this(body, format, LineSyntax.STRICT, encoding, sequence, peer, null);
         }
     }
 
@@ -61,7 +62,7 @@ public final class Intake {
             long decodedBytes, long savedRecords, long lateRecords, long uncountedRecords, long heldBytes) {}
 
     /** @param copy empty unless the producer has a name */
-    private record ReadBody(Submission submission, Parsed parsed, long hash, BodyCopy copy) {}
+    private record ReadBody(Submission submission, Parsed parsed, long hash, BodyCopy copy, LineSyntax syntax) {}
 
     private record IdleReader(Schema schema, NdjsonReader reader) {}
 
@@ -111,7 +112,7 @@ public final class Intake {
                 return new Receipt(0, 0, 0, 0, submission.rejected(), submission.rejectedCount());
             }
             Outcome outcome = request.unnamed() instanceof UnnamedRequest unnamed
-                    ? unnamed.save(submission, body.hash(), log)
+                    ? unnamed.save(submission, body.hash(), clock.get().millis(), log)
                     : log.apply(submission).join();
             if (outcome instanceof Receipt receipt) {
                 if (request.format() == Format.BINARY
@@ -125,6 +126,10 @@ public final class Intake {
             }
             return outcome;
         }
+    }
+
+    public Schema schema() {
+        return siteSchema.get();
     }
 
     public RejectedLines rejectedLines() {
@@ -141,7 +146,8 @@ public final class Intake {
     }
 
     private ReadBody read(Request request, Allowance.Share share) throws BodyException {
-        try (var body = new DecodedBody(request.body(), request.encoding(), share)) {
+        try (var body = new DecodedBody(
+                request.body(), request.encoding(), request.format().maxBytes(), share)) {
             SiteTime now = clock.get();
             Schema schema = siteSchema.get();
             Sequence sequence = request.sequence();
@@ -150,7 +156,7 @@ public final class Intake {
                     request.format() == Format.BINARY ? BinaryBody.read(body.readAllBytes(), schema, now, share) : null;
             Parsed parsed = binary != null
                     ? new Parsed(binary.batch(), List.of(), 0, List.of())
-                    : parse(request.format().toLines(sequence == null ? body : copy, schema, share), schema, now);
+                    : parse(sequence == null ? body : copy, request.format(), request.syntax(), schema, now, share);
             decodedBytes.add(body.length());
             rejectedLines.add(parsed, sequence == null ? request.peer() : sequence.producer(), now.millis());
             long hash = binary != null ? binary.hash() : body.hash();
@@ -161,7 +167,7 @@ public final class Intake {
                     siteSchema.fieldsGainedIn(schema));
             var submission =
                     new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context);
-            return new ReadBody(submission.withRenewal(renewalOf(request, now)), parsed, hash, copy);
+            return new ReadBody(submission.withRenewal(renewalOf(request, now)), parsed, hash, copy, request.syntax());
         } catch (BodyException e) {
             throw e;
         } catch (IOException e) {
@@ -181,24 +187,26 @@ public final class Intake {
         if (receipt.parseAgainIn() == null && receipt.rejected().size() == receipt.rejectedCount()) {
             return receipt;
         }
-        Parsed parsed = receipt.parseAgainIn() instanceof ParseContext first
-                ? parseAgain(body.copy(), first, share)
-                : body.parsed();
+        Parsed parsed =
+                receipt.parseAgainIn() instanceof ParseContext first ? parseAgain(body, first, share) : body.parsed();
         return receipt.withRejected(
                 parsed.rejections(), parsed.badLineCount() > Parsed.MAX_LISTED ? parsed.badRanges() : List.of());
     }
 
     /** The log has recognised the body by its hash, so this gives the bad lines that the first receipt listed. */
-    private Parsed parseAgain(BodyCopy body, ParseContext first, Allowance.Share share) throws BodyException {
+    private Parsed parseAgain(ReadBody body, ParseContext first, Allowance.Share share) throws BodyException {
         long rejectsBefore = clock.get().rejectsBefore();
         Schema schema = siteSchema.afterGaining(first.gainedFields());
         try {
             // A batch from before the site went back to old folders lost no line for that.
             return parse(
-                    Format.values()[first.format()].toLines(body.replay(), schema, share),
+                    body.copy().replay(),
+                    Format.values()[first.format()],
+                    body.syntax(),
                     schema,
                     SiteTime.exactly(first.clockMillis())
-                            .rejectingBefore(first.clockMillis() >= rejectsBefore ? rejectsBefore : 0));
+                            .rejectingBefore(first.clockMillis() >= rejectsBefore ? rejectsBefore : 0),
+                    share);
         } catch (BodyException e) {
             throw e;
         } catch (IOException e) {
@@ -206,12 +214,18 @@ public final class Intake {
         }
     }
 
-    private Parsed parse(InputStream lines, Schema schema, SiteTime now) throws IOException {
+    private Parsed parse(
+            InputStream body, Format format, LineSyntax syntax, Schema schema, SiteTime now, Allowance.Share share)
+            throws IOException {
         NdjsonReader reader =
                 idleReaders.poll() instanceof IdleReader idle && idle.schema().equals(schema)
                         ? idle.reader()
                         : new NdjsonReader(schema);
-        Parsed parsed = reader.read(lines, now);
+        Parsed parsed = reader.read(format.toLines(body, () -> syntax.members(schema), share), syntax, now);
+        if (syntax.mapping() != null || format.maxBytes() > DecodedBody.MAX_BYTES) {
+            // Its records can be larger than a body of strict lines, which is what the log has room for.
+            DecodedBody.requireAtMost(DecodedBody.MAX_BYTES, parsed.batch().memoryBytes());
+        }
         if (parsed.batch().memoryBytes() <= MAX_RETAINED_BYTES) {
             idleReaders.offer(new IdleReader(schema, reader));
         }

@@ -16,21 +16,26 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
 import skycube.cube.Column.Field;
 import skycube.cube.Schema;
+import skycube.formats.Times;
+import skycube.formats.Values;
 import skycube.site.SiteTime;
 
 /**
  * What a good line is, said plainly, and for any other line what is wrong with it. A retry's receipt may be worked out
  * again from its body, so a text must follow from the line, the schema and the given time alone, in every release.
  */
-final class JacksonLine {
+final class JacksonLine implements LineSyntax.CarefulReader {
     private static final int MAX_QUOTED_CHARACTERS = 60;
     private static final int MAX_SYNTAX_CHARACTERS = 150;
     private static final JsonFactory JSON = JsonFactory.builder()
@@ -44,6 +49,8 @@ final class JacksonLine {
 
     private final Schema schema;
     private final Map<String, Field> fields;
+    private final boolean isLoose;
+    private final List<String> timeMembers;
 
     private static final class Flaw extends Exception {
         Flaw(String message) {
@@ -51,17 +58,19 @@ final class JacksonLine {
         }
     }
 
-    JacksonLine(Schema schema) {
+    JacksonLine(Schema schema, boolean isLoose) {
+        this.isLoose = isLoose;
+        this.timeMembers = isLoose ? LooseValues.TIME_MEMBERS : List.of(Rules.TIME_FIELD);
         this.schema = schema;
         this.fields = schema.fields().stream().collect(Collectors.toMap(Field::name, field -> field));
     }
 
-    /** Adds the record and returns nothing, or returns the line's first flaw. */
-    Optional<String> read(byte[] bytes, int from, int to, SiteTime now, BatchBuilder into) {
+    @Override
+    public Optional<String> read(byte[] bytes, int from, int to, SiteTime now, BatchBuilder into) throws BodyException {
         // Jackson's own decoding would let overlong forms and encoded surrogates through.
         var strictly = new InputStreamReader(new ByteArrayInputStream(bytes, from, to - from), UTF_8.newDecoder());
         try (JsonParser json = JSON.createParser(strictly)) {
-            add(readMembers(json, now), into);
+            add(readMembers(json, now), now, into);
             return Optional.empty();
         } catch (Flaw flaw) {
             return Optional.ofNullable(flaw.getMessage());
@@ -71,6 +80,8 @@ final class JacksonLine {
             return Optional.of("arrays and objects are nested more than " + Rules.MAX_DEPTH + " deep");
         } catch (JsonProcessingException e) {
             return Optional.of(describe(e));
+        } catch (BodyException e) {
+            throw e;
         } catch (IOException e) {
             throw new UncheckedIOException("reading from memory cannot fail", e);
         }
@@ -85,8 +96,11 @@ final class JacksonLine {
             json.nextToken();
             Field field = fields.get(name);
             if (field == null && !name.equals(Rules.TIME_FIELD)) {
+                if (timeMembers.contains(name)) {
+                    values.put(name, timeOrFlaw(json, name, now));
+                }
                 json.skipChildren();
-            } else if (values.put(name, field == null ? time(json, now) : value(json, field)) != null) {
+            } else if (values.put(name, field == null ? time(json, name, now) : value(json, field)) != null) {
                 throw new Flaw(name + ": given twice");
             }
         }
@@ -96,12 +110,22 @@ final class JacksonLine {
         return values;
     }
 
-    private void add(Map<String, Object> values, BatchBuilder into) throws Flaw {
-        long time = (Long) required(values, Rules.TIME_FIELD);
+    private void add(Map<String, Object> values, SiteTime now, BatchBuilder into) throws Flaw, BodyException {
+        String timeMember = timeMembers.stream()
+                .filter(name -> values.containsKey(name) && !fields.containsKey(name))
+                .findFirst()
+                .orElse(Rules.TIME_FIELD);
+        if (values.get(timeMember) instanceof Flaw flaw) {
+            throw flaw;
+        }
+        long time = (Long) required(values, timeMember);
         var record = new ArrayList<@Nullable Object>();
         for (Field field : schema.fields()) {
             Object value = field.isOptional() ? values.get(field.name()) : required(values, field.name());
             record.add(value == JsonToken.VALUE_NULL ? null : value);
+        }
+        if (!Rules.isTimely(time, now)) {
+            throw BodyException.timeUnknown("a line");
         }
         into.add(time, record.toArray());
     }
@@ -110,38 +134,52 @@ final class JacksonLine {
         return Optional.ofNullable(values.get(name)).orElseThrow(() -> new Flaw(name + ": missing"));
     }
 
-    private static Object value(JsonParser json, Field field) throws IOException, Flaw {
-        if (json.hasToken(JsonToken.VALUE_NULL) && field.canBeNull()) {
-            return JsonToken.VALUE_NULL;
+    private Object value(JsonParser json, Field field) throws IOException, Flaw {
+        if (isLoose ? LooseValues.isMissing(json, field) : json.hasToken(JsonToken.VALUE_NULL) && field.canBeNull()) {
+            return Objects.requireNonNullElse(LooseValues.standIn(field), JsonToken.VALUE_NULL);
         }
         return field.type() == Column.Type.TEXT ? text(json, field.name()) : integer(json, field.name());
     }
 
-    private static Long time(JsonParser json, SiteTime now) throws IOException, Flaw {
+    /** A flaw in another member than {@code ts} counts only if the line's time is taken from that member. */
+    private Object timeOrFlaw(JsonParser json, String name, SiteTime now) throws IOException {
+        try {
+            return time(json, name, now);
+        } catch (Flaw flaw) {
+            return flaw;
+        }
+    }
+
+    private Long time(JsonParser json, String name, SiteTime now) throws IOException, Flaw {
         long time = Rfc3339.INVALID;
         if (json.hasToken(JsonToken.VALUE_STRING)) {
-            byte[] utf8 = text(json, Rules.TIME_FIELD).getBytes(UTF_8);
+            byte[] utf8 = text(json, name).getBytes(UTF_8);
             time = Rfc3339.parse(utf8, 0, utf8.length);
         } else if (isLong(json)) {
             time = json.getLongValue();
         }
+        time = isLoose ? Times.millisOf(json.getText()).orElse(time) : time;
         if (time == Rfc3339.INVALID) {
-            throw new Flaw("ts: expected whole milliseconds since the epoch or an RFC 3339 time, found " + found(json));
+            throw new Flaw(
+                    name + ": expected whole milliseconds since the epoch or an RFC 3339 time, found " + found(json));
         }
-        if (!Rules.isTimely(time, now)) {
-            throw new Flaw("ts: " + Rules.whyNotTimely(time, now));
+        if (!Rules.isTimely(time, now) && !Rules.mayBeTimely(time, now)) {
+            throw new Flaw(name + ": " + Rules.whyNotTimely(time, now));
         }
         return time;
     }
 
-    private static Long integer(JsonParser json, String name) throws IOException, Flaw {
-        if (!json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+    private Long integer(JsonParser json, String name) throws IOException, Flaw {
+        OptionalLong number = isLong(json)
+                ? OptionalLong.of(json.getLongValue())
+                : isLoose ? Values.wholeNumber(json.getText()) : OptionalLong.empty();
+        if (number.isEmpty() && !json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
             throw new Flaw(name + ": expected an integer, found " + found(json));
         }
-        if (!isLong(json) || json.getLongValue() < 0 || json.getLongValue() > Column.MAX_INTEGER) {
+        if (number.isEmpty() || number.getAsLong() < 0 || number.getAsLong() > Column.MAX_INTEGER) {
             throw new Flaw(name + ": expected 0 to 2^40, found " + found(json));
         }
-        return json.getLongValue();
+        return number.getAsLong();
     }
 
     /** Looks at the length first, since converting millions of digits would take minutes. */
@@ -151,8 +189,8 @@ final class JacksonLine {
                 && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
     }
 
-    private static String text(JsonParser json, String name) throws IOException, Flaw {
-        if (!json.hasToken(JsonToken.VALUE_STRING)) {
+    private String text(JsonParser json, String name) throws IOException, Flaw {
+        if (isLoose ? !json.currentToken().isScalarValue() : !json.hasToken(JsonToken.VALUE_STRING)) {
             throw new Flaw(name + ": expected a string, found " + found(json));
         }
         String text = json.getText();

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.site.SiteLog.LineRange;
@@ -21,22 +22,28 @@ public final class NdjsonReader {
     /** After what was read: a line feed to end the last line, and what {@link JsonGrammar} asks. */
     private static final int SPARE_BYTES = 1 + JsonGrammar.PADDING;
 
+    /** No line that is shorter than the seconds since the epoch has a record. */
+    private static final int SHORTEST_TIME_BYTES = 10;
+
     private static final int MAX_EXCERPT_BYTES = 1_000;
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
+    private final Schema schema;
     private final FastLine fast;
-    private final JacksonLine careful;
     private final BatchBuilder records;
     private final List<Parsed.BadLine> badLines = new ArrayList<>();
     private final byte[] usualBuffer = new byte[BUFFER_BYTES + SPARE_BYTES];
     private final List<LineRange> badRanges = new ArrayList<>();
+    private LineSyntax syntax = LineSyntax.STRICT;
+    private LineSyntax.CarefulReader careful;
     private int badLineCount;
     private int recordsAtLastBadLine;
     private int lineNumber;
 
     public NdjsonReader(Schema schema) {
+        this.schema = schema;
         fast = new FastLine(schema);
-        careful = new JacksonLine(schema);
+        careful = syntax.carefulReader(schema);
         records = new BatchBuilder(schema);
     }
 
@@ -45,8 +52,16 @@ public final class NdjsonReader {
         return read(in, SiteTime.exactly(nowMillis));
     }
 
-    /** Reads to the end. The caller bounds the stream's length, and with it the memory that this takes. */
     public Parsed read(InputStream in, SiteTime now) throws IOException {
+        return read(in, LineSyntax.STRICT, now);
+    }
+
+    /** Reads to the end. The caller bounds the stream's length, and with it the memory that this takes. */
+    public Parsed read(InputStream in, LineSyntax syntax, SiteTime now) throws IOException {
+        if (!syntax.equals(this.syntax)) {
+            this.syntax = syntax;
+            careful = syntax.carefulReader(schema);
+        }
         records.clear();
         badLines.clear();
         badRanges.clear();
@@ -66,7 +81,8 @@ public final class NdjsonReader {
         }
         buffer[filled] = '\n';
         readLines(buffer, filled, now);
-        return new Parsed(records.build(), List.copyOf(badLines), badLineCount, List.copyOf(badRanges));
+        Batch batch = syntax.isLoose() ? LooseValues.withNullsForDashes(records.build(), schema) : records.build();
+        return new Parsed(batch, List.copyOf(badLines), badLineCount, List.copyOf(badRanges));
     }
 
     private static int endOfWholeLines(byte[] buffer, int filled) {
@@ -82,30 +98,30 @@ public final class NdjsonReader {
         boolean marked = lineNumber == 0 && end >= mark && Arrays.equals(buffer, 0, mark, BYTE_ORDER_MARK, 0, mark);
         for (int at = marked ? mark : 0; at < end; ) {
             lineNumber++;
-            int lineFeed = fast.read(buffer, at, now, records);
+            int lineFeed = syntax.mapping() == null ? fast.read(buffer, at, now, records) : JsonGrammar.BAD;
             if (lineFeed == FastLine.MAY_BE_TIMELY) {
-                throw new BodyException(
-                        BodyException.Reason.TIME_UNKNOWN,
-                        "no two clocks of the site agree on whether the time of line " + lineNumber
-                                + " is acceptable; send the batch again");
+                throw BodyException.timeUnknown("line " + lineNumber);
             }
             at = 1 + (lineFeed != JsonGrammar.BAD ? lineFeed : passOver(buffer, at, now));
         }
     }
 
-    /** Only the lines that a receipt lists are explained, so a body of garbage costs no more than a good one. */
-    private int passOver(byte[] buffer, int from, SiteTime now) {
+    /** A line that is surely bad is explained only if a receipt lists it, so that a body of garbage is cheap. */
+    private int passOver(byte[] buffer, int from, SiteTime now) throws BodyException {
         int start = JsonGrammar.skipSpace(buffer, from);
         int end = start;
         while (buffer[end] != '\n') {
             end++;
         }
-        if (end > start && badLines.size() == Parsed.MAX_LISTED) {
+        boolean isSurelyBad = !syntax.isLoose() || end - start < SHORTEST_TIME_BYTES;
+        if (end > start && isSurelyBad && badLines.size() == Parsed.MAX_LISTED) {
             countBadLine();
         } else if (end > start) {
-            String excerpt = new String(buffer, from, Math.min(end - from, MAX_EXCERPT_BYTES), UTF_8);
+            int excerptBytes = Math.min(end - from, MAX_EXCERPT_BYTES);
             careful.read(buffer, from, end, now, records).ifPresent(error -> {
-                badLines.add(new Parsed.BadLine(lineNumber, error, excerpt));
+                if (badLines.size() < Parsed.MAX_LISTED) {
+                    badLines.add(new Parsed.BadLine(lineNumber, error, new String(buffer, from, excerptBytes, UTF_8)));
+                }
                 countBadLine();
             });
         }

@@ -111,6 +111,11 @@ final class OtlpJson implements OtlpSyntax {
         return json.getValueAsDouble(Double.NaN);
     }
 
+    @Override
+    public long bytesRead() {
+        return json.currentLocation().getCharOffset();
+    }
+
     /** Protobuf's own JSON allows {@code resource_logs} too, and passing over that would lose every record. */
     private Action actionFor(String name, Member... members) {
         for (Member member : members) {

@@ -1,5 +1,6 @@
 package skycube.site.ingest;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -10,18 +11,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Column;
-import skycube.cube.Schema;
 import skycube.site.ingest.OtlpSyntax.Member;
 
 /**
  * Turns an OpenTelemetry {@code ExportLogsServiceRequest} into lines, one for each log record. A field comes from the
  * record's attribute of that name, or else from its body's map, or else from its resource. A record that has no field
- * itself but a string for a body is taken to carry a line of JSON there, as collectors that follow files send it.
+ * itself but a string for a body is taken to carry a line there, as collectors that follow files send it.
  *
- * <p>Every line repeats its resource's fields, so a small request can make 16 MiB of them. It pays for what it becomes.
+ * <p>Every line repeats its resource's fields, so the lines can be far larger than the request. It pays for what it becomes.
  */
 final class OtlpLogs {
     /** An empty record takes two bytes to send and a hundred to hold. Collectors send 8,192 at a time. */
@@ -31,11 +31,21 @@ final class OtlpLogs {
     private static final int RECORD_BYTES = 192;
 
     private static final int FIELD_BYTES = 64;
+
+    /** No exporter's lines come near so many times the size of its request. */
+    private static final int MAX_EXPANSION = 500;
+
+    private static final int MAX_MAP_DEPTH = 4;
     private static final long NANOS_PER_MILLI = 1_000_000;
+    private static final List<String> OTHER_TIMES =
+            LooseValues.TIME_MEMBERS.stream().skip(1).toList();
     private static final JsonFactory JSON = new JsonFactory();
 
     private final OtlpSyntax in;
     private final List<String> names;
+    /** The names, and each one's ends after a dot, which the entries of nested maps may have. */
+    private final Map<String, String> wanted = new HashMap<>();
+
     private final Allowance.Share share;
     private final PaidBytes lines;
     private int recordCount;
@@ -51,19 +61,29 @@ final class OtlpLogs {
         final Value body = new Value();
         long timeNanos;
         long observedNanos;
+
+        /** It is 0 if the record has no time. */
+        long millis() {
+            return (timeNanos != 0 ? timeNanos : observedNanos) / NANOS_PER_MILLI;
+        }
     }
 
-    private OtlpLogs(OtlpSyntax in, Schema schema, Allowance.Share share) {
+    private OtlpLogs(OtlpSyntax in, Set<String> members, Allowance.Share share) {
         this.share = share;
         this.lines = new PaidBytes(share);
         this.in = in;
-        this.names = Stream.concat(
-                        Stream.of(Rules.TIME_FIELD), schema.fields().stream().map(Column::name))
-                .toList();
+        this.names = members.stream().sorted().toList();
+        for (String name : names) {
+            Stream.iterate(
+                            name,
+                            end -> !end.isEmpty(),
+                            end -> end.contains(".") ? end.substring(end.indexOf('.') + 1) : "")
+                    .forEach(end -> wanted.put(end, end));
+        }
     }
 
-    static InputStream toLines(OtlpSyntax in, Schema schema, Allowance.Share share) throws IOException {
-        var logs = new OtlpLogs(in, schema, share);
+    static InputStream toLines(OtlpSyntax in, Set<String> members, Allowance.Share share) throws IOException {
+        var logs = new OtlpLogs(in, members, share);
         in.request(new Member(1, "resourceLogs", logs::readResourceLogs));
         share.growFor((int) logs.lines.length()); // They are parsed like a body of that length.
         return logs.lines.replay();
@@ -73,19 +93,25 @@ final class OtlpLogs {
     private void readResourceLogs() throws IOException {
         var resource = new HashMap<String, Object>();
         var records = new ArrayList<LogRecord>();
-        var attributes = new Member(1, "attributes", () -> readAttribute(resource));
+        var attributes = new Member(1, "attributes", () -> readAttribute(resource, 0));
         var logRecords = new Member(2, "logRecords", () -> records.add(readRecord()));
         in.message(
                 new Member(1, "resource", () -> in.message(attributes)),
                 new Member(2, "scopeLogs", () -> in.message(logRecords)));
         for (LogRecord record : records) {
-            if (record.fields.isEmpty() && record.body.held instanceof byte[] line) {
-                writeCarried(line);
+            if (OTHER_TIMES.containsAll(record.fields.keySet()) && record.body.held instanceof byte[] line) {
+                writeCarried(line, record.millis());
             } else {
                 resource.forEach(record.fields::putIfAbsent);
                 writeFields(record);
             }
             lines.write('\n');
+            if (lines.length() > MAX_EXPANSION * in.bytesRead()) {
+                throw new BodyException(
+                        BodyException.Reason.TOO_LARGE,
+                        "with their resource's fields, the records are over %d times as large as the request"
+                                .formatted(MAX_EXPANSION));
+            }
         }
     }
 
@@ -97,11 +123,11 @@ final class OtlpLogs {
         share.growBy(RECORD_BYTES);
         var record = new LogRecord();
         var inBody = new HashMap<String, Object>();
-        var entries = new Member(1, "values", () -> readAttribute(inBody));
+        var entries = new Member(1, "values", () -> readAttribute(inBody, 0));
         in.message(
                 new Member(1, "timeUnixNano", () -> record.timeNanos = in.fixedInteger()),
                 new Member(11, "observedTimeUnixNano", () -> record.observedNanos = in.fixedInteger()),
-                new Member(6, "attributes", () -> readAttribute(record.fields)),
+                new Member(6, "attributes", () -> readAttribute(record.fields, 0)),
                 new Member(
                         5,
                         "body",
@@ -112,9 +138,13 @@ final class OtlpLogs {
         return record;
     }
 
-    private void readAttribute(Map<String, Object> into) throws IOException {
+    /** The entries of a map get the map's name and a dot before their own. */
+    private void readAttribute(Map<String, Object> into, int depth) throws IOException {
         var key = new Value();
         var value = new Value();
+        var nested = new HashMap<String, Object>();
+        var entries =
+                new Member(1, "values", depth < MAX_MAP_DEPTH ? () -> readAttribute(nested, depth + 1) : in::message);
         in.message(
                 new Member(1, "key", () -> key.held = new String(in.text(), UTF_8)),
                 new Member(
@@ -123,29 +153,38 @@ final class OtlpLogs {
                         () -> in.message(
                                 new Member(1, "stringValue", () -> value.held = in.text()),
                                 new Member(3, "intValue", () -> value.held = in.integer()),
-                                new Member(4, "doubleValue", () -> value.held = in.real()))));
-        if (key.held instanceof String name && names.contains(name) && value.held != null) {
+                                new Member(4, "doubleValue", () -> value.held = in.real()),
+                                new Member(6, "kvlistValue", () -> in.message(entries)))));
+        if (key.held instanceof String name) {
+            keep(name, value.held, into, depth);
+            for (Map.Entry<String, Object> entry : nested.entrySet()) {
+                keep(name + "." + entry.getKey(), entry.getValue(), into, depth);
+            }
+        }
+    }
+
+    /** All records share one copy of a name. */
+    private void keep(String name, @Nullable Object value, Map<String, Object> into, int depth) throws BodyException {
+        if (value != null && wanted.get(name) instanceof String shared && (depth > 0 || names.contains(name))) {
             share.growBy(FIELD_BYTES);
-            into.put(names.get(names.indexOf(name)), value.held); // All records share one copy of the name.
+            into.put(shared, value);
         }
     }
 
     /** To JSON, a carriage return is the same as a line feed. A blank body must still count as a bad record. */
-    private void writeCarried(byte[] line) throws IOException {
-        if (new String(line, UTF_8).isBlank()) {
-            lines.write("{}".getBytes(UTF_8));
-            return;
+    private void writeCarried(byte[] body, long millis) throws IOException {
+        String line = new String(body, ISO_8859_1).stripTrailing().replace('\n', '\r');
+        boolean takesTime =
+                millis != 0 && names.contains(LooseValues.OTLP_TIME) && line.endsWith("}") && line.contains(":");
+        if (takesTime) {
+            line = line.substring(0, line.length() - 1) + ",\"" + LooseValues.OTLP_TIME + "\":" + millis + "}";
         }
-        for (int at = 0; at < line.length; at++) {
-            line[at] = line[at] == '\n' ? (byte) '\r' : line[at];
-        }
-        lines.write(line);
+        lines.write((line.isEmpty() ? "{}" : line).getBytes(ISO_8859_1));
     }
 
     private void writeFields(LogRecord record) throws IOException {
-        long nanos = record.timeNanos != 0 ? record.timeNanos : record.observedNanos;
-        if (nanos != 0) {
-            record.fields.putIfAbsent(Rules.TIME_FIELD, nanos / NANOS_PER_MILLI);
+        if (record.millis() != 0) {
+            record.fields.putIfAbsent(Rules.TIME_FIELD, record.millis());
         }
         try (JsonGenerator json = JSON.createGenerator(lines)) {
             json.writeStartObject();

@@ -54,6 +54,11 @@ final class OtlpProtobuf implements OtlpSyntax {
         return Double.longBitsToDouble(fixedInteger());
     }
 
+    @Override
+    public long bytesRead() {
+        return in.getTotalBytesRead();
+    }
+
     private void members(Member... members) throws IOException {
         for (tag = in.readTag(); tag != 0; tag = in.readTag()) {
             actionFor(members).run();

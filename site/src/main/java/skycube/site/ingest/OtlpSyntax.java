@@ -25,4 +25,7 @@ interface OtlpSyntax {
     long fixedInteger() throws IOException;
 
     double real() throws IOException;
+
+    /** About how much of the body has been read. */
+    long bytesRead();
 }

@@ -34,7 +34,7 @@ final class PaidBytes extends OutputStream {
     @Override
     public void write(byte[] bytes, int from, int count) throws BodyException {
         length += count;
-        DecodedBody.requireAtMost(DecodedBody.MAX_BYTES, length);
+        DecodedBody.requireAtMost(DecodedBody.MAX_OTLP_BYTES, length);
         for (int copied = 0; copied < count; ) {
             if (usedOfLast == CHUNK_BYTES) {
                 share.growBy(CHUNK_BYTES);

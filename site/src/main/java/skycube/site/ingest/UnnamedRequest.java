@@ -1,5 +1,6 @@
 package skycube.site.ingest;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,11 @@ public final class UnnamedRequest implements AutoCloseable {
     /** Equal bodies may keep arriving while it asks about earlier ones. After so many rounds it is saved, unless one of those has failed. */
     private static final int MAX_ROUNDS = 4;
 
+    private static final long PUNCTUAL_MILLIS = 2_000;
+
+    /** No wait for a seal would have saved an older record from being late. */
+    private static final long MAX_LAG_MILLIS = 20_000;
+
     private static final Refusal ABANDONED = new Refusal(
             Trouble.UNAVAILABLE,
             "an equal body is saved, and the sender of this one has closed its side of the connection");
@@ -32,6 +38,7 @@ public final class UnnamedRequest implements AutoCloseable {
     private final BooleanSupplier hasHungUp;
     private long id;
     private boolean isAnswered;
+    private boolean hasLaggingRecords;
 
     /**
      * @param source the producer's token and address
@@ -41,6 +48,11 @@ public final class UnnamedRequest implements AutoCloseable {
         this.attempts = attempts;
         this.source = source;
         this.hasHungUp = hasHungUp;
+    }
+
+    /** Whether it has records that were some seconds old, as from a log that is buffered or stamps requests at their start. */
+    public boolean hasLaggingRecords() {
+        return hasLaggingRecords;
     }
 
     /** The producer may have got a 200. */
@@ -56,7 +68,15 @@ public final class UnnamedRequest implements AutoCloseable {
     }
 
     /** Blocks until the batch is saved, recognised as a retry, or refused. */
-    Outcome save(Submission submission, long bodyHash, Function<Submission, CompletableFuture<Outcome>> log) {
+    Outcome save(
+            Submission submission,
+            long bodyHash,
+            long clockMillis,
+            Function<Submission, CompletableFuture<Outcome>> log) {
+        hasLaggingRecords = Arrays.stream(
+                        submission.batch().times(), 0, submission.batch().size())
+                .map(time -> clockMillis - time)
+                .anyMatch(lag -> lag > PUNCTUAL_MILLIS && lag < MAX_LAG_MILLIS);
         id = attempts.begin();
         var attempt = new Attempt(id, Digest.of(bodyHash + " " + source), 0, 0);
         for (int round = 1; ; round++) {

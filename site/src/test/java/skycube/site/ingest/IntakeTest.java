@@ -167,8 +167,20 @@ class IntakeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", GOOD, "[" + GOOD, "[" + GOOD + "][]", "[" + GOOD + "}", "[\"]"})
-    void whatIsNotOneWholeArraySavesNothing(String body) {
+    @ValueSource(
+            strings = {
+                "",
+                GOOD + "," + GOOD,
+                GOOD + "[]",
+                "[]" + GOOD,
+                "{",
+                "{]",
+                "[" + GOOD,
+                "[" + GOOD + "][]",
+                "[" + GOOD + "}",
+                "[\"]"
+            })
+    void whatIsNeitherWholeObjectsNorOneWholeArraySavesNothing(String body) {
         assertRefused(Reason.MALFORMED, () -> take(body.getBytes(UTF_8), Format.JSON_ARRAY, Encoding.IDENTITY));
     }
 

@@ -37,7 +37,7 @@ class LineFuzzTest {
     private static final byte[] TELLING_BYTES = "{}[]\",:\\ \t\r0189.-+eEuUdDtfnZ/\0\177".getBytes(UTF_8);
 
     private final FastLine fast = new FastLine(Schema.CDN);
-    private final JacksonLine careful = new JacksonLine(Schema.CDN);
+    private final JacksonLine careful = new JacksonLine(Schema.CDN, false);
     private final BatchBuilder records = new BatchBuilder(Schema.CDN);
 
     // The search finds new lines on which the readers differ. It is off because its agent slows later tests. Turn it on
@@ -45,19 +45,19 @@ class LineFuzzTest {
     // (journal/parser.md).
     @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
     @FuzzTest(maxDuration = "3m")
-    void bothReadersAgreeOnAnyBytes(byte[] input) {
+    void bothReadersAgreeOnAnyBytes(byte[] input) throws BodyException {
         agree(input);
         agree(splice(OTHER_FIELDS, OTHER_FIELDS.length, 0, input));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"\"\\ud800\":1", "\"x\":{\"\\udc00\":1}"})
-    void bothReadersAgreeOnMembersThatOnceSplitThem(String member) {
+    void bothReadersAgreeOnMembersThatOnceSplitThem(String member) throws BodyException {
         agree(SEEDS.getFirst().replace("{", "{" + member + ",").getBytes(UTF_8));
     }
 
     @Test
-    void bothReadersAgreeOnGoodLinesWithAFewBytesChanged() {
+    void bothReadersAgreeOnGoodLinesWithAFewBytesChanged() throws BodyException {
         var random = new SplittableRandom(1);
         int rounds = Integer.getInteger("mutations", 200_000);
         int good = 0;
@@ -72,7 +72,7 @@ class LineFuzzTest {
     }
 
     /** Whether the first line of the input is good. */
-    private boolean agree(byte[] input) {
+    private boolean agree(byte[] input) throws BodyException {
         int end = 0;
         while (end < input.length && input[end] != '\n') {
             end++;

@@ -200,7 +200,8 @@ class UnnamedRetryTest {
     private Outcome take(UnnamedRequest request) {
         try {
             var body = new ByteArrayInputStream(GOOD.getBytes(UTF_8));
-            return intake.take(new Intake.Request(body, Format.NDJSON, Encoding.IDENTITY, null, "peer", request));
+            return intake.take(new Intake.Request(
+                    body, Format.NDJSON, LineSyntax.STRICT, Encoding.IDENTITY, null, "peer", request));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
