@@ -2,6 +2,7 @@ package skycube.shipper;
 
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ final class LeaseKeeper {
     private static final long MAX_CLOCK_LAG_MILLIS = 10_000;
 
     private final SendOptions options;
+    private final Duration delay;
     private final Courier courier;
     private final ShipperCheckpoint checkpoint;
     private final ReadAhead readAhead;
@@ -49,7 +51,10 @@ final class LeaseKeeper {
     private long toldMillis = Reading.UNKNOWN;
     private long nextTryNanos = System.nanoTime();
 
-    LeaseKeeper(SendOptions options, Courier courier, ShipperCheckpoint checkpoint, ReadAhead readAhead) {
+    /** @param delay how long after their time lines may appear in the logs */
+    LeaseKeeper(
+            SendOptions options, Duration delay, Courier courier, ShipperCheckpoint checkpoint, ReadAhead readAhead) {
+        this.delay = delay;
         this.options = options;
         this.courier = courier;
         this.checkpoint = checkpoint;
@@ -85,7 +90,7 @@ final class LeaseKeeper {
     }
 
     void onSentThrough(long millis) {
-        sentThroughMillis = millis == Reading.UNKNOWN ? sentThroughMillis : millis;
+        sentThroughMillis = millis == Reading.UNKNOWN ? sentThroughMillis : millis - delay.toMillis();
     }
 
     long sentThroughMillis() {

@@ -69,7 +69,7 @@ public final class Shipper implements Closeable {
             throw e;
         }
         readAhead = new ReadAhead(logs, checkpoint, limits);
-        lease = new LeaseKeeper(sending, courier, checkpoint, readAhead);
+        lease = new LeaseKeeper(sending, options.format().delay(), courier, checkpoint, readAhead);
         delivery = new BatchDelivery(checkpoint, courier, new SiteMarks(courier), readAhead, options.whenUnsure());
     }
 

@@ -12,9 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -282,6 +284,18 @@ class LeaseTest extends TimedLogFixture {
         });
 
         assertThatThrownBy(this::ship).hasMessageContaining("refused the lease with 401");
+    }
+
+    @Test
+    void itClaimsNoTimeOfWhichEnvoyMayStillHaveLinesInItsBuffer() throws Exception {
+        format = Formats.of("envoy", Optional.empty(), Map.of());
+        Files.createFile(log);
+        site.onLease = () -> claims.addAll(site.leases.values());
+        long start = System.currentTimeMillis();
+
+        ship();
+
+        assertThat(Collections.max(claims)).isBetween(start - 13_000, System.currentTimeMillis() - 10_000);
     }
 
     private void logRequests(int count, String request, String tail) throws IOException {

@@ -40,6 +40,7 @@ import skycube.shipper.SendOptions;
 import skycube.shipper.Shipper;
 import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
+import skycube.shipper.delivery.IngestToken;
 import skycube.shipper.delivery.SiteClient;
 import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.refusal.Refusal;
@@ -184,10 +185,11 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
             throw new Failure("give --to, --token-file and --state, or else --dry-run --once");
         }
         LineFormat lineFormat = lineFormat();
-        String token = Secrets.read(tokenFile);
+        Path source = tokenFile;
+        var token = new IngestToken(() -> Secrets.read(source), !once);
         SendOptions sending = sendOptions(token);
         DataFolder folder = DataFolder.lock(state, "shipper");
-        var options = new FollowOptions(files, folder.path(), token, lineFormat, fromEnd, whenUnsure);
+        var options = new FollowOptions(files, folder.path(), token.text(), lineFormat, fromEnd, whenUnsure);
         var ended = new CountDownLatch(1);
         try (var shipper = new Shipper(options, sending, Limits.USUAL);
                 var _ = metricsAddress == null
@@ -201,7 +203,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
         }
     }
 
-    private SendOptions sendOptions(String token) {
+    private SendOptions sendOptions(IngestToken token) {
         Collections.shuffle(nodes); // so that shippers spread over them
         SSLContext tls = authority == null ? null : Tls.forClients(authority);
         return new SendOptions(

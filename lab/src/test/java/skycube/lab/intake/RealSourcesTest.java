@@ -80,6 +80,46 @@ class RealSourcesTest {
     }
 
     @Test
+    void caddyAndHaproxyFeedASiteThroughShippersThatWaitForTheRightToken() throws Exception {
+        Path token = Files.writeString(folder.resolve("replaced.token"), "outdated");
+        try (var servers = new ProxiedCaddy(folder);
+                var _ = shipper("caddy", servers.logOf("caddy"), token);
+                var _ = shipper("haproxy", servers.logOf("haproxy"), token)) {
+            for (int round = 0; round < 20; round++) {
+                servers.request("GET /ok/\"a%20b?round=" + round + " HTTP/1.1");
+                servers.request("GET /broken HTTP/1.1");
+                servers.request("\1garbage");
+            }
+            Wait.until(
+                    "a refusal",
+                    PATIENCE,
+                    () -> Files.readString(folder.resolve("output.log")).contains("refuses the token"));
+            Files.write(token, Files.readAllBytes(folder.resolve("secrets/ingest.token")));
+
+            for (String domain : List.of("caddy.example", "haproxy.example")) {
+                String timed = "domain = '" + domain + "' AND latency_us IS NOT NULL AND ";
+                assertThat(awaitSaved(timed + "status = 200 AND path LIKE '/ok/%a_20b'", 20)
+                                .requests())
+                        .isEqualTo(20);
+                assertThat(awaitSaved(timed + "status = 502 AND path = '/broken'", 20)
+                                .requests())
+                        .isEqualTo(20);
+            }
+            assertThat(awaitSaved("domain = '-' AND path = '-' AND status = 400", 20)
+                            .requests())
+                    .isEqualTo(20);
+            awaitSaved("domain = 'caddy.example'", 40, 20 * "hello".length());
+        }
+        for (String format : List.of("caddy", "haproxy")) {
+            try (var files = Files.walk(folder.resolve(format + "-shipper"))) {
+                assertThat(files)
+                        .as("kept lines")
+                        .noneMatch(file -> file.toString().endsWith(".tsv"));
+            }
+        }
+    }
+
+    @Test
     void syslogNgSendsArraysOfWhichOnlyTheBadElementsAreRejected() throws Exception {
         Path home = Files.createDirectory(folder.resolve("syslog-ng"));
         Files.write(
@@ -184,17 +224,21 @@ class RealSourcesTest {
     }
 
     private static Program shipper(Nginx nginx, String... more) throws IOException {
+        return shipper("nginx", nginx.accessLog(), folder.resolve("secrets/ingest.token"), more);
+    }
+
+    private static Program shipper(String format, Path log, Path token, String... more) throws IOException {
         String nodes = cluster.clients().ingestAt("s0").stream()
                 .map(node -> node.address().toString())
                 .collect(Collectors.joining(","));
         var command = new ArrayList<>(Launcher.ofThisBuild().command());
         command.addAll(List.of(
                 "ship",
-                "--format=nginx",
+                "--format=" + format,
                 "--to=" + nodes,
-                "--state=" + folder.resolve("shipper"),
-                "--token-file=" + folder.resolve("secrets/ingest.token"),
-                nginx.accessLog().toString()));
+                "--state=" + folder.resolve(format + "-shipper"),
+                "--token-file=" + token,
+                log.toString()));
         command.addAll(List.of(more));
         return new Program(
                 folder, command, Map.of("SKYCUBE_JAVA_OPTS", "-Xmx128m -XX:+UseSerialGC -XX:TieredStopAtLevel=1"));
@@ -209,6 +253,10 @@ class RealSourcesTest {
     }
 
     private static void awaitSaved(String where, long requests, long bytes) throws Exception {
+        assertThat(awaitSaved(where, requests)).isEqualTo(new Nginx.Total(requests, bytes));
+    }
+
+    private static Nginx.Total awaitSaved(String where, long requests) throws Exception {
         Api node = cluster.clients().nodesOf("s0").getFirst();
         byte[] question = Api.JSON.writeValueAsBytes(
                 Map.of("sql", "SELECT " + TOTALS + " WHERE " + where, "from", startedAt, "to", startedAt + 900_000));
@@ -219,7 +267,7 @@ class RealSourcesTest {
                     .at("/rows/0");
             return row[0].path("requests").asLong() >= requests;
         });
-        assertThat(totalOf(row[0])).isEqualTo(new Nginx.Total(requests, bytes));
+        return totalOf(row[0]);
     }
 
     /** The final answers of the span's windows, added up by domain and status. */

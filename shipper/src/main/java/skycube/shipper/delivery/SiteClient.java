@@ -33,6 +33,9 @@ public final class SiteClient implements Courier.Destination {
     /** A site takes an earlier time for one in seconds, and refuses it. */
     private static final long EARLIEST_MILLIS = 1_000_000_000_000L;
 
+    /** The site then fits each value to its column, whose type and optionality a format does not know. */
+    private static final String LOOSE_SPELLING = "?format=json";
+
     private static final String BINARY = "application/x-skycube-batch";
 
     private record Answered(Courier.Reply reply, long tookMillis) {
@@ -46,7 +49,7 @@ public final class SiteClient implements Courier.Destination {
 
     private final HttpClient http;
     private final URI url;
-    private final String token;
+    private final IngestToken token;
     private final BinaryOffer offer;
     private final long usualTimeoutMillis;
     /**
@@ -59,10 +62,10 @@ public final class SiteClient implements Courier.Destination {
     private volatile String leadersUrl = "";
 
     SiteClient(HttpClient http, URI url, String token, Duration timeout) {
-        this(http, url, token, timeout, new BinaryOffer(_ -> BinaryOffer.NONE));
+        this(http, url, new IngestToken(() -> token, false), timeout, new BinaryOffer(_ -> BinaryOffer.NONE));
     }
 
-    private SiteClient(HttpClient http, URI url, String token, Duration timeout, BinaryOffer offer) {
+    private SiteClient(HttpClient http, URI url, IngestToken token, Duration timeout, BinaryOffer offer) {
         this.offer = offer;
         this.http = http;
         this.url = url;
@@ -70,14 +73,10 @@ public final class SiteClient implements Courier.Destination {
         this.usualTimeoutMillis = timeout.toMillis();
     }
 
-    public static List<Courier.Destination> connect(List<URI> nodes, String token, @Nullable SSLContext tls) {
-        return connect(nodes, token, tls, _ -> BinaryOffer.NONE);
-    }
-
     /** These clients send binary batches to a node that offers to take them. */
     public static List<Courier.Destination> connect(
             List<URI> nodes,
-            String token,
+            IngestToken token,
             @Nullable SSLContext tls,
             Function<String, BinaryOffer.Converter> converters) {
         var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
@@ -179,7 +178,7 @@ public final class SiteClient implements Courier.Destination {
     }
 
     private Attempt send(Batch batch) {
-        var request = HttpRequest.newBuilder(url)
+        var request = HttpRequest.newBuilder(URI.create(url + LOOSE_SPELLING))
                 .header("Skycube-Producer", batch.producer())
                 .header("Skycube-Site", batch.site());
         offer.convert(batch)
@@ -194,7 +193,8 @@ public final class SiteClient implements Courier.Destination {
     }
 
     private Attempt send(HttpRequest.Builder request, long sequence, OptionalLong sentThroughMillis) {
-        request.header("Authorization", "Bearer " + token).header("Skycube-Sequence", Long.toString(sequence));
+        String bearer = token.text();
+        request.header("Authorization", "Bearer " + bearer).header("Skycube-Sequence", Long.toString(sequence));
         sentThroughMillis.ifPresent(
                 millis -> request.header("Skycube-Sent-Through", Long.toString(Math.max(millis, EARLIEST_MILLIS))));
         long startNanos = System.nanoTime();
@@ -203,14 +203,19 @@ public final class SiteClient implements Courier.Destination {
                 pending,
                 pending.handle((reply, trouble) -> new Answered(
                         trouble == null
-                                ? replyOf(reply)
+                                ? replyOf(reply, bearer)
                                 : Courier.Reply.none(
                                         url + ": " + Objects.requireNonNullElse(trouble.getCause(), trouble)),
                         millisSince(startNanos))),
                 startNanos);
     }
 
-    private Courier.Reply replyOf(HttpResponse<String> reply) {
+    private Courier.Reply replyOf(HttpResponse<String> reply, String bearer) {
+        if ((reply.statusCode() == 401 || reply.statusCode() == 403) && token.onRefused(bearer)) {
+            String detail = new Courier.Reply(reply.statusCode(), reply.body(), 0).detail();
+            return Courier.Reply.none(
+                    "the site refuses the token, so --token-file is read again at each try (" + detail + ")");
+        }
         leadersUrl = reply.headers().firstValue("Skycube-Leader").orElse("");
         reply.headers().firstValue("Skycube-Schema").ifPresent(offer::onOffered);
         if (reply.statusCode() != 200
