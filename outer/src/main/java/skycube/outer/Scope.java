@@ -14,8 +14,8 @@ import skycube.wire.Definition;
  *
  * @param owner as the reader's standing queries name it
  */
-public record Scope(String owner, Optional<String> condition, List<String> lookups) {
-    public static final Scope EVERYTHING = new Scope("", Optional.empty(), List.of());
+public record Scope(String owner, Optional<String> condition, List<String> lookups, Quota quota) {
+    public static final Scope EVERYTHING = new Scope("", Optional.empty(), List.of(), Quota.UNLIMITED);
 
     public boolean isLimited() {
         return condition.isPresent();

@@ -71,7 +71,8 @@ public final class TokenCommand implements Subcommand {
                             split = ",",
                             description = "For the role ingest, the sites that take it (default: all).")
                     @Nullable
-                    List<String> sites) {
+                    List<String> sites,
+            @Mixin QuotaOptions limits) {
         Path file = fileOf(name);
         if (Files.exists(file)) {
             throw new Failure(Failure.REFUSED, name + " has a token already, in " + file);
@@ -79,7 +80,12 @@ public final class TokenCommand implements Subcommand {
         String token = Tokens.generate();
         try {
             var grant = new Grant(
-                    name, role, where, requireNonNullElse(lookups, List.of()), requireNonNullElse(sites, List.of()));
+                    name,
+                    role,
+                    where,
+                    requireNonNullElse(lookups, List.of()),
+                    requireNonNullElse(sites, List.of()),
+                    limits.quota());
             requireFitsTopology(grant);
             Secrets.write(file, new TokenFile(token, grant).text());
         } catch (SqlException e) {

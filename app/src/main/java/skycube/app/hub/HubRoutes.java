@@ -19,7 +19,7 @@ final class HubRoutes {
     static Routes of(Node node, HubSql sql, AnswerPages pages, AlertReports alerts) {
         HubCaller hubCaller = sql.hubCaller();
         var monitor = HubMonitor.start(hubCaller);
-        var queries = new QueryHandlers(hubCaller, monitor, sql.standing());
+        var queries = new QueryHandlers(hubCaller, monitor, sql.standing(), sql.quotas());
         var lookups = new LookupHandlers(hubCaller, sql.lookups());
         var answers = new AnswerHandlers(hubCaller, sql, pages);
         var streams = new StreamHandlers(hubCaller, sql.standing(), pages);

@@ -4,6 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import skycube.app.Clock;
+import skycube.app.answers.Quotas;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbException;
@@ -21,7 +23,12 @@ import skycube.outer.hub.OuterFinalsMaker;
 import skycube.outer.hub.StandingSql;
 
 /** The SQL above the hub, put together. No child process is started until a query needs one, or the hub serves dashboards. */
-record HubSql(HubCaller hubCaller, Function<Scope, OneTimeSql> oneTimeByScope, StandingSql standing, Lookups lookups) {
+record HubSql(
+        HubCaller hubCaller,
+        Function<Scope, OneTimeSql> oneTimeByScope,
+        StandingSql standing,
+        Lookups lookups,
+        Quotas quotas) {
     /** So many costly questions must run at once before another has to wait. */
     private static final int CHILDREN_FOR_QUESTIONS = 6;
 
@@ -41,13 +48,15 @@ record HubSql(HubCaller hubCaller, Function<Scope, OneTimeSql> oneTimeByScope, S
                 hubCaller.hub().derivedFinals(),
                 Runtime.getRuntime().maxMemory() / 16);
         OuterFinalsMaker.start(standing, hubCaller.hub().derivedFinals(), hubCaller.hub()::definitions);
+        var quotas = new Quotas(
+                (owner, views) -> hubCaller.ask((hub, _) -> hub.bytesPerMinute(owner, views)), Clock::elapsed);
         var sites = new HubPartSource(hubCaller);
         Function<Scope, OneTimeSql> oneTime = scope -> {
             TableCatalog tables =
                     AnswersTable.catalog(hubCaller, standing, scope).or(scope.lookupsOf(lookups.catalog()));
-            return new OneTimeSql(hubCaller.hub().schema(), questions, sites, tables, scope);
+            return new OneTimeSql(hubCaller.hub().schema(), questions, quotas.limiting(sites, scope), tables, scope);
         };
-        return new HubSql(hubCaller, oneTime, standing, lookups);
+        return new HubSql(hubCaller, oneTime, standing, lookups, quotas);
     }
 
     Schema schema() {

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.app.alerts.AlertRuleJson;
+import skycube.app.answers.Quotas;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
@@ -31,7 +32,7 @@ import skycube.outer.hub.StandingSql;
 import skycube.wire.Definition;
 
 /** Putting, listing and deleting standing queries. A token reads those in its scope; only its owner deletes one. */
-record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standing) {
+record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standing, Quotas quotas) {
     private static final String AMBIGUOUS =
             "an earlier query named \"%1$s\" has been deleted, and another has that name now, so nothing was changed. If"
                     + " this request was a repeat, there is nothing left to do. To delete the query that has the name now,"
@@ -52,7 +53,7 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
         QueryRequest written =
                 Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
         QueryRequest request = written.withCut(prepare(written, scope).stored());
-        switch (hubCaller.<Registration>await((hub, now) -> hub.register(request, now))) {
+        switch (register(request, scope)) {
             case Registration.Registered(StandingQuery query, var _)
             when !scope.includes(query.definition()) -> throw new Problem(409, NOT_FREE);
             case Registration.NameTaken(StandingQuery holder)
@@ -66,6 +67,19 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
                 throw new Problem(422, "the catalog is full: " + detail + ". Delete queries that are no longer needed");
             case Registration.Unconfirmed() -> throw new Problem(503, UNCONFIRMED + MAY_BE_DELETED);
         }
+    }
+
+    /** Repeating a request adds nothing, so no quota refuses that. */
+    private Registration register(QueryRequest request, Scope scope) {
+        if (hubCaller.hub().definition(request.name()).isEmpty()) {
+            quotas.requireLinkBytes(scope);
+        }
+        return hubCaller.await((hub, now) -> {
+            if (hub.definition(request.name()).isEmpty()) {
+                Quotas.requireRoomForQuery(scope, hub.definitions().values());
+            }
+            return hub.register(request, now);
+        });
     }
 
     void get(Call call) throws IOException {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import skycube.cube.Digest;
+import skycube.outer.Quota;
 import skycube.outer.Scope;
 
 /**
@@ -14,7 +15,8 @@ import skycube.outer.Scope;
  * @param lookups with a condition, the only lookups that its SQL may read
  * @param sites for an ingest token, the only sites that take it. All do if it is empty
  */
-public record Grant(String name, Role role, Optional<String> where, List<String> lookups, List<String> sites) {
+public record Grant(
+        String name, Role role, Optional<String> where, List<String> lookups, List<String> sites, Quota quota) {
     /** Each of the last three may do all that the one before it may, but none of them saves records. */
     public enum Role {
         INGEST,
@@ -37,6 +39,13 @@ public record Grant(String name, Role role, Optional<String> where, List<String>
         require(
                 sites.isEmpty() || role == Role.INGEST,
                 "only the role ingest takes sites; for a reader, name them in a condition");
+        require(
+                quota.equals(Quota.UNLIMITED) || role != Role.INGEST,
+                "the role ingest asks nothing, so it takes no quota");
+    }
+
+    public Grant(String name, Role role, Optional<String> where, List<String> lookups, List<String> sites) {
+        this(name, role, where, lookups, sites, Quota.UNLIMITED);
     }
 
     static Grant unlimited(String name, Role role) {
@@ -53,7 +62,7 @@ public record Grant(String name, Role role, Optional<String> where, List<String>
     }
 
     public Scope scope() {
-        return new Scope(owner(), where, lookups);
+        return new Scope(owner(), where, lookups, quota);
     }
 
     public boolean mayChangeWhatBelongsTo(String owner) {

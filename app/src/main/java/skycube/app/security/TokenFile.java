@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Optional;
 import skycube.app.security.Grant.Role;
 import skycube.app.topology.Setting;
+import skycube.outer.Quota;
 
 /**
  * A token with its grant, as a file has them. That is the token alone if the grant is the usual one for the file's place, and otherwise a JSON
@@ -53,17 +54,34 @@ public record TokenFile(String token, Grant grant) {
         grant.where().ifPresent(condition -> json.put("where", condition));
         grant.lookups().forEach(lookup -> json.withArray("lookups").add(lookup));
         grant.sites().forEach(site -> json.withArray("sites").add(site));
+        Quota quota = grant.quota();
+        putLimit(json, "max_queries", quota.queries());
+        putLimit(json, "max_questions", quota.questionsPerMinute());
+        putLimit(json, "max_link_bytes", quota.linkBytesPerMinute());
         return json;
     }
 
+    private static void putLimit(ObjectNode json, String key, long limit) {
+        if (limit != Quota.NO_LIMIT) {
+            json.put(key, limit);
+        }
+    }
+
+    private static long limit(Setting file, String key) {
+        return file.get(key).as(Long::parseLong, Quota.NO_LIMIT);
+    }
+
     private static TokenFile parse(JsonNode json, String name) {
-        Setting file = Setting.root(json).allowing("token", "role", "where", "lookups", "sites");
+        Setting file = Setting.root(json)
+                .allowing(
+                        "token", "role", "where", "lookups", "sites", "max_queries", "max_questions", "max_link_bytes");
         var grant = new Grant(
                 name,
                 Role.valueOf(file.get("role").text().toUpperCase(Locale.ROOT)),
                 json.has("where") ? Optional.of(file.get("where").text()) : Optional.empty(),
                 texts(json, "lookups"),
-                texts(json, "sites"));
+                texts(json, "sites"),
+                new Quota(limit(file, "max_queries"), limit(file, "max_questions"), limit(file, "max_link_bytes")));
         return new TokenFile(file.get("token").text(), grant);
     }
 

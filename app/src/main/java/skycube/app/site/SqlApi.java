@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
 import skycube.app.answers.AnswerPages;
+import skycube.app.answers.Quotas;
 import skycube.app.http.Call;
 import skycube.app.http.Problem;
 import skycube.app.http.SiteHeader;
@@ -71,7 +72,9 @@ final class SqlApi implements PartSource {
             AnswerPages pages) {
         var children = new DuckDbPool(OUTER_SQL);
         var lookups = new Lookups(() -> new LookupIndex(catalog.get()));
-        this.sql = scope -> new OneTimeSql(schema.get(), children, this, scope.lookupsOf(lookups.catalog()), scope);
+        var quotas = new Quotas((_, _) -> 0, Clock::elapsed); // No answer of a site node crosses a link.
+        this.sql = scope -> new OneTimeSql(
+                schema.get(), children, quotas.limiting(this, scope), scope.lookupsOf(lookups.catalog()), scope);
         this.member = member;
         this.news = news;
         this.cube = cube;

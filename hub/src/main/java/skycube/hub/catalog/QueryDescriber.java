@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.hub.answers.CostlyViews;
 import skycube.hub.answers.SharedPlans;
@@ -45,11 +46,17 @@ public final class QueryDescriber {
                 .toList();
     }
 
+    /** What those queries and those other views have lately cost on all links. Each view counts once. */
+    public long bytesPerMinute(Stream<Definition> queries, Set<Long> otherViews) {
+        var ids = new HashSet<>(otherViews);
+        queries.flatMap(query -> query.parts().stream())
+                .forEach(part -> plans.viewOf(part).ifPresent(view -> ids.addAll(view.reportedAs())));
+        return ids.stream().mapToLong(this::bytesAtAllSites).sum();
+    }
+
     /** A view that no query uses any more is still measured for a minute. */
     public long bytesPerMinute(long view) {
-        var ids = new HashSet<>(Set.of(view));
-        plans.usersOf(view).forEach(user -> plans.viewOf(user).ifPresent(used -> ids.addAll(used.reportedAs())));
-        return ids.stream().mapToLong(this::bytesAtAllSites).sum();
+        return bytesPerMinute(plans.usersOf(view).stream(), Set.of(view));
     }
 
     /** The view and its cost are those of all the query's parts together. */

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.app.Main;
 import skycube.app.security.Grant;
 import skycube.app.security.Grant.Role;
 import skycube.app.security.Secrets;
@@ -66,6 +70,7 @@ class ScopedTokenTest {
             checkOtherRoutes(as(customer, east), as(customer, site));
             checkPostgres(postgres);
             checkReader(as(reader, east));
+            checkQuotas(folder.resolve(Cluster.TOPOLOGY), east, site);
             Path audit = cluster.node(site.name()).data().resolve("audit/0.ndjson");
             Wait.until(
                     "the export is in the audit log",
@@ -169,6 +174,46 @@ class ScopedTokenTest {
         }
     }
 
+    private void checkQuotas(Path topology, Api hub, Api site) throws Exception {
+        Api few = addToken(topology, hub, "few --max-queries 1 --max-questions 1");
+        assertThat(put(few, "first", LISTING).status()).isEqualTo(201);
+        assertThat(put(few, "second", LISTING).status()).isEqualTo(422);
+        assertThat(put(few, "first", LISTING).status()).isEqualTo(200);
+        Wait.until(
+                "the site knows the token",
+                PATIENCE,
+                () -> as(few.token(), site).get("/v1/leases").isOk());
+        for (Api node : List.of(few, as(few.token(), site))) {
+            assertThat(ask(node, "/v1/sql", LISTING).status()).isEqualTo(200);
+            assertThat(ask(node, "/v1/sql", LISTING).status()).isEqualTo(429);
+        }
+
+        Api thin = addToken(topology, hub, "thin --max-link-bytes 1");
+        assertThat(ask(thin, "/v1/sql", "SELECT domain, path, max(bytes) FROM requests GROUP BY 1, 2")
+                        .status())
+                .isEqualTo(200);
+        Wait.until(
+                "its bytes are measured",
+                PATIENCE,
+                () -> ask(thin, "/v1/sql", LISTING).status() == 429);
+        assertThat(put(thin, "third", LISTING).body().get("detail").asText())
+                .contains("on the links, and its quota is 1");
+    }
+
+    private static Api addToken(Path topology, Api hub, String words) throws Exception {
+        String[] arguments = Stream.concat(
+                        Stream.of("token", "add", "--topology=" + topology), Stream.of(words.split(" ")))
+                .toArray(String[]::new);
+        var printed = new StringWriter();
+        Main.commandLine(arguments).setOut(new PrintWriter(printed, true)).execute(arguments);
+        Api bearer = as(printed.toString().strip(), hub);
+        Wait.until(
+                "the hub knows the token",
+                PATIENCE,
+                () -> bearer.get("/v1/queries").isOk());
+        return bearer;
+    }
+
     private void checkReader(Api hub) throws Exception {
         assertThat(put(hub, "new", LISTING).status()).isEqualTo(403);
         assertThat(hub.send(hub.request("/v1/lookups/plans").DELETE()).status()).isEqualTo(403);
@@ -212,7 +257,7 @@ class ScopedTokenTest {
         return hub.put("/v1/queries/" + name, Map.of("sql", sql, "window", "5s", "since", start));
     }
 
-    private Api.Reply ask(Api node, String path, String sql) throws Exception {
+    private Api.Reply ask(Api node, String path, String sql) throws IOException, InterruptedException {
         String body =
                 Api.JSON.writeValueAsString(Map.of("sql", sql, "from", start, "to", start + WINDOW, "timeout", "1m"));
         return node.send(node.request(path).POST(BodyPublishers.ofString(body)));
