@@ -1,6 +1,7 @@
 package skycube.cube;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Totals by key. */
 public final class Cells extends Totals {
@@ -36,6 +37,12 @@ public final class Cells extends Totals {
     @Override
     public long heapBytes() {
         return super.heapBytes() + keys.heapBytes();
+    }
+
+    @Override
+    void replaceSlabs(UnaryOperator<Slab> byEqualSlab) {
+        super.replaceSlabs(byEqualSlab);
+        keys.replaceSlabs(byEqualSlab);
     }
 
     /** The key's row, added if need be. */

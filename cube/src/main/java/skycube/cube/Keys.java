@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.security.SecureRandom;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * A set of byte strings, numbered from 0 in the order of their arrival. Keys are hostile, so the hash has a secret
@@ -152,7 +153,7 @@ public final class Keys {
         long mask = (1L << slotBits) - 1;
         for (long slot = hash >>> -slotBits; ; slot = (slot + 1) & mask) {
             long entry = slots.word(slot);
-            if (entry == 0 || ((entry ^ hash) & HASH_BITS) == 0) {
+            if (entry == 0 || haveSameHash(entry, hash)) {
                 return Math.max(0, (int) entry - 1);
             }
         }
@@ -167,7 +168,7 @@ public final class Keys {
         append(key, from, length);
         slots.setWord(slot, (hash & HASH_BITS) | size);
         if (size > 5L << (slotBits - 3)) {
-            rehash();
+            slots = rehashed(slots, ++slotBits);
         }
         return size - 1;
     }
@@ -254,28 +255,70 @@ public final class Keys {
             if (entry == 0) {
                 return slot;
             }
-            int row = (int) entry - 1;
-            if (((entry ^ hash) & HASH_BITS) == 0
-                    && length(row) == length
-                    && bytes.matches(offsets.word(row), key, from, length)) {
+            if (haveSameHash(entry, hash) && matches(rowOf(entry), key, from, length)) {
                 return slot;
             }
         }
     }
 
-    private void rehash() {
-        Slab old = slots;
-        slots = new Slab(8L << ++slotBits);
+    boolean matches(int row, byte[] key, int from, int length) {
+        return length(row) == length && bytes.matches(offsets.word(row), key, from, length);
+    }
+
+    /** Whether it has the key for which that entry of the other's slots stands. */
+    boolean hasKeyOf(long wanted, Keys other) {
         long mask = (1L << slotBits) - 1;
+        for (long slot = wanted >>> -slotBits; ; slot = (slot + 1) & mask) {
+            long entry = slots.word(slot);
+            if (entry == 0 || haveSameHash(entry, wanted)) {
+                return entry != 0 && find(other.get(rowOf(wanted))) != ABSENT;
+            }
+        }
+    }
+
+    /** It has no branch, since no predictor could tell which slots are used. */
+    long[] usedSlots() {
+        long[] used = new long[size];
+        long slot = 0;
+        for (int found = 0; found < size; slot++) {
+            used[found] = slots.word(slot);
+            found += -(int) used[found] >>> 31;
+        }
+        return used;
+    }
+
+    /** It is {@link #ABSENT} for an empty slot. */
+    static int rowOf(long entry) {
+        return (int) entry - 1;
+    }
+
+    static boolean haveSameHash(long entry, long other) {
+        return ((entry ^ other) & HASH_BITS) == 0;
+    }
+
+    static Slab rehashed(Slab old, int bits) {
+        var larger = new Slab(8L << bits);
         for (long i = 0; i < old.size() / 8; i++) {
             long entry = old.word(i);
             if (entry != 0) {
-                long slot = entry >>> -slotBits;
-                while (slots.word(slot) != 0) {
-                    slot = (slot + 1) & mask;
-                }
-                slots.setWord(slot, entry);
+                insert(entry, larger, bits);
             }
         }
+        return larger;
+    }
+
+    static void insert(long entry, Slab slots, int bits) {
+        long mask = (1L << bits) - 1;
+        long slot = entry >>> -bits;
+        while (slots.word(slot) != 0) {
+            slot = (slot + 1) & mask;
+        }
+        slots.setWord(slot, entry);
+    }
+
+    void replaceSlabs(UnaryOperator<Slab> byEqualSlab) {
+        bytes = byEqualSlab.apply(bytes);
+        offsets = byEqualSlab.apply(offsets);
+        slots = byEqualSlab.apply(slots);
     }
 }

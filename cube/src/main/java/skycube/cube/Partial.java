@@ -26,6 +26,16 @@ public record Partial(Cells groups, List<Cells> histograms) {
         }
     }
 
+    /**
+     * Moves its tables from the heap into the {@link Spill}, and returns false if that has too little room. Nobody may write to
+     * them any more. Other threads may read them meanwhile, and find the same bytes in either place.
+     */
+    public boolean moveOffHeap() {
+        List<Cells> tables =
+                Stream.concat(Stream.of(groups), histograms.stream()).toList();
+        return Spill.inUse().takeIn(mover -> tables.forEach(table -> table.replaceSlabs(mover)));
+    }
+
     /** The number of cells of all kinds. */
     public long size() {
         return groups.size() + histograms.stream().mapToLong(Cells::size).sum();

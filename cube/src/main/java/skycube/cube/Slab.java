@@ -27,6 +27,11 @@ public final class Slab {
         segment = mapped != null ? mapped : MemorySegment.NULL;
     }
 
+    Slab(MemorySegment mapped) {
+        heap = null;
+        segment = mapped;
+    }
+
     long size() {
         return heap != null ? heap.length : segment.byteSize();
     }
@@ -88,6 +93,11 @@ public final class Slab {
         }
         return Byte.compareUnsigned(
                 segment.get(ValueLayout.JAVA_BYTE, from + at), segment.get(ValueLayout.JAVA_BYTE, otherFrom + at));
+    }
+
+    /** Null if it has spilled. */
+    byte @Nullable [] array() {
+        return heap;
     }
 
     /** This slab if it is large enough, or else a larger copy. The original stays readable. */

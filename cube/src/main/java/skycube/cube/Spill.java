@@ -1,5 +1,7 @@
 package skycube.cube;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -10,9 +12,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +32,10 @@ public final class Spill {
         public NoRoomException(long bytes, IOException cause) {
             super("cannot spill " + bytes + " bytes", cause);
         }
+    }
+
+    private interface Content {
+        void writeTo(FileChannel file) throws IOException;
     }
 
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(1 << 18).asReadOnlyBuffer();
@@ -89,8 +99,35 @@ public final class Spill {
     /** As {@link #map}, but null if that would take a collection, or more mappings than the process can spare. */
     @Nullable
     MemorySegment mapIfEasy(long bytes) {
+        return mapIfEasy(bytes, file -> writeZeros(bytes, file));
+    }
+
+    /**
+     * Copies some slabs from the heap into one file, and returns whether that was {@linkplain #mapIfEasy easy}. Their pages are
+     * not the process's until it reads them.
+     *
+     * @param replacer passes each slab through the function that it is given, and keeps the result in its place
+     */
+    boolean takeIn(Consumer<UnaryOperator<Slab>> replacer) {
+        var starts = new LinkedHashMap<Slab, Long>();
+        long[] end = {0};
+        replacer.accept(slab -> {
+            if (slab.array() != null && starts.putIfAbsent(slab, end[0]) == null) {
+                end[0] += slab.size() + paddingAfter(slab);
+            }
+            return slab;
+        });
+        if (end[0] > 0 && mapIfEasy(end[0], file -> write(starts.keySet(), file)) instanceof MemorySegment mapped) {
+            replacer.accept(slab ->
+                    starts.get(slab) instanceof Long start ? new Slab(mapped.asSlice(start, slab.size())) : slab);
+            return true;
+        }
+        return end[0] == 0;
+    }
+
+    private @Nullable MemorySegment mapIfEasy(long bytes, Content content) {
         try {
-            return mappings.get() < MANY_MAPPINGS && bytes <= spareBytes.getAsLong() ? map(bytes) : null;
+            return mappings.get() < MANY_MAPPINGS && bytes <= spareBytes.getAsLong() ? map(bytes, content) : null;
         } catch (NoRoomException _) {
             return null;
         }
@@ -98,6 +135,10 @@ public final class Spill {
 
     /** Zeroed bytes. */
     MemorySegment map(long bytes) {
+        return map(bytes, file -> writeZeros(bytes, file));
+    }
+
+    private MemorySegment map(long bytes, Content content) {
         if (bytes > spareBytes.getAsLong() && bytes <= capacityBytes()) {
             collect.run();
         }
@@ -105,7 +146,7 @@ public final class Spill {
             if (bytes > spareBytes.getAsLong()) {
                 throw new IOException("the disk of " + folder + " is nearly full");
             }
-            MemorySegment segment = mapNewFile(bytes);
+            MemorySegment segment = mapNewFile(bytes, content);
             mappedBytes.addAndGet(bytes);
             mappings.incrementAndGet();
             CLEANER.register(segment.scope(), () -> {
@@ -118,16 +159,35 @@ public final class Spill {
         }
     }
 
-    private MemorySegment mapNewFile(long bytes) throws IOException {
+    private MemorySegment mapNewFile(long bytes, Content content) throws IOException {
         try (var file = FileChannel.open(
                 Files.createTempFile(folder, "skycube", ".spill"),
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE)) {
-            for (long left = bytes; left > 0; ) {
-                left -= file.write(ZEROS.slice(0, (int) Math.min(left, ZEROS.capacity())));
-            }
+            content.writeTo(file);
             return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, Arena.ofAuto());
         }
+    }
+
+    private static void writeZeros(long bytes, FileChannel file) throws IOException {
+        for (long left = bytes; left > 0; ) {
+            left -= file.write(ZEROS.slice(0, (int) Math.min(left, ZEROS.capacity())));
+        }
+    }
+
+    /** It writes in pieces, since the channel copies each into a native buffer, and keeps that. */
+    private static void write(Collection<Slab> slabs, FileChannel file) throws IOException {
+        for (Slab slab : slabs) {
+            byte[] array = requireNonNull(slab.array());
+            for (int at = 0; at < array.length; ) {
+                at += file.write(ByteBuffer.wrap(array, at, Math.min(array.length - at, ZEROS.capacity())));
+            }
+            writeZeros(paddingAfter(slab), file);
+        }
+    }
+
+    private static long paddingAfter(Slab slab) {
+        return -slab.size() & (Long.BYTES - 1);
     }
 }

@@ -2,7 +2,9 @@ package skycube.cube;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.math.BigInteger;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +148,30 @@ public sealed class Totals permits Cells {
         }
     }
 
+    public final BitSet allRows() {
+        var all = new BitSet(rows);
+        all.set(0, rows);
+        return all;
+    }
+
+    /** By measure, moves the caps to the furthest total of those rows, and merges all their totals into the sums. */
+    public final void survey(BitSet among, long[] caps, long[] sums) {
+        for (int measure = 0; measure < folds.length; measure++) {
+            Fold fold = folds[measure];
+            long cap = caps[measure];
+            long sum = sums[measure];
+            for (int row = among.nextSetBit(0); row >= 0; row = among.nextSetBit(row)) {
+                for (int end = among.nextClearBit(row); row < end; row++) {
+                    long total = get(row, measure);
+                    cap = fold.furthest(cap, total);
+                    sum = fold.merge(sum, total);
+                }
+            }
+            caps[measure] = cap;
+            sums[measure] = sum;
+        }
+    }
+
     /** Writes one total as a varint, or else {@link #LARGE_SUM_FOLLOWS} and the sum as {@link Sums#write} has it. */
     public final void write(int row, int measure, ByteWriter out) {
         write(get(row, measure), largeSums == null ? null : largeSums.get(index(row, measure)), out);
@@ -199,6 +225,10 @@ public sealed class Totals permits Cells {
             clear(row);
         }
         return row;
+    }
+
+    void replaceSlabs(UnaryOperator<Slab> byEqualSlab) {
+        words = byEqualSlab.apply(words);
     }
 
     private void merge(Fold fold, int row, int measure, long value) {

@@ -12,10 +12,10 @@ import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
 import skycube.site.uplink.Uplink;
 
-/** By the uplinks' own clocks each step of their work takes over a second, so they defer whatever they can. */
+/** By the uplinks' own clocks each step of their work takes over a second, so every frame ends after one report. */
 class BusyUplinkTest {
     @Test
-    void aFloodsDeferredGroupsStayWithinTheBoundsAndAreAllInTheFinalAnswers() {
+    void aFloodsGroupsStayWithinTheBoundsAndAreAllInTheFinalAnswers() {
         Scenario scenario = Scenario.calm(
                         new Load(30, 5_000, 1.1, false, 12),
                         StandingQuery.of(

@@ -190,7 +190,7 @@ final class Channel {
         }
         windows.follower().unfollowIfSealHasLeapt(cut.sealedBefore());
         int maxCells = refreshPrice.cellsWithin(maxBytes);
-        List<Block> blocks = handOutIncrements(maxCells, () -> timer.hasMergeTime(millisBefore));
+        List<Block> blocks = handOutIncrements(maxCells);
         position = cut.position();
         windows.follower().follow(cut.sealedBefore(), now);
         windows.follower().seal(cut.sealedBefore());
@@ -257,7 +257,7 @@ final class Channel {
     }
 
     /** Increments that several windows want whole cross once, in shared blocks. The rest go into outboxes. */
-    private List<Block> handOutIncrements(int maxCells, BooleanSupplier hasTime) {
+    private List<Block> handOutIncrements(int maxCells) {
         List<Partial> all = pendingIncrements().toList();
         boolean fits = all.stream().mapToLong(SizeEstimator::cellsOf).sum() <= maxCells && !hasTooLongKeysToShare(all);
         int groups = all.stream()
@@ -270,15 +270,14 @@ final class Channel {
         var panes = new LinkedHashMap<List<Outbox>, List<Partial>>();
         pending.forEach((slice, increments) -> {
             var passing = new ArrayList<Outbox>();
-            List<IndexedPartial> indexed = increments.stream()
-                    .map(one -> new IndexedPartial(one, shape))
-                    .toList();
+            List<Increment> shared =
+                    increments.stream().map(one -> new Increment(one, shape)).toList();
             for (Outbox outbox : windows.follower().containing(slice)) {
 
                 if (fits && windows.follower().isReportable(outbox) && outbox.passesOn(groups)) {
                     passing.add(outbox);
                 } else {
-                    indexed.forEach(increment -> outbox.add(increment, hasTime));
+                    shared.forEach(outbox::add);
                 }
             }
             if (!passing.isEmpty()) {
@@ -310,7 +309,7 @@ final class Channel {
         if (increments.size() > 1) {
             increments.forEach(pane::addAll);
         }
-        long[] totals = Outbox.totalsOf(pane.groups(), shape);
+        long[] totals = new Increment(pane, shape).totals();
         outboxes.forEach(outbox -> outbox.passOn(totals));
         return new Block(outboxes.stream().map(Outbox::window).toList(), pane);
     }

@@ -33,7 +33,7 @@ import skycube.wire.PositionTimes;
  * While a hub {@linkplain Steer#awaited awaits} replies, top-ups are small and long tails wait.
  *
  * <p>Time is spent in the same order. A frame ends when the {@link WorkTimer} says so, and once a round of refreshes has used up
- * its time, the rest of them defer a flood's small groups. Those are merged between rounds.
+ * its time, the rest of them look only at the groups that have grown.
  */
 final class FrameScheduler {
     /** Cuts made only to see whether the cube has caught up with a new view are no closer than this. */
@@ -173,25 +173,6 @@ final class FrameScheduler {
             channel.windows().takeTooCostly(window -> toHubs.accept(new TooCostly(view, window)));
             channel.windows().declineLongAsks(view, toHubs);
         });
-        if (due.isEmpty() && (ranOutOfTime || !isCutWanted(now))) {
-            mergeDeferred(now);
-        }
-    }
-
-    /** The windows that end first go first, since their final answers wait for it. */
-    private void mergeDeferred(Now now) {
-        List<Outbox> behind = channels.values().stream()
-                .flatMap(channel -> channel.windows().outboxes().all().stream())
-                .filter(Outbox::hasDeferred)
-                .sorted(Comparator.comparingLong(outbox -> outbox.window().end()))
-                .toList();
-        timer.beginFrame();
-        for (Outbox outbox : behind) {
-            outbox.mergeDeferred(timer::hasFrameTime, now);
-            if (!timer.hasFrameTime()) {
-                return;
-            }
-        }
     }
 
     /** Both hubs read every frame, so the one with less room decides. */

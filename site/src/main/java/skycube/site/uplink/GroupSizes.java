@@ -81,28 +81,23 @@ final class GroupSizes {
         return rows;
     }
 
-    /**
-     * Returns the tightest cap with that threshold's factor, unless its numbers are too large to be exact.
-     *
-     * @param beyond by measure, the most that a group withholds outside this table
-     */
-    Optional<RelativeCap> capLike(SendThreshold threshold, long[] beyond) {
+    /** Returns the tightest cap on those rows with that threshold's factor, unless its numbers are too large to be exact. */
+    Optional<RelativeCap> capLike(SendThreshold threshold, BitSet among) {
         Proportion proportion = threshold.proportion();
         int measure = threshold.measure();
         if (!proportion.canLimit(measure, shape)) {
             return Optional.empty();
         }
-        double more = beyond[measure < shape.width() ? measure : 0] / (double) proportion.factor();
-        double offset = Math.ceil(offsets.computeIfAbsent(threshold, this::leastOffset) + more);
+        double offset = Math.ceil(offsets.computeIfAbsent(threshold, _ -> leastOffset(threshold, among)));
         return Optional.of(new Proportion(proportion.per(), proportion.factor(), (long) offset))
                 .filter(cap -> cap.canLimit(measure, shape))
                 .map(cap -> new RelativeCap(measure, cap));
     }
 
-    private double leastOffset(SendThreshold threshold) {
+    private double leastOffset(SendThreshold threshold, BitSet among) {
         IntToLongFunction withheld = withheldOf(threshold.measure());
         double offset = 0;
-        for (int row = 0; row < unsent.groups().size(); row++) {
+        for (int row = among.nextSetBit(0); row >= 0; row = among.nextSetBit(row + 1)) {
             long amount = withheld.applyAsLong(row);
             if (amount == Fold.UNBOUNDED) {
                 return Double.POSITIVE_INFINITY;

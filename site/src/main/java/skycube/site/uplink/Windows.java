@@ -165,7 +165,6 @@ final class Windows {
         outboxes.all()
                 .removeIf(outbox -> outbox.isSealed()
                         && outbox.backlog() == 0
-                        && !outbox.hasDeferred()
                         && outbox.usedAt() < since
                         && outbox.memoryBytes() >= leastBytes
                         && splittings.stream().noneMatch(one -> one.outbox() == outbox));

@@ -6,11 +6,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
 import skycube.cube.Coarsener;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Keys;
 import skycube.cube.Shape;
-import skycube.wire.Report.Coarse;
-import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
 /**
@@ -18,26 +14,27 @@ import skycube.wire.Report.Withheld;
  * and the totals are kept exact as they go, so a backlog of millions need not be passed over for each frame.
  */
 final class WithheldBounds {
-    /** Enough to name a flood's victims. */
-    private static final int COARSE_GROUPS = 16;
 
     private final Shape shape;
     private final Cells cells;
+    private final ColdGroups cold;
     private final Coarsener coarsener;
     private final long[] caps;
     private final long[] totals;
     private final int groups;
     private boolean saturated;
-    private @Nullable Coarse coarse;
+    private @Nullable CoarseTotals coarse;
 
-    WithheldBounds(Shape shape, Cells cells, int groups, Coarsener coarsener) {
+    /** @param groups how many of the cells withhold something */
+    WithheldBounds(Shape shape, Cells cells, int groups, ColdGroups cold, Coarsener coarsener) {
+        this.cold = cold;
         this.shape = shape;
         this.cells = cells;
         this.groups = groups;
         this.coarsener = coarsener;
         caps = shape.identities();
-        IntStream.range(0, cells.size()).forEach(row -> raise(caps, cells, row));
-        totals = Outbox.totalsOf(cells, shape);
+        totals = shape.identities();
+        cells.survey(cells.allRows(), caps, totals);
         saturated = isSaturated(totals, shape);
     }
 
@@ -57,7 +54,11 @@ final class WithheldBounds {
     }
 
     void raiseCapsTo(BitSet rows) {
-        rows.stream().forEach(row -> raise(caps, cells, row));
+        cells.survey(rows, caps, shape.identities());
+    }
+
+    void onColdGroupsAdded() {
+        coarse = null;
     }
 
     /** Whether it is worth keeping now that only so many groups are left. A saturated sum cannot be subtracted from. */
@@ -67,52 +68,33 @@ final class WithheldBounds {
 
     /** Comes before the row is cleared. Minima and maxima stay: they are still of the window's records. */
     void subtract(int row) {
-        int parent = Keys.ABSENT;
         if (coarse != null) {
-            Key key = coarsener.of(cells.keys(), row);
-            parent = coarse.cells().keys().find(key.bytes(), 0, key.length());
+            coarse.subtract(cells, row);
         }
         for (int measure = 0; measure < totals.length; measure++) {
-            long taken = shape.folds().get(measure).isAdditive() ? cells.get(row, measure) : 0;
-            totals[measure] -= taken;
-            if (coarse != null && parent != Keys.ABSENT) {
-                coarse.cells().set(parent, measure, coarse.cells().get(parent, measure) - taken);
-            }
+            totals[measure] -= shape.folds().get(measure).isAdditive() ? cells.get(row, measure) : 0;
         }
     }
 
     Withheld bounds(boolean pressed, boolean withCoarse) {
-        if (!withCoarse || !coarsener.coarsens() || saturated) {
-            return new Withheld(caps.clone(), totals.clone(), pressed, null);
+        long[] allCaps = caps.clone();
+        long[] allTotals = totals.clone();
+        cold.addBoundsTo(allCaps, allTotals);
+        if (!withCoarse || !coarsener.coarsens() || saturated || isSaturated(allTotals, shape)) {
+            return new Withheld(allCaps, allTotals, pressed, null);
         }
         coarse = coarse != null ? coarse : largestCoarse();
-        var copy = new Cells(shape.folds());
-        copy.addAll(coarse.cells());
-        boolean fits = copy.memoryBytes() <= Status.MAX_DETAIL_BYTES / 4;
-        return new Withheld(caps.clone(), totals.clone(), pressed, fits ? new Coarse(copy, coarse.caps()) : null);
+        return new Withheld(allCaps, allTotals, pressed, coarse.forReport());
     }
 
-    private Coarse largestCoarse() {
-        var all = new Cells(shape.folds());
+    private CoarseTotals largestCoarse() {
+        var all = new CoarseTotals(shape, coarsener);
         for (int row = 0; row < cells.size(); row++) {
             if (cells.get(row, 0) > 0) {
-                all.merge(all.row(coarsener.of(cells.keys(), row)), cells, row);
+                all.add(cells, row);
             }
         }
-        var unlisted = new BitSet();
-        unlisted.set(0, all.size());
-        var largest = new Coarse(new Cells(shape.folds()), shape.identities());
-        for (int row : Ranking.largest(unlisted, COARSE_GROUPS, parent -> all.get(parent, 0))) {
-            largest.cells().add(all, row);
-            unlisted.clear(row);
-        }
-        unlisted.stream().forEach(row -> raise(largest.caps(), all, row));
-        return largest;
-    }
-
-    private void raise(long[] bounds, Cells table, int row) {
-        for (int measure = 0; measure < bounds.length; measure++) {
-            bounds[measure] = shape.folds().get(measure).furthest(bounds[measure], table.get(row, measure));
-        }
+        all.addAll(cold.coarse());
+        return all.largest();
     }
 }

@@ -1,9 +1,7 @@
 package skycube.site.uplink;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
-import skycube.cube.Fold;
 import skycube.cube.Shape;
 import skycube.wire.Report.Withheld;
 
@@ -12,33 +10,28 @@ import skycube.wire.Report.Withheld;
  * one group had been the largest in them all. So they are wide, but true.
  */
 final class WithheldSummary {
-    private final List<Fold> folds;
+    private final Shape shape;
     private final long[] caps;
     private final long[] totals;
 
     WithheldSummary(Shape shape) {
-        folds = shape.folds();
+        this.shape = shape;
         caps = shape.identities();
         totals = shape.identities();
     }
 
     void add(Cells groups) {
-        for (int measure = 0; measure < caps.length; measure++) {
-            Fold fold = folds.get(measure);
-            long cap = fold.identity();
-            for (int row = 0; row < groups.size(); row++) {
-                cap = fold.furthest(cap, groups.get(row, measure));
-                totals[measure] = fold.merge(totals[measure], groups.get(row, measure));
-            }
-            caps[measure] = fold.merge(caps[measure], cap);
-        }
+        long[] tableCaps = shape.identities();
+        long[] tableTotals = shape.identities();
+        groups.survey(groups.allRows(), tableCaps, tableTotals);
+        add(tableCaps, tableTotals);
     }
 
     /** Adds a table by its bounds. */
     void add(long[] tableCaps, long[] tableTotals) {
         for (int measure = 0; measure < caps.length; measure++) {
-            caps[measure] = folds.get(measure).merge(caps[measure], tableCaps[measure]);
-            totals[measure] = folds.get(measure).merge(totals[measure], tableTotals[measure]);
+            caps[measure] = shape.folds().get(measure).merge(caps[measure], tableCaps[measure]);
+            totals[measure] = shape.folds().get(measure).merge(totals[measure], tableTotals[measure]);
         }
     }
 

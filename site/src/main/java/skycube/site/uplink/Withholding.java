@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
 import skycube.cube.Coarsener;
@@ -18,19 +20,18 @@ import skycube.wire.RelativeCap;
 import skycube.wire.Report.Withheld;
 import skycube.wire.SendThreshold;
 
-/** The totals of one window that the hub has not been sent. Taking a group out leaves it with none. */
+/**
+ * The totals of one window that the hub has not been sent. Each group is either in its table or among its {@link ColdGroups}.
+ * Taking a group out leaves it in the table, with no records.
+ */
 final class Withholding {
-    /** So many are merged between two looks at the time. */
-    private static final int STEP_ROWS = 2_048;
-
-    /** Each group that is taken out is looked for in all of them. It takes minutes without spare time to gather so many. */
-    private static final int MOST_DEFERRED_INCREMENTS = 128;
 
     private final Shape shape;
     private final Coarsener coarsener;
     private IndexedPartial unsent;
     private GroupSizes sizes;
-    private DeferredGroups deferred;
+    private ColdGroups cold;
+    private boolean isSpillShort;
     private @Nullable WithheldBounds survey;
     /** The rows that have been added to since the last {@link #bounds}. */
     private final BitSet grown = new BitSet();
@@ -45,10 +46,10 @@ final class Withholding {
         this.coarsener = coarsener;
         this.unsent = new IndexedPartial(Partial.empty(shape), shape);
         this.sizes = new GroupSizes(shape, unsent);
-        this.deferred = new DeferredGroups(shape);
+        this.cold = new ColdGroups(shape, coarsener, this::merge);
     }
 
-    /** For reading. A row that counts no records withholds nothing, unless it {@link #hasDeferred}. */
+    /** Its table, for reading. A row that counts no records withholds nothing. */
     Cells cells() {
         return unsent.groups();
     }
@@ -56,6 +57,10 @@ final class Withholding {
     /** From now on its bounds have the largest coarse groups, even while the link has room. */
     void nameVictims() {
         namesVictims = true;
+    }
+
+    ColdGroups cold() {
+        return cold;
     }
 
     GroupSizes sizes() {
@@ -68,11 +73,9 @@ final class Withholding {
         if (bounds == null || isSummarized() || thresholds.stream().noneMatch(SendThreshold::isRelative)) {
             return bounds;
         }
-        var unmerged = new WithheldSummary(shape);
-        deferred.addBoundsTo(unmerged);
-        long[] beyond = unmerged.bounds() instanceof Withheld more ? more.caps() : shape.identities();
+
         List<RelativeCap> caps = thresholds.stream()
-                .flatMap(threshold -> sizes.capLike(threshold, beyond).stream())
+                .flatMap(threshold -> capLike(threshold).stream())
                 .distinct()
                 .limit(RelativeCap.MAX_COUNT)
                 .toList();
@@ -87,14 +90,9 @@ final class Withholding {
         return grown;
     }
 
-    /** How many of the groups that it keeps withhold something. Those that are deferred may count several times. */
+    /** How many of the groups that it keeps withhold something.  */
     int groups() {
-        return groups + deferred.size();
-    }
-
-    /** Whether some totals have yet to be merged into {@link #cells}. */
-    boolean hasDeferred() {
-        return deferred.size() > 0;
+        return groups + cold.size();
     }
 
     /** How many cells a group brings along, with its histograms and a long name. */
@@ -110,7 +108,7 @@ final class Withholding {
     }
 
     long memoryBytes() {
-        return isSummarized() ? 0 : unsent.memoryBytes() + sizes.memoryBytes() + deferred.memoryBytes();
+        return isSummarized() ? 0 : unsent.memoryBytes() + sizes.memoryBytes() + cold.memoryBytes();
     }
 
     boolean isSummarized() {
@@ -126,59 +124,59 @@ final class Withholding {
     void summarize() {
         if (summary == null) {
             summary = new WithheldSummary(shape);
-            summary.add(cells());
-            deferred.addBoundsTo(summary);
+            addToSummary(survey(false).bounds(false, false));
             clear();
         }
     }
 
-    /** Once the time is up, it merges only the large groups, and defers the rest. */
-    void add(IndexedPartial more, BooleanSupplier hasTime) {
-        if (deferred.increments() >= MOST_DEFERRED_INCREMENTS) {
-            summarize();
-        }
+    /** @param isCrowded whether the window has so many groups that the small new ones should stay cold */
+    void add(Increment more, boolean isCrowded) {
         if (summary != null) {
             summary.add(more.groups());
             return;
         }
-        Cells added = more.groups();
-        int row = 0;
-        while (row < added.size() && (row % STEP_ROWS != 0 || added.size() <= STEP_ROWS || hasTime.getAsBoolean())) {
-            merge(more, row++);
+        if (!cold.spillOldLots()) {
+            isSpillShort = true;
+            releaseAll();
         }
-        if (row < added.size()) {
-            deferSmall(more, row);
+        var keptCold = new BitSet();
+        if ((isCrowded && !isSpillShort) || cold.size() > 0) {
+            keptCold = cold.add(more, cells().keys());
+            if (survey != null) {
+                survey.onColdGroupsAdded();
+            }
+        }
+        for (int row = keptCold.nextClearBit(0); row < more.groups().size(); row = keptCold.nextClearBit(row + 1)) {
+            merge(more.table(), row);
         }
     }
 
-    /** Merges the deferred groups while there is time, and at least a few. */
-    void mergeDeferred(BooleanSupplier hasTime) {
-        do {
-            deferred.takeOldest(STEP_ROWS, this::merge);
-        } while (hasDeferred() && hasTime.getAsBoolean());
+    /** Moves all cold groups into the table. */
+    void releaseAll() {
+        cold.releaseAbove(0, 0, lot -> lot.rows().stream());
+        cold = new ColdGroups(shape, coarsener, this::merge);
+        survey = null;
     }
 
     /** As {@link #add}, but without copying what may be millions of groups: the partial becomes this object's own. */
-    void adopt(Partial loaded) {
-        if (isSummarized()) {
-            add(new IndexedPartial(loaded, shape), () -> true);
+    void adopt(Increment loaded, boolean isCrowded) {
+        if (isSummarized() || (isCrowded && !isSpillShort) || cold.size() > 0) {
+            add(loaded, isCrowded);
             return;
         }
         IndexedPartial earlier = unsent;
-        unsent = new IndexedPartial(loaded, shape);
+        unsent = loaded.table();
         sizes = new GroupSizes(shape, unsent);
         groups = loaded.groups().size();
         survey = null;
         grown.set(0, groups);
-        add(earlier, () -> true);
+        add(new Increment(earlier.partial(), shape), false);
     }
 
     /** Takes out those rows, and names the other groups too, with whatever they withhold. */
     Partial take(int[] rows, Collection<Name> named) {
-        if (hasDeferred()) {
-            // A hub takes a group that it is sent for whole.
-            Arrays.stream(rows).forEach(row -> deferred.takeGroup(cells().keys().get(row), this::merge));
-            named.forEach(name -> deferred.takeGroup(name.bytes(), this::merge));
+        if (cold.size() > 0) {
+            cold.release(named);
         }
         Partial taken = Partial.empty(shape);
         Arrays.stream(rows).forEach(row -> move(row, taken));
@@ -204,9 +202,7 @@ final class Withholding {
      */
     @Nullable
     Withheld bounds(boolean pressed, boolean mayBeLoose) {
-        return groups() == 0 || hasDeferred()
-                ? quickBounds()
-                : survey(mayBeLoose).bounds(pressed, pressed || namesVictims);
+        return groups() == 0 ? quickBounds() : survey(mayBeLoose).bounds(pressed, pressed || namesVictims);
     }
 
     /** Loose and pressed {@link #bounds} without coarse groups, which seldom take a pass over all rows. */
@@ -215,17 +211,13 @@ final class Withholding {
         if (groups() == 0) {
             return summary == null ? null : summary.bounds();
         }
-        Withheld merged = survey(true).bounds(false, false);
-        var all = new WithheldSummary(shape);
-        all.add(merged.caps(), merged.totals());
-        deferred.addBoundsTo(all);
-        return all.bounds();
+        return survey(true).bounds(true, false);
     }
 
     /** Caps that a hub's send threshold waits for must be tight; those of a long backlog, or of a reply by name, need only be true. */
     private WithheldBounds survey(boolean mayBeLoose) {
         if (survey == null || !mayBeLoose || !survey.serves(groups)) {
-            survey = new WithheldBounds(shape, cells(), groups, coarsener);
+            survey = new WithheldBounds(shape, cells(), groups, cold, coarsener);
         } else {
             survey.raiseCapsTo(grown);
         }
@@ -246,28 +238,17 @@ final class Withholding {
         }
     }
 
-    /** Defers the small ones of the rows from that one on, and merges the others. */
-    private void deferSmall(IndexedPartial more, int fromRow) {
-        Cells added = more.groups();
-        long[] totals = Outbox.totalsOf(added, shape);
-        var small = new BitSet();
-        small.set(fromRow, WithheldBounds.isSaturated(totals, shape) ? fromRow : added.size());
-        // A small group has no heavy share of any total, or else no more than an average record.
-        long divisor = Math.clamp(totals[0], 1, Math.round(1 / Outbox.HEAVY_SHARE));
-        for (int measure = 0; measure < totals.length; measure++) {
-            long most = shape.folds().get(measure).isAdditive() ? totals[measure] / divisor : Long.MAX_VALUE;
-            for (int row = fromRow; row < added.size(); row++) {
-                if (added.get(row, measure) > most || added.get(row, 0) == 0) {
-                    small.clear(row);
-                }
-            }
-        }
-        for (int row = small.nextClearBit(fromRow); row < added.size(); row = small.nextClearBit(row + 1)) {
-            merge(more, row);
-        }
-        if (!small.isEmpty()) {
-            deferred.add(more, small);
-        }
+    /** The widest of the caps of the table and of each lot, if they all have one. */
+    private Optional<RelativeCap> capLike(SendThreshold threshold) {
+        List<Optional<RelativeCap>> caps = Stream.concat(
+                        Stream.of(sizes.capLike(threshold, cells().allRows())),
+                        cold.lotsAbove(0, 0).map(lot -> lot.sizes().capLike(threshold, lot.rows())))
+                .toList();
+        return caps.contains(Optional.empty())
+                ? Optional.empty()
+                : caps.stream()
+                        .flatMap(Optional::stream)
+                        .max(Comparator.comparingLong(cap -> cap.proportion().offset()));
     }
 
     private boolean hasBeenTaken(Name group) {
@@ -278,7 +259,7 @@ final class Withholding {
     private void clear() {
         unsent = new IndexedPartial(Partial.empty(shape), shape);
         sizes = new GroupSizes(shape, unsent);
-        deferred = new DeferredGroups(shape);
+        cold = new ColdGroups(shape, coarsener, this::merge);
         survey = null;
         grown.clear();
         groups = 0;

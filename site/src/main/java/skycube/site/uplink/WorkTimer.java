@@ -13,9 +13,6 @@ final class WorkTimer {
     /** Of the promised 15 s, a pressed view's refresh interval takes 6.25, and the link and the hubs need some too. */
     private static final long ROUND_MILLIS = 1_500;
 
-    /** A view has this long to merge even in a late round. Deferring less would blur it and save next to nothing. */
-    private static final long LEAST_MERGE_MILLIS = 100;
-
     /** A smaller report takes its time mostly for other things than its cells. */
     private static final int LEAST_CELLS = 5_000;
 
@@ -66,11 +63,6 @@ final class WorkTimer {
 
     boolean hasRoundTime() {
         return roundMillis + frameMillis() < ROUND_MILLIS;
-    }
-
-    /** @param sinceMillis the {@link #frameMillis} at which the view's refresh began */
-    boolean hasMergeTime(long sinceMillis) {
-        return hasRoundTime() || frameMillis() - sinceMillis < LEAST_MERGE_MILLIS;
     }
 
     /** New names take several times as long as known ones, so a slow report is believed at once, and forgotten slowly. */

@@ -35,7 +35,7 @@ final class OutboxTest {
         for (int group = 0; group <= Outbox.FEW_GROUPS; group++) {
             groups.groups().set(groups.groups().row(new Key().text("g" + group)), 0, 1 + group);
         }
-        outbox.add(new IndexedPartial(groups, SHAPE), () -> true);
+        outbox.add(new Increment(groups, SHAPE));
         outbox.seal(1);
         assertThat(drain().withheld()).isNotNull();
 

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,29 +32,28 @@ final class WithheldHistogramsTest {
     private final Map<Name, Map<Bucket, Long>> oracle = new HashMap<>();
 
     @Test
-    void withoutTimeTheBucketsOfAFloodsSmallGroupsAreNotMergedEither() {
+    void theBucketsOfAFloodsSmallGroupsAreNotMergedEither() {
         Partial flood = Partial.empty(SHAPE);
         IntStream.range(0, 10_000).forEach(name -> count(flood, name, 7));
-        count(flood, 0, 7);
+        IntStream.range(0, 100).forEach(_ -> count(flood, 0, 7));
 
-        add(flood, () -> false);
+        add(flood, true);
 
+        assertThat(withholding.cells().size()).isEqualTo(1);
         assertThat(withholding.cellsPerGroup()).as("merged cells").isEqualTo(3);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void aGroupComesOutWithAllItsBucketsWheneverTheTimeRunsOut(int seed) {
+    void aGroupComesOutWithAllItsBucketsWhereverItWasKept(int seed) {
         var random = new SplittableRandom(seed);
         for (int step = 0; step < 40; step++) {
             if (step == 10) {
                 Partial loaded = increment(random);
                 note(loaded, oracle);
-                withholding.adopt(loaded);
+                withholding.adopt(new Increment(loaded, SHAPE), random.nextBoolean());
             } else if (random.nextBoolean()) {
-                add(increment(random), random::nextBoolean);
-            } else if (withholding.hasDeferred() && random.nextBoolean()) {
-                withholding.mergeDeferred(random::nextBoolean);
+                add(increment(random), random.nextBoolean());
             } else {
                 take(random.ints(500, 0, NAMES), random.nextInt(2, 9));
             }
@@ -65,9 +63,9 @@ final class WithheldHistogramsTest {
         assertThat(oracle).isEmpty();
     }
 
-    private void add(Partial increment, BooleanSupplier hasTime) {
+    private void add(Partial increment, boolean isCrowded) {
         note(increment, oracle);
-        withholding.add(new IndexedPartial(increment, SHAPE), hasTime);
+        withholding.add(new Increment(increment, SHAPE), isCrowded);
     }
 
     private void take(IntStream names, int rowStep) {

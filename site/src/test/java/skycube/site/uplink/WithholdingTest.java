@@ -19,6 +19,7 @@ import skycube.cube.Partial;
 import skycube.cube.Schema;
 import skycube.cube.Shape;
 import skycube.wire.Report.Withheld;
+import skycube.wire.SendThreshold;
 
 final class WithholdingTest {
     private static final Shape SHAPE =
@@ -30,8 +31,8 @@ final class WithholdingTest {
     private final Cells oracle = new Cells(SHAPE.folds());
 
     @Test
-    void withoutTimeItMergesOnlyTheLargeGroupsOfAFlood() {
-        withholding.add(new IndexedPartial(increment(new SplittableRandom(1)), SHAPE), () -> false);
+    void itMergesOnlyTheLargeGroupsOfAFlood() {
+        withholding.add(new Increment(increment(new SplittableRandom(1)), SHAPE), true);
 
         assertThat(withholding.cells().size()).isLessThan(withholding.groups() / 4);
         assertThat(withholding.cells().keys().find(nameOf(0).bytes())).isNotNegative();
@@ -39,7 +40,7 @@ final class WithholdingTest {
 
     @Test
     void aLongNameIsDearOnlyUntilItHasCrossed() {
-        withholding.add(new IndexedPartial(increment(new SplittableRandom(1)), SHAPE), () -> true);
+        withholding.add(new Increment(increment(new SplittableRandom(1)), SHAPE), false);
         var name = new Name(new Key().text("x".repeat(600)).toArray());
         assertThat(withholding.cellsOf(name)).isGreaterThan(40);
 
@@ -50,17 +51,13 @@ final class WithholdingTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void groupsComeOutWholeAndBoundsHoldWheneverTheTimeRunsOut(int seed) {
+    void groupsComeOutWholeAndBoundsHoldWhereverTheyAreKept(int seed) {
         var random = new SplittableRandom(seed);
         for (int step = 0; step < 60; step++) {
             switch (random.nextInt(3)) {
                 case 0 -> add(increment(random), random);
                 case 1 -> takeSome(random);
-                default -> {
-                    if (withholding.hasDeferred()) {
-                        withholding.mergeDeferred(random::nextBoolean);
-                    }
-                }
+                default -> takeAbove(random);
             }
             assertBoundsHold(random.nextBoolean());
         }
@@ -69,19 +66,36 @@ final class WithholdingTest {
     }
 
     @Test
-    void afterMinutesWithoutTimeItKeepsOnlyBounds() {
-        Partial increment = increment(new SplittableRandom(1));
+    void theCapOnAFloodsNamesStaysAtOneRecordHoweverManyIncrementsBringThem() {
         for (int refresh = 0; refresh < 130; refresh++) {
-            withholding.add(new IndexedPartial(increment, SHAPE), () -> false);
-            oracle.addAll(increment.groups());
+            Partial flood = Partial.empty(SHAPE);
+            for (int name = 0; name < 600; name++) {
+                flood.groups().set(flood.groups().row(new Key().text(refresh + "." + name)), 0, 1);
+            }
+            withholding.add(new Increment(flood, SHAPE), true);
         }
 
-        assertThat(withholding.isSummarized()).isTrue();
-        assertBoundsHold(true);
+        assertThat(withholding.cells().size()).isZero();
+        assertThat(withholding.bounds(false, false).caps()[0]).isEqualTo(1);
+        assertThat(withholding.bounds(false, false).totals()[0]).isEqualTo(130 * 600);
+    }
+
+    /** A threshold must leave no greater total behind, and a cap that says so. */
+    private void takeAbove(SplittableRandom random) {
+        int measure = List.of(0, 1, 3).get(random.nextInt(3));
+        var threshold = new SendThreshold(measure, measure == 0 ? random.nextInt(1, 4) : random.nextInt(90, 2_000), 0);
+        var selector = new GroupSelector(withholding, SHAPE.identities(), false);
+        take(
+                selector.passing(threshold, () -> withholding.cells().allRows()).stream()
+                        .toArray(),
+                List.of());
+        if (withholding.bounds(false, false) instanceof Withheld bounds) {
+            assertThat(bounds.caps()[measure]).isLessThanOrEqualTo(threshold.floor());
+        }
     }
 
     private void add(Partial increment, SplittableRandom random) {
-        withholding.add(new IndexedPartial(increment, SHAPE), random::nextBoolean);
+        withholding.add(new Increment(increment, SHAPE), random.nextBoolean());
         oracle.addAll(increment.groups());
     }
 
@@ -89,13 +103,11 @@ final class WithholdingTest {
         int[] rows = IntStream.range(0, withholding.cells().size())
                 .filter(_ -> random.nextInt(4) == 0)
                 .toArray();
-        Cells taken = withholding
-                .take(
-                        rows,
-                        random.ints(500, 0, NAMES)
-                                .mapToObj(WithholdingTest::nameOf)
-                                .toList())
-                .groups();
+        take(rows, random.ints(500, 0, NAMES).mapToObj(WithholdingTest::nameOf).toList());
+    }
+
+    private void take(int[] rows, List<Name> names) {
+        Cells taken = withholding.take(rows, names).groups();
         for (int row = 0; row < taken.size(); row++) {
             int expected = oracle.row(taken.keys(), row);
             assertThat(totalsOf(taken, row)).isEqualTo(totalsOf(oracle, expected));
@@ -104,7 +116,11 @@ final class WithholdingTest {
     }
 
     private void assertBoundsHold(boolean mayBeLoose) {
-        long[] totals = Outbox.totalsOf(oracle, SHAPE);
+        long[] totals = IntStream.range(0, SHAPE.width())
+                .mapToLong(measure -> IntStream.range(0, oracle.size())
+                        .mapToLong(row -> oracle.get(row, measure))
+                        .reduce(oracle.fold(measure).identity(), oracle.fold(measure)::merge))
+                .toArray();
         Withheld bounds = withholding.bounds(false, mayBeLoose);
         assertThat(bounds == null).isEqualTo(totals[0] == 0);
         for (int measure = 0; totals[0] > 0 && measure < SHAPE.width(); measure++) {

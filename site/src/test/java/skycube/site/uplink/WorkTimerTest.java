@@ -21,16 +21,4 @@ final class WorkTimerTest {
         time += 500;
         assertThat(timer.hasRoundTime()).isFalse();
     }
-
-    @Test
-    void aViewThatMergesInAMomentDefersNothingEvenInALateRound() {
-        timer.beginRound(10_000);
-        long since = timer.frameMillis();
-
-        time += 50;
-        assertThat(timer.hasMergeTime(since)).isTrue();
-
-        time += 50;
-        assertThat(timer.hasMergeTime(since)).isFalse();
-    }
 }

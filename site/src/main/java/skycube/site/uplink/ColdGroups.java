@@ -1,0 +1,144 @@
+package skycube.site.uplink;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import skycube.cube.Coarsener;
+import skycube.cube.HashedKeys;
+import skycube.cube.KeyIndex;
+import skycube.cube.Keys;
+import skycube.cube.Name;
+import skycube.cube.Shape;
+
+/**
+ * The small groups of a window that only one increment has had, as a flood's are. They stay in that increment, which many
+ * windows and views share, so a window pays only for an entry in its index.
+ *
+ * <p>A group is <em>released</em> into the window's own table when it comes again, is named, or is to be sent. So no group
+ * is in two places, and the caps are as tight as if all were merged.
+ */
+final class ColdGroups {
+    /** An increment is kept whole, so that is done only for so many groups, and for a quarter of those that it has. */
+    private static final int LEAST_LOT_GROUPS = 500;
+
+    /** A refresh brings an increment for each of two slices, and other windows have yet to read those. */
+    private static final int LOTS_ON_HEAP = 2;
+
+    private final Shape shape;
+    private final ObjIntConsumer<IndexedPartial> releaser;
+    private final KeyIndex index = new KeyIndex();
+    private final List<ColdLot> lots = new ArrayList<>();
+    private final CoarseTotals coarse;
+    private int coarsenedLots;
+    private int spilledLots;
+    private int size;
+    private long lotBytes;
+
+    /** @param releaser merges a row into the window's table */
+    ColdGroups(Shape shape, Coarsener coarsener, ObjIntConsumer<IndexedPartial> releaser) {
+        this.shape = shape;
+        this.releaser = releaser;
+        coarse = new CoarseTotals(shape, coarsener);
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** It counts the increments as if no other window shared them. */
+    long memoryBytes() {
+        return index.memoryBytes() + lotBytes + coarse.memoryBytes();
+    }
+
+    /**
+     * Releases the groups that the increment has again, and takes its small new ones.
+     *
+     * @param merged the keys of the window's table
+     * @return the rows that it has taken, for reading
+     */
+    BitSet add(Increment increment, Keys merged) {
+        BitSet rows = increment.hashedKeys().rowsAbsentFrom(merged);
+        index.removeKnown(increment.hashedKeys(), rows).forEach(this::release);
+        rows.and(increment.smallRows());
+        int count = rows.cardinality();
+        if (count < Math.max(LEAST_LOT_GROUPS, increment.groups().size() / 4)
+                || !index.hasRoomFor(increment.groups().keys())) {
+            return new BitSet();
+        }
+        index.add(increment.hashedKeys(), rows);
+        lots.add(new ColdLot(shape, increment.table(), rows));
+        size += count;
+        lotBytes += increment.table().memoryBytes();
+        return rows;
+    }
+
+    void release(Collection<Name> names) {
+        var keys = new Keys();
+        var rows = new BitSet();
+        names.forEach(name -> rows.set(keys.add(name.bytes())));
+        index.removeKnown(new HashedKeys(keys), rows).forEach(this::release);
+    }
+
+    /** Releases the rows that are chosen from each lot in which a group may withhold more than that amount. */
+    void releaseAbove(int measure, long amount, Function<ColdLot, IntStream> choice) {
+        for (int number = 0; number < lots.size(); number++) {
+            ColdLot lot = lots.get(number);
+            if (lot.mayExceed(measure, amount)) {
+                for (int row : choice.apply(lot).toArray()) {
+                    release(number, row);
+                }
+                lot.survey();
+            }
+        }
+    }
+
+    /** The lots in which a group may withhold more than that amount. */
+    Stream<ColdLot> lotsAbove(int measure, long amount) {
+        return lots.stream().filter(lot -> lot.mayExceed(measure, amount));
+    }
+
+    /** Widens the bounds of the window's table, so that they hold for these groups too. */
+    void addBoundsTo(long[] caps, long[] totals) {
+        lots.forEach(lot -> lot.addBoundsTo(caps, totals));
+    }
+
+    /** For reading. Each group's key is coarsened once, and only if this is called. */
+    CoarseTotals coarse() {
+        for (; coarsenedLots < lots.size(); coarsenedLots++) {
+            ColdLot lot = lots.get(coarsenedLots);
+            lot.rows().stream().forEach(row -> coarse.add(lot.table().groups(), row));
+        }
+        return coarse;
+    }
+
+    /** Moves all but the newest lots off the heap. Returns false if the spill has too little room. */
+    boolean spillOldLots() {
+        while (spilledLots < lots.size() - LOTS_ON_HEAP
+                && lots.get(spilledLots).table().partial().moveOffHeap()) {
+            spilledLots++;
+        }
+        return spilledLots >= lots.size() - LOTS_ON_HEAP;
+    }
+
+    /** The index keeps the groups that have left. */
+    private void release(KeyIndex.Location at) {
+        if (lots.get(at.set()).rows().get(at.row())) {
+            release(at.set(), at.row());
+        }
+    }
+
+    private void release(int number, int row) {
+        ColdLot lot = lots.get(number);
+        releaser.accept(lot.table(), row);
+        lot.remove(row);
+        size--;
+        if (number < coarsenedLots) {
+            coarse.subtract(lot.table().groups(), row);
+        }
+    }
+}
