@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -162,9 +163,25 @@ final class Channel {
         }
     }
 
-    /** Whether a series has loaded and must be announced, before any other top-up. */
-    boolean hasNewSeries() {
-        return hasNewSeries;
+    /** Present if a series has loaded, or a recent window whose seal a hub lacks. */
+    Optional<FirstReport> firstReport(long sealedBefore) {
+        var sealed = new ArrayList<Outbox>();
+        long groups = 0;
+        long cells = 0;
+        for (Outbox outbox : windows.outboxes().all()) {
+            if (outbox.awaitsFirstReport()
+                    && windows.follower().isReportable(outbox)
+                    && WaitingAsks.isRecent(outbox.window(), sealedBefore)) {
+                groups += outbox.withheldGroups();
+                cells += outbox.openingCells();
+                if (outbox.isSealed() && !view.listsRecords()) {
+                    sealed.add(outbox);
+                }
+            }
+        }
+        return hasNewSeries || !sealed.isEmpty()
+                ? Optional.of(new FirstReport(this, sealed, groups, topUpPrice.bytesOf(cells)))
+                : Optional.empty();
     }
 
     /** Log lines are never urgent, so they wait for the hubs' pace, and for all that makes another answer useful. */

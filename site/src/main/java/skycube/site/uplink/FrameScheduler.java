@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.cube.Schema;
@@ -28,7 +29,8 @@ import skycube.wire.OrderMessage.TooCostly;
 import skycube.wire.PositionTimes;
 
 /**
- * Builds one chain's frames. Each spends its bytes in this order: the refreshes that are due, cheapest first, none
+ * Builds one chain's frames. Each spends its bytes in this order: the cheap {@link FirstReport}s; the refreshes that are due,
+ * cheapest first, none
  * beyond a fair share of the link; then top-ups, the window that is nearest to done first, at the hubs' {@link Pace}.
  * While a hub {@linkplain Steer#awaited awaits} replies, top-ups are small and long tails wait.
  *
@@ -211,10 +213,12 @@ final class FrameScheduler {
         }
         long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
         var draft = new Draft(encoder, timer, number, maxBytes, bytesPerSecond);
+        List<FirstReport> owed = firstReportsOf(channels.values().stream());
+        owed.stream().filter(FirstReport::isCheap).forEach(report -> send(report, draft, maxBytes, now));
         if (resumes && !ranOutOfTime) {
             // The hubs have seen the cheap refreshes by now, and what they ask about those does not wait for the
             // costly.
-            topUp(draft, maxBytes, true, now);
+            topUp(owed, draft, maxBytes, true, now);
         }
         boolean hasRefreshed = refreshSome(draft, maxBytes, now);
         ranOutOfTime = hasRefreshed && !(timer.hasFrameTime() && timer.hasRoundTime());
@@ -222,7 +226,7 @@ final class FrameScheduler {
             timer.onRefreshed();
         }
         if (due.isEmpty() && !ranOutOfTime) {
-            topUp(draft, maxBytes, false, now);
+            topUp(owed, draft, maxBytes, false, now);
         }
         // A series that is loading will be reported at this cut, and only a frame tells the hubs how old that is.
         if (draft.isEmpty() && !hasRefreshed && now.since(builtAt) < LONGEST_SILENCE_MILLIS) {
@@ -301,13 +305,23 @@ final class FrameScheduler {
         return left / Math.max(1, wanted.length - served);
     }
 
-    private void topUp(Draft draft, long maxBytes, boolean onlySmall, Now now) {
-        for (Channel channel : channels.values()) {
-            if (channel.hasNewSeries() && draft.room() > 0) {
-                // What cannot fit anyway begins with a few groups, so that the other views' answers do not wait for it.
-                channel.topUp(List.of(), channel.openingBytes() > maxBytes ? 0 : draft.room(), draft, now);
-            }
+    private List<FirstReport> firstReportsOf(Stream<Channel> some) {
+        return some.flatMap(channel -> channel.firstReport(cut.sealedBefore()).stream())
+                .sorted(Comparator.comparingInt(FirstReport::magnitude))
+                .toList();
+    }
+
+    /** What cannot fit anyway begins with a few groups, so that the other views' answers do not wait for it. */
+    private void send(FirstReport report, Draft draft, long maxBytes, Now now) {
+        if (draft.room() > 0) {
+            report.channel()
+                    .topUp(report.sealed(), report.bytes() > maxBytes ? 0 : withinCredit(draft.room()), draft, now);
         }
+    }
+
+    /** @param owed as they were when the frame began */
+    private void topUp(List<FirstReport> owed, Draft draft, long maxBytes, boolean onlySmall, Now now) {
+        firstReportsOf(owed.stream().map(FirstReport::channel)).forEach(report -> send(report, draft, maxBytes, now));
         List<Errand> errands = errands();
         backlogBytes = errands.stream().mapToLong(Errand::bytes).sum();
         // Replies that a hub awaits, and the next round of them, would queue behind a long tail.

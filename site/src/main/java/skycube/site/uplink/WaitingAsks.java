@@ -23,12 +23,16 @@ final class WaitingAsks {
     /** Those of the windows that are recent, and whose seal the hubs lack. They go first, since the 15 s run for them. */
     private final SortedSet<Span> uncovered = new TreeSet<>();
 
+    static boolean isRecent(Span window, long sealedBefore) {
+        return window.end() > sealedBefore - RECENT_MILLIS;
+    }
+
     void add(Ask ask, long sealedBefore) {
         List<Ask> asks = byWindow.computeIfAbsent(ask.window(), _ -> new ArrayList<>());
         if (!asks.contains(ask)) {
             asks.add(ask);
         }
-        if (ask.restart() && ask.window().end() > sealedBefore - RECENT_MILLIS) {
+        if (ask.restart() && isRecent(ask.window(), sealedBefore)) {
             uncovered.add(ask.window());
         }
     }

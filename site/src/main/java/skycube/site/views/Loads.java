@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Partial;
@@ -22,8 +21,18 @@ import skycube.site.Cube;
 final class Loads {
     private static final Logger LOG = LoggerFactory.getLogger(Loads.class);
 
-    /** @param repairs apart from the reads, which would otherwise each take a turn before any repair ends */
-    private record Lanes(TaskLane reads, TaskLane repairs) {}
+    /** Totals of this size take a few milliseconds to read. */
+    private static final long SMALL_BYTES = 1 << 20;
+
+    /**
+     * @param largeReads for the loads that have outgrown {@link #SMALL_BYTES}, so that no small one waits for a flood's
+     * @param repairs apart from the reads, which would otherwise each take a turn before any repair ends
+     */
+    private record Lanes(TaskLane reads, TaskLane largeReads, TaskLane repairs) {
+        Lanes(TaskLane reads, TaskLane repairs) {
+            this(reads, reads, repairs);
+        }
+    }
 
     private final Reader reader;
     private final ViewPanes panes;
@@ -45,9 +54,11 @@ final class Loads {
         this.reader = reader;
         this.panes = panes;
         this.threads = threads;
-        open = new Lanes(new TaskLane(executor, threads), new TaskLane(executor, threads));
+        open = new Lanes(
+                new TaskLane(executor, threads), new TaskLane(executor, threads), new TaskLane(executor, threads));
         givenUp = new Lanes(new TaskLane(executor, 1), open.repairs);
-        sealed = new Lanes(new TaskLane(executor, threads), new TaskLane(executor, threads));
+        sealed = new Lanes(
+                new TaskLane(executor, threads), new TaskLane(executor, threads), new TaskLane(executor, threads));
         splits = new Lanes(new TaskLane(executor, threads), sealed.repairs);
         this.executor = executor;
         listings = new TaskLane(executor, 1);
@@ -61,7 +72,8 @@ final class Loads {
         } else if (view.view().listsRecords()) {
             step(listings, result, () -> result.complete(reader.totals(ask, overflow)));
         } else {
-            start(ask, lanesFor(span, snapshot), result, () -> reader.totals(ask, overflow));
+            Lanes lanes = lanesOf(ask, lanesFor(span, snapshot));
+            start(ask, lanes, result, () -> readIfSmall(ask, lanes, overflow, result));
         }
         return result;
     }
@@ -69,14 +81,18 @@ final class Loads {
     CompletableFuture<Partial> loadValues(BoundView view, Span span, Snapshot snapshot) {
         var result = new CompletableFuture<Partial>();
         var ask = new Reader.Ask(view, span, snapshot, result::isDone);
-        start(ask, sealed, result, () -> reader.exactValues(ask));
+        start(
+                ask,
+                lanesOf(ask, new Lanes(sealed.largeReads, sealed.repairs)),
+                result,
+                () -> result.complete(reader.exactValues(ask)));
         return result;
     }
 
     CompletableFuture<List<Split>> split(BoundView view, Span span, Snapshot snapshot, List<Range> ranges) {
         var result = new CompletableFuture<List<Split>>();
         var ask = new Reader.Ask(view, span, snapshot, result::isDone);
-        start(ask, splits, result, () -> reader.splits(ask, ranges));
+        start(ask, lanesOf(ask, splits), result, () -> result.complete(reader.splits(ask, ranges)));
         return result;
     }
 
@@ -100,23 +116,35 @@ final class Loads {
         return snapshot.hasGivenUpOldSlice(span) ? givenUp : open;
     }
 
-    private <T> void start(Reader.Ask ask, Lanes usual, CompletableFuture<T> result, Supplier<T> read) {
-        Lanes lanes = ask.view()
+    /** A load's size shows only as it is read, so a large one begins twice. */
+    private void readIfSmall(Reader.Ask ask, Lanes lanes, Cube.Overflow overflow, CompletableFuture<Partial> result) {
+        try {
+            result.complete(reader.totals(ask, new BoundedTotals.Refusal(Math.min(SMALL_BYTES, overflow.maxBytes()))));
+        } catch (TooCostlyException _) {
+            step(lanes.largeReads, result, () -> result.complete(reader.totals(ask, overflow)));
+        }
+    }
+
+    private Lanes lanesOf(Reader.Ask ask, Lanes usual) {
+        return ask.view()
                 .projection()
                 .map(projection -> projected.computeIfAbsent(
                         projection, _ -> new Lanes(new TaskLane(executor, 2), sealed.repairs)))
                 .orElse(usual);
+    }
+
+    private void start(Reader.Ask ask, Lanes lanes, CompletableFuture<?> result, Runnable read) {
         // One scan for all views is under way. Another for each view that asks would take hundreds of times as long.
         var _ = ask.snapshot().caughtUp(ask.view(), ask.span()).thenRun(() -> repairAndRead(ask, lanes, result, read));
     }
 
-    private <T> void repairAndRead(Reader.Ask ask, Lanes lanes, CompletableFuture<T> result, Supplier<T> read) {
+    private void repairAndRead(Reader.Ask ask, Lanes lanes, CompletableFuture<?> result, Runnable read) {
         step(lanes.reads, result, () -> {
             List<Long> gaps = reader.sealedGaps(ask);
             if (gaps.isEmpty()) {
-                result.complete(read.get());
+                read.run();
             } else {
-                repair(ask, gaps, lanes.repairs, () -> step(lanes.reads, result, () -> result.complete(read.get())));
+                repair(ask, gaps, lanes.repairs, () -> step(lanes.reads, result, read));
             }
         });
     }

@@ -2,6 +2,8 @@ package skycube.site.views;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
+import skycube.cube.Span;
 
 /** A cube whose threads get too little of the CPU, as in a node's first minute. */
 class BusyCubeTest {
@@ -72,6 +75,26 @@ class BusyCubeTest {
         assertThat(rig.cube.cut().position())
                 .as("what the log's thread totalled")
                 .isEqualTo(before);
+    }
+
+    @Test
+    void aSmallWindowIsLoadedBeforeTheFloodedOnesThatWereAskedForEarlier() {
+        var window = new Span(rig.sealedBefore, rig.sealedBefore + Span.SLICE_MILLIS);
+        rig.cube.keep(Set.of(Draws.speedBy(Filter.ALL, "domain"), Draws.speedBy(Filter.ALL, "status")));
+        rig.add(draws.flood(30_000, window.start()));
+        rig.seal(window.end(), 0);
+        rig.runTasks();
+        rig.cube.cut();
+
+        var groups = new ArrayList<Integer>();
+        for (String column : List.of("domain", "domain", "domain", "status")) {
+            var _ = rig.cube
+                    .load(Draws.speedBy(Filter.ALL, column), window)
+                    .thenAccept(totals -> groups.add(totals.groups().size()));
+        }
+        rig.runTasks();
+
+        assertThat(groups).containsExactly(1, 30_000, 30_000, 30_000);
     }
 
     private void addBatchAfter(long millis) {

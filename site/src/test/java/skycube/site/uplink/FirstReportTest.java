@@ -1,0 +1,106 @@
+package skycube.site.uplink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Demand;
+import skycube.cube.Filter;
+import skycube.cube.Key;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Schema;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.site.Cube;
+import skycube.wire.Chain;
+import skycube.wire.FrameCodec;
+import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Orders;
+import skycube.wire.Report;
+
+/** A new leader whose every report takes longer than a frame may. */
+final class FirstReportTest {
+    private static final View VIEW = new View(
+            Filter.ALL, List.of(Schema.CDN.column("domain").orElseThrow()), List.of(View.Measure.RECORDS), List.of());
+    private static final Span ENDED = new Span(0, 60_000);
+    private static final long SMALL_VIEW = 9;
+    private static final Now NOW = new Now(0, 65_000);
+
+    @Test
+    void theSealOfASmallWindowThatEndedBetweenTwoChainsGoesBeforeTheFloodedOpenWindows() {
+        var clock = new AtomicLong();
+        var feed = new FrameScheduler(
+                FeedParts.of(
+                        new FloodedCube(),
+                        FrameCodec.STANDARD,
+                        Long.MAX_VALUE,
+                        OutboxBudget.UNLIMITED,
+                        () -> clock.addAndGet(600)),
+                NOW);
+        feed.demand(demands(), NOW);
+        var decoder = FrameCodec.STANDARD.decoder();
+        long frames = 0;
+        while (feed.build(frames, 2_500_000, Long.MAX_VALUE, NOW).orElse(null) instanceof FrameScheduler.Built built) {
+            assertThat(decoder.decode(built.frame()).reports())
+                    .as("before the loads are taken in")
+                    .isEmpty();
+            frames++;
+        }
+
+        var ask = new Ask(SMALL_VIEW, ENDED, true, List.of(), List.of(), List.of());
+        feed.onOrders(new Orders(Chain.NONE, frames, List.of(), List.of(ask)), NOW);
+        feed.poll(_ -> {}, NOW);
+        feed.poll(_ -> {}, NOW);
+
+        byte[] next =
+                feed.build(frames, 2_500_000, Long.MAX_VALUE, NOW).orElseThrow().frame();
+        assertThat(decoder.decode(next).reports())
+                .flatMap(Report::statuses)
+                .map(Report.Status::window)
+                .contains(ENDED);
+    }
+
+    /** The views before the small one have windows of five minutes. */
+    private static SortedMap<Long, List<Demand>> demands() {
+        var demands = new TreeMap<Long, List<Demand>>();
+        for (long id = 1; id <= SMALL_VIEW; id++) {
+            long length = id == SMALL_VIEW ? ENDED.length() : 300_000;
+            demands.put(
+                    id,
+                    List.of(new Demand(
+                            id, VIEW, new Series(length, length, 0), Long.MAX_VALUE, 5_000, false, 10, false)));
+        }
+        return demands;
+    }
+
+    private static Partial names(int count) {
+        Partial totals = Partial.empty(VIEW.shape());
+        IntStream.range(0, count)
+                .forEach(name -> totals.groups().set(totals.groups().row(new Key().text("n" + name)), 0, 1));
+        return totals;
+    }
+
+    private static final class FloodedCube extends SealedCube {
+        FloodedCube() {
+            super(Map.of(ENDED, names(3)));
+        }
+
+        @Override
+        public CompletableFuture<Partial> load(View view, Span span, Cube.Overflow overflow) {
+            return CompletableFuture.completedFuture(names(span.equals(ENDED) ? 3 : 70_000));
+        }
+
+        @Override
+        public Cube.Cut cut() {
+            return new Cube.Cut(0, ENDED.end(), Map.of(VIEW.id(), new TreeMap<>()));
+        }
+    }
+}
