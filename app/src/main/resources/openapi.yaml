@@ -441,6 +441,46 @@ paths:
             application/json:
               schema: {type: object, required: [site, from], properties: {site: {type: string}, from: {type: integer}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes:
+    get:
+      tags: [hub]
+      summary: Each node's version and certificates
+      responses:
+        "200":
+          description: What this hub has heard on its own connections.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [format, unheard, nodes]
+                properties:
+                  format: {type: integer, description: The one that the fleet has confirmed.}
+                  unheard: {type: array, items: {type: string}, description: "Hubs, sites in service and single nodes."}
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [node, member, version, format, ca_edition, serial_numbers, certificate_expires]
+                      properties:
+                        node: {type: string}
+                        member: {type: string, description: "Its site, or the hub's own name."}
+                        version: {type: string}
+                        format: {type: integer, description: The newest that it can read.}
+                        ca_edition: {type: integer}
+                        serial_numbers: {type: array, items: {type: string}}
+                        certificate_expires: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/confirm-release:
+    post:
+      tags: [hub]
+      summary: Let the fleet use the format of the release that every node runs, with an admin's token
+      responses:
+        "200":
+          description: The format that is confirmed. It is 409 instead while a node is unheard or cannot read the newest.
+          content:
+            application/json:
+              schema: {type: object, required: [format], properties: {format: {type: integer}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sites/{site}/accept-loss:
     post:
       tags: [hub]

@@ -13,12 +13,11 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,11 +33,6 @@ import skycube.wire.FormatVersions;
  */
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-    private static final int VERSION = FormatVersions.FOLDER.newest();
-
-    /** Such a folder is still read. It gets the present label before anything else is written. */
-    private static final int OLDEST_VERSION = FormatVersions.FOLDER.oldest();
-
     private static final String LABEL_FILE = "identity";
     private static final int MAX_LABEL_BYTES = 512;
     /** The garbage collector would close an unreachable channel, and its lock with it. */
@@ -47,7 +41,10 @@ public final class DataFolder implements AutoCloseable {
     private final Path path;
     private final FileChannel file;
 
-    private DataFolder(Path path, FileChannel file) {
+    private OwnerLabel label;
+
+    private DataFolder(Path path, FileChannel file, OwnerLabel label) {
+        this.label = label;
         this.path = path;
         this.file = file;
         HELD.add(file);
@@ -62,15 +59,21 @@ public final class DataFolder implements AutoCloseable {
      * @throws Failure if it is not; the folder is then unchanged
      */
     public static DataFolder lock(Path path, String owner, String advice) {
-        var label = new OwnerLabel(VERSION, owner);
+        return lock(path, owner, advice, FormatVersions.WRITTEN);
+    }
+
+    /** A new folder, or one of an older format, is labelled with the oldest that is written. Any other keeps its format. */
+    static DataFolder lock(Path path, String owner, String advice, FormatVersions written) {
+        var label = new OwnerLabel(written.oldest(), owner);
+        var readable = new FormatVersions(FormatVersions.FOLDER.oldest(), written.newest());
         try {
             Path folder = Files.createDirectories(path.toAbsolutePath());
             if (Files.notExists(folder.resolve(LABEL_FILE))) {
-                requireOwn(folder, Optional.empty(), label, advice);
+                requireOwn(folder, labelsInNames(folder).toList(), owner, readable, advice);
             }
-            var data = new DataFolder(folder, FileChannel.open(folder.resolve(LABEL_FILE), CREATE, READ, WRITE));
+            var data = new DataFolder(folder, FileChannel.open(folder.resolve(LABEL_FILE), CREATE, READ, WRITE), label);
             try {
-                data.claim(label, advice);
+                data.claim(readable, advice);
             } catch (Failure | IOException e) {
                 data.close();
                 throw e;
@@ -100,34 +103,55 @@ public final class DataFolder implements AutoCloseable {
         return path;
     }
 
+    /** From then on, a release that cannot read that format refuses the folder. If the disk is full, a later call does it. */
+    public synchronized void raiseFormat(int format) {
+        try {
+            if (format > label.version()) {
+                writeLabel(new OwnerLabel(format, label.owner()));
+                LOG.info("The fleet has confirmed format {}, so this node can no longer be rolled back", format);
+            }
+        } catch (IOException e) {
+            LOG.debug("Cannot label {} with format {} yet: {}", path, format, e.toString());
+        }
+    }
+
     @Override
     public void close() throws IOException {
         HELD.remove(file);
         file.close();
     }
 
-    private void claim(OwnerLabel label, String advice) throws IOException {
+    private void claim(FormatVersions readable, String advice) throws IOException {
         if (!tryLock()) {
             throw new Failure("another process is using the data folder " + path + "; stop it first");
         }
         var bytes = ByteBuffer.allocate(MAX_LABEL_BYTES);
         file.read(bytes, 0);
         Optional<OwnerLabel> written = OwnerLabel.fromLine(new String(bytes.array(), 0, bytes.position(), UTF_8));
-        requireOwn(path, written, label, advice);
-        Path named = path.resolve(label.fileName());
-        if (!written.equals(Optional.of(label)) || Files.notExists(named)) {
-            if (Files.notExists(named)) {
-                Files.createFile(named);
-            }
-            Disk.sync(path);
-            Disk.sync(Objects.requireNonNullElse(path.getParent(), path));
-            byte[] line = label.line().getBytes(UTF_8);
-            file.truncate(line.length).write(ByteBuffer.wrap(line), 0);
-            file.force(true);
+        List<OwnerLabel> named = labelsInNames(path).toList();
+        List<OwnerLabel> found = Stream.concat(written.stream(), named.stream()).toList();
+        requireOwn(path, found, label.owner(), readable, advice);
+        label = new OwnerLabel(
+                found.stream().map(OwnerLabel::version).reduce(label.version(), Math::max), label.owner());
+        if (!written.equals(Optional.of(label)) || !named.equals(List.of(label))) {
+            writeLabel(label);
         }
-        for (OwnerLabel earlier : labelsInNames(path).filter(not(label::equals)).toList()) {
+    }
+
+    private void writeLabel(OwnerLabel next) throws IOException {
+        Path named = path.resolve(next.fileName());
+        if (Files.notExists(named)) {
+            Files.createFile(named);
+        }
+        Disk.sync(path);
+        Disk.sync(Objects.requireNonNullElse(path.getParent(), path));
+        byte[] line = next.line().getBytes(UTF_8);
+        file.truncate(line.length).write(ByteBuffer.wrap(line), 0);
+        file.force(true);
+        for (OwnerLabel earlier : labelsInNames(path).filter(not(next::equals)).toList()) {
             Files.delete(path.resolve(earlier.fileName()));
         }
+        label = next;
     }
 
     /** The folder holds records and answers. Closing it also hides files that were written or restored with wide modes. */
@@ -150,40 +174,35 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    private static void requireOwn(Path folder, Optional<OwnerLabel> written, OwnerLabel own, String advice)
+    private static void requireOwn(
+            Path folder, List<OwnerLabel> found, String owner, FormatVersions readable, String advice)
             throws IOException {
-        Set<OwnerLabel> found = Stream.concat(written.stream(), labelsInNames(folder))
-                .map(DataFolder::upgraded)
-                .collect(Collectors.toSet());
-        if (found.isEmpty() ? holdsData(folder) : !found.equals(Set.of(own))) {
-            throw new Failure("%s %s. Nothing in it was changed. %s".formatted(folder, describe(found, own), advice));
-        }
-    }
-
-    private static OwnerLabel upgraded(OwnerLabel label) {
-        return OLDEST_VERSION <= label.version() && label.version() < VERSION
-                ? new OwnerLabel(VERSION, label.owner())
-                : label;
-    }
-
-    private static String describe(Set<OwnerLabel> found, OwnerLabel own) {
-        if (found.isEmpty()) {
-            return "holds data, but no label that says whose it is";
-        }
         for (OwnerLabel label : found) {
-            if (label.version() != VERSION) {
-                return "was written by %s version of Skycube, in format %d; this one reads formats %d to %d"
-                        .formatted(
-                                label.version() < VERSION ? "an older" : "a newer",
-                                label.version(),
-                                OLDEST_VERSION,
-                                VERSION);
+            if (!readable.contains(label.version())) {
+                throw new Failure(
+                        "%s was written by %s version of Skycube, in format %d; this one reads formats %s. Nothing in it was changed. Run that version"
+                                .formatted(
+                                        folder,
+                                        label.version() < readable.oldest() ? "an older" : "a newer",
+                                        label.version(),
+                                        readable));
             }
         }
-        var owners = new TreeSet<>(found.stream().map(OwnerLabel::owner).toList());
-        return owners.size() == 1
-                ? "belongs to %s, not to %s".formatted(owners.first(), own.owner())
-                : "mixes the folders of %s, as if one was copied over another".formatted(String.join(" and ", owners));
+        List<String> owners =
+                found.stream().map(OwnerLabel::owner).distinct().sorted().toList();
+        if (owners.isEmpty() ? holdsData(folder) : !owners.equals(List.of(owner))) {
+            throw new Failure(
+                    "%s %s. Nothing in it was changed. %s".formatted(folder, describe(owners, owner), advice));
+        }
+    }
+
+    private static String describe(List<String> owners, String own) {
+        return switch (owners.size()) {
+            case 0 -> "holds data, but no label that says whose it is";
+            case 1 -> "belongs to %s, not to %s".formatted(owners.getFirst(), own);
+            default ->
+                "mixes the folders of %s, as if one was copied over another".formatted(String.join(" and ", owners));
+        };
     }
 
     /** All data lies in subfolders. File systems keep {@code lost+found} and hidden folders of their own. */

@@ -2,6 +2,7 @@ package skycube.app;
 
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -19,6 +20,9 @@ import skycube.app.security.Tokens;
 import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
 import skycube.wire.Fleet;
+import skycube.wire.FormatVersions;
+import skycube.wire.NodeInfo;
+import skycube.wire.SessionMessage.Nodes;
 
 /**
  * What a site node and a hub both start from.
@@ -50,6 +54,21 @@ public record Node(
 
     public String name() {
         return identity.node();
+    }
+
+    public NodeInfo info() {
+        return new NodeInfo(
+                name(),
+                Version.OF_THIS_BUILD,
+                FormatVersions.FOLDER.newest(),
+                credentials.trustEdition(),
+                credentials.serialNumbers(),
+                credentials.expiry().toEpochMilli());
+    }
+
+    /** A hub speaks for itself alone. */
+    public Nodes asHub() {
+        return new Nodes(List.of(info()), List.of());
     }
 
     /** Only for a site node. */
@@ -106,7 +125,7 @@ public record Node(
         var routes = new HashMap<String, TlsDialer.Route>();
         for (Topology.Hub hub : topology.hubs()) {
             var tls = tls(Identity.hub(hub.name())::equals);
-            routes.put(hub.name(), new TlsDialer.Route(via.getOrDefault(hub.name(), hub.link()), tls.context()));
+            routes.put(hub.name(), new TlsDialer.Route(via.getOrDefault(hub.name(), hub.link()), tls));
         }
         return new TlsDialer(loop, routes);
     }

@@ -27,7 +27,7 @@ public final class NodeOptions {
     public Node open(Identity.Role role) {
         Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Halt.because(cause));
         Node opened = Node.open(Topology.load(topology), role, node, data, bind);
-        opened.credentials().watchForRenewals();
+        opened.credentials().followFiles();
         return opened;
     }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Disk;
+import skycube.wire.FormatVersions;
 
 class DataFolderTest {
     @TempDir
@@ -123,6 +124,21 @@ class DataFolderTest {
         assertThat(folder.resolve("identity")).hasContent(now.line());
         assertThat(folder.resolve(now.fileName())).exists();
         assertThat(folder.resolve(before.fileName())).doesNotExist();
+    }
+
+    @Test
+    void theNextReleaseLeavesAFolderToThisOneUntilItsFormatIsConfirmed() throws IOException {
+        var next = new FormatVersions(FormatVersions.FOLDER.newest(), FormatVersions.FOLDER.newest() + 1);
+        DataFolder.lock(folder, "hub east", "", next).close();
+        DataFolder.lock(folder, "hub east").close();
+
+        try (var upgraded = DataFolder.lock(folder, "hub east", "", next)) {
+            upgraded.raiseFormat(next.newest());
+            upgraded.raiseFormat(next.oldest());
+        }
+        DataFolder.lock(folder, "hub east", "", next).close();
+
+        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format " + next.newest());
     }
 
     private void addData(String subfolder) throws IOException {

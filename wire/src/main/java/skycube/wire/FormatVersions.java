@@ -22,6 +22,15 @@ public record FormatVersions(int oldest, int newest) {
     /** The checkpoint of a site's log. */
     public static final FormatVersions CHECKPOINT = new FormatVersions(4, 10);
 
+    /** @throws TopologyRefusedException if the fleet has confirmed a later release than this */
+    public static void requireKnown(int confirmed) {
+        if (confirmed > FOLDER.newest()) {
+            throw new TopologyRefusedException(
+                    "the fleet has confirmed format %d, and this release reads only formats %s. Start this node with the release that the others run"
+                            .formatted(confirmed, FOLDER));
+        }
+    }
+
     public boolean contains(int version) {
         return oldest <= version && version <= newest;
     }

@@ -1,5 +1,7 @@
 package skycube.wire;
 
+import java.util.List;
+
 /** The messages that open a {@link Session}, keep it alive and measure it. {@link SessionMessageFormats} has their bytes. */
 public sealed interface SessionMessage extends Message {
     /**
@@ -25,6 +27,13 @@ public sealed interface SessionMessage extends Message {
 
     /** From a site: it replaces what its {@link Hello} said of the cluster's other hub. */
     record OtherHub(boolean isReached) implements SessionMessage {}
+
+    /**
+     * To a hub: the nodes for which the sender speaks. See {@link NodeDirectory}.
+     *
+     * @param silent the names of those that do not answer it
+     */
+    record Nodes(List<NodeInfo> answering, List<String> silent) implements SessionMessage {}
 
     /** Keeps a session alive, when there is nothing else to say. */
     record Pulse() implements SessionMessage {}

@@ -7,6 +7,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.wire.SessionMessage.ElapsedTime;
 import skycube.wire.SessionMessage.Hello;
+import skycube.wire.SessionMessage.Nodes;
 import skycube.wire.SessionMessage.OtherHub;
 import skycube.wire.SessionMessage.Padding;
 import skycube.wire.SessionMessage.PaddingHeard;
@@ -15,6 +16,9 @@ import skycube.wire.SessionMessage.Refused;
 
 /** The bytes of each {@link SessionMessage}. */
 final class SessionMessageFormats {
+    static final int NODES = 230;
+    private static final int MAX_NODES = 3;
+
     static final List<MessageFormat<?>> ALL = List.of(
             format(0, Hello.class, SessionMessageFormats::writeHello, SessionMessageFormats::readHello),
             format(1, Pulse.class, (_, _) -> {}, _ -> new Pulse()),
@@ -23,7 +27,12 @@ final class SessionMessageFormats {
             format(35, Padding.class, (m, out) -> out.bytes(m.bytes()), in -> new Padding(in.bytes()))
                     .fromSiteUpTo(Integer.MAX_VALUE),
             format(36, PaddingHeard.class, (_, _) -> {}, _ -> new PaddingHeard()),
-            format(72, OtherHub.class, (m, out) -> out.flag(m.isReached()), in -> new OtherHub(in.flag())));
+            format(72, OtherHub.class, (m, out) -> out.flag(m.isReached()), in -> new OtherHub(in.flag())),
+            format(
+                    NODES,
+                    Nodes.class,
+                    (m, out) -> out.list(m.answering(), node -> node.write(out)).list(m.silent(), out::text),
+                    in -> new Nodes(in.list(MAX_NODES, () -> NodeInfo.read(in)), in.list(MAX_NODES, in::text))));
 
     private SessionMessageFormats() {}
 

@@ -16,6 +16,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import skycube.app.Failure;
+import skycube.app.security.CertificateChanges;
 import skycube.app.security.Secrets;
 import skycube.app.security.Tls;
 import skycube.app.security.TokenFile;
@@ -61,8 +62,15 @@ final class ClusterOptions {
 
     /** For a command that takes its input from the topology. */
     Path topologyFile() {
-        return Optional.ofNullable(file)
-                .orElseThrow(() -> new Failure("give the edited topology, with --topology FILE"));
+        return Optional.ofNullable(file).orElseThrow(() -> new Failure("give the topology, with --topology FILE"));
+    }
+
+    Topology topology() {
+        return Topology.load(topologyFile());
+    }
+
+    CertificateChanges certificates() {
+        return new CertificateChanges(topology(), topologyFile());
     }
 
     Client hubs() {

@@ -27,10 +27,13 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() {
-        JsonNode status = cluster.hubs().get("/v1/status");
+        Client hubs = cluster.hubs();
+        JsonNode status = hubs.get("/v1/status");
         terminal.print(
                 status,
-                _ -> text(status) + AlertsCommand.notes(status) + MissingSites.describe(status, cluster.siteNodes()));
+                _ -> text(status, versions(hubs))
+                        + AlertsCommand.notes(status)
+                        + MissingSites.describe(status, cluster.siteNodes()));
         boolean whole = !status.hasNonNull("waiting_for")
                 && (!status.hasNonNull("peer") || status.get("peer_reachable").asBoolean())
                 && status.get("sites")
@@ -40,7 +43,15 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
         return whole ? 0 : Failure.UNAVAILABLE;
     }
 
-    private static String text(JsonNode status) {
+    private static String versions(Client hubs) {
+        try {
+            return NodesCommand.summary(hubs.get(NodesCommand.PATH));
+        } catch (Failure e) {
+            return "\n\nThe nodes' versions are unknown: " + e.getMessage();
+        }
+    }
+
+    private static String text(JsonNode status, String versions) {
         String state = status.hasNonNull("waiting_for")
                 ? "is CATCHING UP (" + status.get("waiting_for").asText() + ")"
                 : "is serving";
@@ -54,7 +65,7 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
                 "site", "region", "state", "via", "heard", "link/s", "sent/min", "backlog", "owed", "final in")));
         status.get("sites")
                 .forEach(site -> rows.add(row(site, status.get("time").asLong())));
-        return "Hub %s %s: %s queries on %s views, version %s of the fleet.%s\n\n%s%s"
+        return "Hub %s %s: %s queries on %s views, version %s of the fleet.%s\n\n%s%s%s"
                 .formatted(
                         status.get("hub").asText(),
                         state,
@@ -63,6 +74,7 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
                         status.get("fleet_version"),
                         peer,
                         Terminal.table(rows),
+                        versions,
                         notes(status));
     }
 

@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.Clock;
 import skycube.app.Failure;
+import skycube.app.FormatWatch;
 import skycube.app.Halt;
 import skycube.app.Node;
 import skycube.app.SpillCollector;
@@ -21,12 +22,12 @@ import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpServer;
 import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
-import skycube.app.security.HubKeys;
 import skycube.cube.CorruptException;
 import skycube.hub.Hub;
 import skycube.hub.model.Capacity;
 import skycube.hub.model.HubParts;
 import skycube.hub.model.Store;
+import skycube.wire.NodeDirectory;
 import skycube.wire.TopologyRefusedException;
 import skycube.wire.codec.DecodingLimit;
 import skycube.wire.codec.LearningCodec;
@@ -56,13 +57,16 @@ record HubProcess(HttpServer http) {
         warmUp.await();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet, hub::isStillNeeded));
-        loop.start(hub);
+        var directory = new NodeDirectory(
+                hub, node::asHub, peer -> hub.fleet().site(peer).isEmpty());
+        loop.start(directory);
+        FormatWatch.start(node.data(), () -> hub.fleet().format());
         alerts.start(loop);
         var pages = AnswerPages.start(
                 hub::schema,
                 Runtime.getRuntime().maxMemory() / 4,
                 node.data().path().resolve("cursors"));
-        var http = node.serve(HubRoutes.of(node, sql, pages, alerts.reports()));
+        var http = node.serve(HubRoutes.of(node, sql, pages, alerts.reports(), directory::byPeer));
         LOG.info(
                 "Hub {} takes links on {} and serves {}",
                 node.name(),
@@ -102,7 +106,7 @@ record HubProcess(HttpServer http) {
                 node.topology().layout(),
                 node.name(),
                 store,
-                new HubKeys(node.secrets(), node.name()),
+                node.credentials().catalogKeys(),
                 node.dialer(loop),
                 new LearningCodec(LearningCodec.DEFAULT_MEMORY_BYTES, decodingLimit(runtime.maxMemory())),
                 threadsNamed("answers-"),

@@ -5,18 +5,26 @@ import static skycube.app.http.Routes.Access.OPERATOR;
 import static skycube.app.http.Routes.Access.SCOPED;
 import static skycube.app.http.Routes.Access.SCOPED_QUESTION;
 
+import java.util.SortedMap;
+import java.util.function.Supplier;
 import skycube.app.Node;
 import skycube.app.alerts.AlertReports;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.PageRequest;
 import skycube.app.http.Routes;
 import skycube.app.security.AuditLog;
+import skycube.wire.SessionMessage.Nodes;
 
 /** Everything that a hub serves over HTTP. It opens the PostgreSQL port too, which asks the same SQL. */
 final class HubRoutes {
     private HubRoutes() {}
 
-    static Routes of(Node node, HubSql sql, AnswerPages pages, AlertReports alerts) {
+    static Routes of(
+            Node node,
+            HubSql sql,
+            AnswerPages pages,
+            AlertReports alerts,
+            Supplier<SortedMap<String, Nodes>> peersNodes) {
         HubCaller hubCaller = sql.hubCaller();
         var monitor = HubMonitor.start(hubCaller);
         var queries = new QueryHandlers(hubCaller, monitor, sql.standing(), sql.quotas());
@@ -27,6 +35,7 @@ final class HubRoutes {
         var postgres = PostgresPort.open(node, sql, audit);
         var sites = new SiteHandlers(hubCaller, monitor, node, alerts);
         var schema = new SchemaHandlers(hubCaller, node.isFromFirstRelease());
+        var nodes = new NodeHandlers(hubCaller, monitor, node, peersNodes);
         var routes = new Routes().auditedBy(audit);
         Console.addTo(routes);
 
@@ -80,6 +89,8 @@ final class HubRoutes {
                 .add("GET", "/v1/schema", SCOPED, schema::get)
                 .add("PUT", "/v1/schema", ADMIN, schema::put)
                 .add("PUT", "/v1/sites/{site}", ADMIN, sites::put)
+                .add("GET", "/v1/nodes", OPERATOR, nodes::list)
+                .add("POST", "/v1/confirm-release", ADMIN, nodes::confirmRelease)
                 .add("POST", "/v1/sites/{site}/write-off", ADMIN, sites::writeOff)
                 .add("POST", "/v1/sites/{site}/accept-loss", ADMIN, sites::acceptLoss);
     }

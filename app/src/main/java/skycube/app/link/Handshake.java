@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
+import skycube.app.security.Tls;
+import skycube.wire.ChangingTrust;
 
 /** Turns a TCP connection into a mutually authenticated one, offering one of everything so as to send little. */
 final class Handshake {
@@ -13,6 +15,14 @@ final class Handshake {
     static final int TIMEOUT_MILLIS = 10_000;
 
     private Handshake() {}
+
+    /** The connection ends by itself once its peer is no longer trusted. */
+    static SSLSocket perform(Tls tls, Socket socket, boolean asClient) throws IOException {
+        // A context of its own has no session to resume, which would skip the check of the certificate.
+        SSLSocket secured = perform(tls.context(), socket, asClient);
+        ChangingTrust.of(tls.trust()).closeWhenDistrusted(secured.getSession(), socket);
+        return secured;
+    }
 
     static SSLSocket perform(SSLContext context, Socket socket, boolean asClient) throws IOException {
         socket.setTcpNoDelay(true);

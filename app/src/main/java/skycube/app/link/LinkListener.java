@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import skycube.app.Clock;
 import skycube.app.Failure;
@@ -30,14 +29,14 @@ public final class LinkListener implements AutoCloseable {
     private static final String STRANGER = "a peer that proved no name";
 
     private final LinkLoop loop;
-    private final SSLContext tls;
+    private final Tls tls;
     private final ServerSocket server;
     private final ConnectionLimit<Socket> handshaking = new ConnectionLimit<>(MAX_HANDSHAKES, Handshake::drop);
     private final Map<Identity, NodeLinks> linksByNode = new ConcurrentHashMap<>();
 
     public LinkListener(LinkLoop loop, Address address, Tls tls) {
         this.loop = loop;
-        this.tls = tls.context();
+        this.tls = tls;
         try {
             this.server = new ServerSocket();
             server.setReuseAddress(true);
@@ -72,7 +71,6 @@ public final class LinkListener implements AutoCloseable {
         try {
             SSLSocket secured = shakeHands(socket);
             var peer = Identity.of((X509Certificate) secured.getSession().getPeerCertificates()[0]);
-            secured.getSession().invalidate();
             runLink(peer, socket, secured);
         } catch (IOException | CertificateException e) {
             loop.counters().failed(STRANGER, "from " + socket.getRemoteSocketAddress() + ": " + e);

@@ -4,15 +4,15 @@ import java.io.IOException;
 import java.net.Proxy;
 import java.net.Socket;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
+import skycube.app.security.Tls;
 import skycube.app.topology.Address;
 import skycube.wire.Connection;
 
 /** Opens links to hubs. Looking up, connecting and shaking hands all happen on the connection's own thread. */
 public record TlsDialer(LinkLoop loop, Map<String, Route> routes) implements Connection.Dialer {
     /** @param tls it trusts that hub alone */
-    public record Route(Address address, SSLContext tls) {}
+    public record Route(Address address, Tls tls) {}
 
     @Override
     public Connection dial(String hub) {

@@ -69,10 +69,11 @@ public final class ClusterIdFile {
         return readIfOf(id).map(Content::authorities).orElse(FormerAuthorities.NONE);
     }
 
-    /** Adds the authority that the secrets have now, for the time when they will have been replaced. */
+    /** Adds the authorities that the secrets have now, for the time when they will have been replaced. */
     public void recordAuthority(ClusterId id) {
         readIfOf(id).ifPresent(kept -> {
-            FormerAuthorities all = kept.authorities().with(secrets.authorityPublicKey());
+            FormerAuthorities all = kept.authorities()
+                    .with(TrustFile.read(secrets.authorityCertificate()).keys());
             if (!all.equals(kept.authorities())) {
                 write(new Content(id, kept.topology(), all));
             }

@@ -10,6 +10,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -31,11 +32,27 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
     }
 
     public static X509Certificate readCertificate(Path file) {
+        return certificatesIn(Secrets.read(file), file).getFirst();
+    }
+
+    /** Returns at least one. */
+    static List<X509Certificate> certificatesIn(String pem, Path file) {
         try {
-            return certificateIn(Secrets.read(file));
+            var certificates = new ArrayList<X509Certificate>();
+            for (byte[] encoded : sections(pem, "CERTIFICATE")) {
+                certificates.add(decodeCertificate(encoded));
+            }
+            if (certificates.isEmpty()) {
+                throw new GeneralSecurityException("it has no whole PEM section of that kind");
+            }
+            return certificates;
         } catch (GeneralSecurityException e) {
             throw unusable(file, "certificate", e);
         }
+    }
+
+    String serialNumber() {
+        return certificate.getSerialNumber().toString(16);
     }
 
     /** Whether the certificate is this key's. A file that was put together from two others may fail this. */
@@ -56,10 +73,14 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
     }
 
     public String certificatePem() {
-        return pem("CERTIFICATE", encodedCertificate());
+        return pem(certificate);
     }
 
-    byte[] encodedCertificate() {
+    static String pem(X509Certificate certificate) {
+        return pem("CERTIFICATE", encode(certificate));
+    }
+
+    static byte[] encode(X509Certificate certificate) {
         try {
             return certificate.getEncoded();
         } catch (CertificateException e) {

@@ -14,7 +14,7 @@ import skycube.app.Failure;
 /**
  * The public keys of the authorities that a cluster has had, as PEM sections at the end of a file. {@code init} collects them
  * in the {@link ClusterIdFile}, and copies them into each hub's credential. They admit nobody to a link. They only let a hub
- * check the catalog entries that a site has kept from before the secrets were replaced.
+ * check the catalog entries that a site has kept from before the authority was replaced.
  */
 public record FormerAuthorities(List<PublicKey> keys) {
     public static final FormerAuthorities NONE = new FormerAuthorities(List.of());
@@ -34,9 +34,9 @@ public record FormerAuthorities(List<PublicKey> keys) {
         }
     }
 
-    FormerAuthorities with(PublicKey key) {
+    FormerAuthorities with(List<PublicKey> more) {
         return new FormerAuthorities(
-                Stream.concat(keys.stream(), Stream.of(key)).distinct().toList());
+                Stream.concat(keys.stream(), more.stream()).distinct().toList());
     }
 
     String pem() {

@@ -3,15 +3,13 @@ package skycube.app.security;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.security.GeneralSecurityException;
-import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import skycube.cube.Digest;
+import java.util.stream.Stream;
 import skycube.hub.model.CatalogKeys;
 import skycube.wire.Proof;
 
@@ -27,42 +25,60 @@ public final class HubKeys implements CatalogKeys {
     /** A cluster gains two signers with each renewal. Beyond so many, a certificate is checked anew for each entry. */
     private static final int MAX_KNOWN_SIGNERS = 1_000;
 
-    private final PrivateKey key;
-    private final byte[] certificate;
-    private final long authority;
-    private final Map<Long, PublicKey> authorities = new HashMap<>();
-    /** By proofs without their signatures. */
-    private final Map<Proof, PublicKey> knownSigners = new ConcurrentHashMap<>();
+    private final RenewingKeys own;
+    private final LiveTrust trust;
+    private final long lineage;
 
-    /** @param node whose credential signs. Only a hub's makes valid proofs. */
+    private final FormerAuthorities former;
+
+    /** By proofs without their signatures. */
+    private final Map<Proof, X509Certificate> knownSigners = new ConcurrentHashMap<>();
+
+    /** Goes by the files as they are now. Nodes use {@link NodeCredentials}. Only a hub's credential makes valid proofs. */
     public HubKeys(Secrets secrets, String node) {
-        Credential own = Credential.read(secrets.credential(node));
-        PublicKey present = secrets.authorityPublicKey();
-        key = own.key();
-        certificate = own.encodedCertificate();
-        authority = idOf(present);
-        FormerAuthorities.in(secrets.credential(node)).keys().forEach(former -> authorities.put(idOf(former), former));
-        authorities.put(authority, present);
+        this(new RenewingKeys(secrets.credential(node), _ -> {}), new LiveTrust(secrets.authorityCertificate()));
+    }
+
+    HubKeys(RenewingKeys own, LiveTrust trust) {
+        this.own = own;
+        this.trust = trust;
+        lineage = trust.current().lineage();
+        former = FormerAuthorities.in(own.file());
     }
 
     @Override
     public long authority() {
-        return authority;
+        return lineage;
+    }
+
+    @Override
+    public long signersVersion() {
+        return lineage + trust.current().edition();
     }
 
     @Override
     public boolean followsEarlierSecrets() {
-        return authorities.size() > 1;
+        return authorities().count() > 1;
+    }
+
+    @Override
+    public boolean hasPresentSigner(Proof proof) {
+        try {
+            return proof.authority() == lineage && trust.current().accepts(signerOf(proof));
+        } catch (GeneralSecurityException | RuntimeException _) {
+            return false;
+        }
     }
 
     @Override
     public Proof prove(byte[] content) {
         try {
             var signature = Signature.getInstance(Credential.SIGNATURE_ALGORITHM);
-            signature.initSign(key);
+            Credential signer = own.inUse();
+            signature.initSign(signer.key());
             signature.update(PURPOSE);
             signature.update(content);
-            return new Proof(authority, certificate, signature.sign());
+            return new Proof(lineage, Credential.encode(signer.certificate()), signature.sign());
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot sign with this hub's key", e);
         }
@@ -72,7 +88,7 @@ public final class HubKeys implements CatalogKeys {
     public boolean proves(Proof proof, byte[] content) {
         try {
             var signature = Signature.getInstance(Credential.SIGNATURE_ALGORITHM);
-            signature.initVerify(hubKeyIn(proof));
+            signature.initVerify(signerOf(proof).getPublicKey());
             signature.update(PURPOSE);
             signature.update(content);
             return signature.verify(proof.signature());
@@ -81,26 +97,25 @@ public final class HubKeys implements CatalogKeys {
         }
     }
 
-    private PublicKey hubKeyIn(Proof proof) throws GeneralSecurityException {
-        if (!(authorities.get(proof.authority()) instanceof PublicKey issuer)) {
-            throw new GeneralSecurityException("the authority is unknown");
-        }
+    private X509Certificate signerOf(Proof proof) throws GeneralSecurityException {
         var signer = new Proof(proof.authority(), proof.signer(), Proof.NONE.signature());
-        if (knownSigners.get(signer) instanceof PublicKey known) {
+        if (knownSigners.get(signer) instanceof X509Certificate known) {
             return known;
         }
         X509Certificate shown = Credential.decodeCertificate(proof.signer());
-        shown.verify(issuer);
+        if (authorities().noneMatch(authority -> Authority.hasSigned(authority, shown))) {
+            throw new GeneralSecurityException("the authority is unknown");
+        }
         if (Identity.of(shown).role() != Identity.Role.HUB || !Arrays.equals(shown.getEncoded(), proof.signer())) {
             throw new GeneralSecurityException("the signer is not just a hub's certificate");
         }
         if (knownSigners.size() < MAX_KNOWN_SIGNERS) {
-            knownSigners.put(signer, shown.getPublicKey());
+            knownSigners.put(signer, shown);
         }
-        return shown.getPublicKey();
+        return shown;
     }
 
-    private static long idOf(PublicKey authority) {
-        return Digest.of(authority.getEncoded()) | 1;
+    private Stream<PublicKey> authorities() {
+        return former.with(trust.keysSinceStart()).keys().stream();
     }
 }

@@ -1,34 +1,37 @@
 package skycube.app.security;
 
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.app.Failure;
 
 /**
- * The certificates that a node shows, and the authority that it trusts. The authority is read once. A certificate passes
- * the same checks at the start and at each renewal, so a running node never changes its name or its cluster.
+ * The certificates that a node shows, and the authorities that it trusts. Their files pass the same checks at the start and at each
+ * change, so a running node never changes its name or its cluster.
  */
 public final class NodeCredentials {
-    private static final Duration RENEWAL_CHECK_INTERVAL = Duration.ofSeconds(2);
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCredentials.class);
     private static final String ADVICE =
-            "put this node's own file in place, or make a new one with `skycube init --renew`";
+            "put this node's own file in place, or make a new one with `skycube cert renew`";
 
-    private final X509Certificate authority;
+    private final Secrets secrets;
+    private final LiveTrust trust;
     private final ClusterId cluster;
     private final RenewingKeys nodeKeys;
     private final Optional<RenewingKeys> httpsKeys;
 
-    /** @throws Failure if a file is missing, damaged, expired, or not this node's */
+    /** @throws Failure if a file is missing, damaged, expired, revoked, or not this node's */
     public NodeCredentials(Secrets secrets, Identity identity, boolean https) {
-        authority = Credential.readCertificate(secrets.authorityCertificate());
-        cluster = Secrets.clusterOf(authority, secrets.authorityCertificate());
+        this.secrets = secrets;
+        trust = new LiveTrust(secrets.authorityCertificate());
+        cluster = clusterOf(trust.current());
         String node = identity.node();
         nodeKeys = keys(secrets.credential(node), identity.subject());
         httpsKeys = https
@@ -42,44 +45,86 @@ public final class NodeCredentials {
 
     /** For the link and log ports. */
     public Tls mutualTls(Predicate<Identity> trusted) {
-        return new Tls(nodeKeys, new TrustByName(authority, trusted));
+        return new Tls(nodeKeys, new TrustByName(trust, nodeKeys::renewals, trusted));
     }
 
     /** The result is empty if the node serves plain HTTP. */
     public Optional<Tls> httpsTls() {
-        return httpsKeys.map(keys -> new Tls(keys, new TrustByName(authority, _ -> false)));
+        return httpsKeys.map(keys -> new Tls(keys, new TrustByName(trust, keys::renewals, _ -> false)));
+    }
+
+    public HubKeys catalogKeys() {
+        return new HubKeys(nodeKeys, trust);
     }
 
     /** When the certificate in use at the link and log ports expires. */
     public Instant expiry() {
-        return nodeKeys.refresh().certificate().getNotAfter().toInstant();
+        return nodeKeys.inUse().certificate().getNotAfter().toInstant();
     }
 
-    /** Looks for renewals between handshakes too, so that the log reports a wrong file while its author is watching. */
-    public void watchForRenewals() {
-        Thread.ofVirtual().name("renewals").start(() -> {
-            while (true) {
-                LockSupport.parkNanos(RENEWAL_CHECK_INTERVAL.toNanos());
-                nodeKeys.refresh();
-                httpsKeys.ifPresent(RenewingKeys::refresh);
-            }
-        });
+    /** The edition of {@code ca.pem} that is in use. */
+    public int trustEdition() {
+        return trust.current().edition();
+    }
+
+    /** Those of the certificates in use: the node's, and then that for HTTPS if it serves that. */
+    public List<String> serialNumbers() {
+        return allKeys().map(keys -> keys.inUse().serialNumber()).toList();
+    }
+
+    /** Takes up the files that have changed, and logs why if it cannot. */
+    public void refresh() {
+        trust.refresh(this::checkTrust);
+        allKeys().forEach(RenewingKeys::refresh);
+    }
+
+    public void followFiles() {
+        Secrets.poll(this::refresh);
+    }
+
+    private Stream<RenewingKeys> allKeys() {
+        return Stream.concat(Stream.of(nodeKeys), httpsKeys.stream());
     }
 
     private RenewingKeys keys(Path file, X500Principal subject) {
         return new RenewingKeys(file, certificate -> check(file, certificate, subject));
     }
 
+    private ClusterId clusterOf(TrustFile content) {
+        Path file = secrets.authorityCertificate();
+        if (content.authorities().stream().anyMatch(each -> Authority.lineageOf(each) != content.lineage())) {
+            throw new Failure(file + " joins authorities of different secrets; add one with `skycube authority add`");
+        }
+        return Secrets.clusterOf(content.authorities().getFirst(), file);
+    }
+
+    private void checkTrust(TrustFile next) {
+        Path file = secrets.authorityCertificate();
+        if (!clusterOf(next).equals(cluster)
+                || next.lineage() != trust.current().lineage()) {
+            throw new Failure(
+                    file
+                            + " is of other secrets than those that this node started with. If you have replaced them all, restart it");
+        }
+        for (RenewingKeys keys : allKeys().toList()) {
+            List<X509Certificate> own =
+                    List.of(keys.inUse().certificate(), keys.inFile().certificate());
+            if (own.stream().noneMatch(next::hasSigned)) {
+                throw new Failure("%s lacks the authority of %s; %s".formatted(file, keys.file(), ADVICE));
+            } else if (own.stream().allMatch(next::isRevoked)) {
+                LOG.error("{} is revoked, so others will refuse this node; {}", keys.file(), ADVICE);
+            }
+        }
+    }
+
     private void check(Path file, X509Certificate certificate, X500Principal subject) {
-        if (!certificate.getIssuerX500Principal().equals(authority.getSubjectX500Principal())) {
+        if (!certificate.getIssuerX500Principal().equals(cluster.authorityName())) {
             throw new Failure("%s is of %s, but this node's ca.pem is of cluster %s; put this cluster's files in place"
                     .formatted(file, ClusterId.describe(certificate), cluster));
         }
-        try {
-            certificate.verify(authority.getPublicKey());
-        } catch (GeneralSecurityException _) {
-            throw new Failure(file + " was not signed by the authority in the ca.pem that this node started with;"
-                    + " put both files of one authority in place, and restart the node");
+        if (!trust.current().hasSigned(certificate)) {
+            throw new Failure(file + " was not signed by an authority that this node trusts; put the newest ca.pem and"
+                    + " this node's newest files in place");
         }
         if (!certificate.getSubjectX500Principal().equals(subject)) {
             throw new Failure("%s names %s, but by the topology this is %s; correct the topology, or %s"
@@ -88,6 +133,9 @@ public final class NodeCredentials {
                             Identity.describe(certificate.getSubjectX500Principal()),
                             Identity.describe(subject),
                             ADVICE));
+        }
+        if (trust.current().isRevoked(certificate)) {
+            throw new Failure("%s is revoked; %s".formatted(file, ADVICE));
         }
         Instant expiry = certificate.getNotAfter().toInstant();
         if (expiry.isBefore(Instant.now())) {

@@ -8,12 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import skycube.app.Failure;
 import skycube.app.topology.Topology;
 
 /** Fills a secrets folder with what a topology needs. */
 public final class Provisioning {
-    public static final Duration DEFAULT_LIFE = Duration.ofDays(825); // the longest that every browser takes
+    public static final int DEFAULT_DAYS = 825; // the longest that every browser takes
+    public static final Duration DEFAULT_LIFE = Duration.ofDays(DEFAULT_DAYS);
 
     private final Topology topology;
     private final Secrets secrets;
@@ -50,6 +50,14 @@ public final class Provisioning {
         return provisioning.written;
     }
 
+    /** Replaces the certificates of those nodes alone. */
+    static void renew(Topology topology, List<String> nodes, FormerAuthorities former, Duration life) {
+        var provisioning = new Provisioning(topology, Instant.now());
+        Identity.allIn(topology).stream()
+                .filter(identity -> nodes.contains(identity.node()))
+                .forEach(identity -> provisioning.certify(identity, former, life, true));
+    }
+
     /** A certificate without its key is a node's copy of the folder, and a second authority would split the cluster. */
     private void ensureAuthority(ClusterId cluster) {
         if (Files.notExists(secrets.authorityCertificate())) {
@@ -60,12 +68,13 @@ public final class Provisioning {
             write(
                     secrets.authorityCertificate(),
                     false,
-                    () -> authority().credential().certificatePem());
+                    () -> secrets.authority().credential().certificatePem());
         }
     }
 
     private void certify(Identity identity, FormerAuthorities former, Duration life, boolean renew) {
         String node = identity.node();
+        Instant issuedAt = TrustFile.read(secrets.authorityCertificate()).firstIssueAfter(node, now);
         var hosts = new TreeSet<>(List.of(topology.httpOf(node).host(), "localhost", "127.0.0.1"));
         if (identity.role() == Identity.Role.HUB) {
             topology.hub(node).postgres().ifPresent(address -> hosts.add(address.host()));
@@ -73,23 +82,14 @@ public final class Provisioning {
         write(
                 secrets.credential(node),
                 renew,
-                () -> authority().issue(identity, now, life).pem()
+                () -> secrets.authority().issue(identity, issuedAt, life).pem()
                         + (identity.role() == Identity.Role.HUB ? former.pem() : ""));
         write(
                 secrets.httpsCredential(node),
                 renew,
-                () -> authority().issueForHosts(node, hosts, now, life).pem());
-    }
-
-    private Authority authority() {
-        Credential key = Credential.read(secrets.authorityKey());
-        Path certificate = secrets.authorityCertificate();
-        if (Files.exists(certificate)
-                && !Credential.readCertificate(certificate).equals(key.certificate())) {
-            throw new Failure("%s and %s are of two authorities; put back the one that the nodes use"
-                    .formatted(secrets.authorityKey(), certificate));
-        }
-        return new Authority(key);
+                () -> secrets.authority()
+                        .issueForHosts(node, hosts, issuedAt, life)
+                        .pem());
     }
 
     private void write(Path file, boolean replace, Supplier<String> content) {

@@ -6,6 +6,7 @@ import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
@@ -24,11 +25,11 @@ final class RenewingKeys extends X509ExtendedKeyManager {
 
     private final Path file;
     private final Consumer<X509Certificate> check;
-    private Credential current;
+    private final Complaints complaints = new Complaints(LOG, "Keeping the certificate that is in use");
+    private final AtomicLong renewals = new AtomicLong();
+    private volatile Credential current;
     /** A handshake asks for the certificate and the key in separate calls, and a renewal may fall between them. */
     private Credential previous;
-
-    private String lastComplaint = "";
 
     /** @param check throws a {@link Failure} for a certificate that must not be shown */
     RenewingKeys(Path file, Consumer<X509Certificate> check) {
@@ -40,19 +41,34 @@ final class RenewingKeys extends X509ExtendedKeyManager {
 
     /** Takes up the file's credential if it is new and sound, and returns the one in use. */
     synchronized Credential refresh() {
-        try {
+        complaints.attempt(() -> {
             Credential read = Credential.read(file);
             if (!read.certificate().equals(current.certificate())) {
                 takeUp(checked(read));
             }
-            lastComplaint = "";
-        } catch (Failure e) {
-            if (!lastComplaint.equals(e.getMessage())) {
-                lastComplaint = String.valueOf(e.getMessage());
-                LOG.warn("Keeping the certificate that is in use: {}", lastComplaint);
-            }
-        }
+        });
         return current;
+    }
+
+    Path file() {
+        return file;
+    }
+
+    Credential inUse() {
+        return current;
+    }
+
+    /** The file's credential, unchecked, or else the one in use. */
+    Credential inFile() {
+        try {
+            return Credential.read(file);
+        } catch (Failure _) {
+            return current;
+        }
+    }
+
+    long renewals() {
+        return renewals.get();
     }
 
     @Override
@@ -96,7 +112,9 @@ final class RenewingKeys extends X509ExtendedKeyManager {
     }
 
     private @Nullable String choose(String... keyTypes) {
-        return Stream.of(keyTypes).anyMatch(type -> type.startsWith("EC")) ? alias(refresh()) : null;
+        return Stream.of(keyTypes).anyMatch(type -> type.startsWith("EC"))
+                ? refresh().serialNumber()
+                : null;
     }
 
     private Credential checked(Credential credential) {
@@ -121,13 +139,10 @@ final class RenewingKeys extends X509ExtendedKeyManager {
                 certificate.getNotAfter().toInstant());
         previous = current;
         current = renewed;
+        renewals.incrementAndGet();
     }
 
     private Credential named(String alias) {
-        return alias(previous).equals(alias) ? previous : current;
-    }
-
-    private static String alias(Credential credential) {
-        return credential.certificate().getSerialNumber().toString(16);
+        return previous.serialNumber().equals(alias) ? previous : current;
     }
 }

@@ -9,26 +9,39 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import skycube.app.Failure;
 
 /** The secrets folder. Whatever is written here is readable by its owner alone, and appears whole or not at all. */
 public record Secrets(Path folder) {
-    /** The authority's certificate, which every node and HTTPS client needs. */
+    /** The {@link TrustFile}, which every node and HTTPS client needs. */
     public Path authorityCertificate() {
         return folder.resolve("ca.pem");
     }
 
-    PublicKey authorityPublicKey() {
-        return Credential.readCertificate(authorityCertificate()).getPublicKey();
+    /** The authority that signs new certificates. */
+    Authority authority() {
+        Credential key = Credential.read(authorityKey());
+        Path trusted = authorityCertificate();
+        if (Files.exists(trusted) && !TrustFile.read(trusted).authorities().contains(key.certificate())) {
+            throw new Failure("%s and %s are of two authorities; put back the one that the nodes use"
+                    .formatted(authorityKey(), trusted));
+        }
+        return new Authority(key);
     }
 
-    /** The authority's key, which only {@code init} needs. */
+    /** The authority's key, which no node needs. */
     public Path authorityKey() {
         return folder.resolve("ca.key");
+    }
+
+    /** Between the first two steps of a replacement, it holds the new authority's key. */
+    Path nextAuthorityKey() {
+        return folder.resolve("ca-next.key");
     }
 
     public Path credential(String node) {
@@ -74,6 +87,16 @@ public record Secrets(Path folder) {
                 .orElseThrow(
                         () -> new Failure(file + " names no cluster, so an older version or another program made it;"
                                 + " run `skycube init` into an empty secrets folder"));
+    }
+
+    /** Runs that every second, for as long as the process lives. */
+    static void poll(Runnable reading) {
+        Thread.ofVirtual().name("secrets").start(() -> {
+            while (true) {
+                LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+                reading.run();
+            }
+        });
     }
 
     public static String read(Path file) {

@@ -23,12 +23,17 @@ public record Tls(X509ExtendedKeyManager keys, X509ExtendedTrustManager trust) {
     public Tls(Secrets secrets, Path credential, Predicate<Identity> trusted) {
         this(
                 new RenewingKeys(credential, _ -> {}),
-                new TrustByName(Credential.readCertificate(secrets.authorityCertificate()), trusted));
+                new TrustByName(new LiveTrust(secrets.authorityCertificate()), () -> 0, trusted));
     }
 
-    /** For an HTTPS client: it trusts the cluster's authority, and checks host names as usual. */
+    /** For an HTTPS client: it follows that {@link TrustFile}, and checks host names as usual. */
     public static SSLContext forClients(Path authorityCertificate) {
-        return context(new KeyManager[0], TrustByName.anchoredAt(Credential.readCertificate(authorityCertificate)));
+        var trust = new LiveTrust(authorityCertificate);
+        SSLContext context = context(new KeyManager[0], new TrustByHost(trust));
+        context.getClientSessionContext()
+                .setSessionTimeout(1); // A resumed session would skip the check for a revocation.
+        Secrets.poll(() -> trust.refresh(_ -> {}));
+        return context;
     }
 
     public SSLContext context() {

@@ -2,52 +2,49 @@ package skycube.app.security;
 
 import java.io.IOException;
 import java.net.Socket;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.X509ExtendedTrustManager;
-import javax.net.ssl.X509TrustManager;
+import skycube.wire.ChangingTrust;
 
-/** Trusts a certificate that the cluster's authority signed, that is in date, and that names an expected node. */
-final class TrustByName extends X509ExtendedTrustManager {
-    private final X509Certificate authority;
-    private final X509TrustManager signedAndInDate;
+/** Trusts a certificate that one of the cluster's authorities signed, that is in date and not revoked, and that names an expected node. */
+final class TrustByName extends X509ExtendedTrustManager implements ChangingTrust {
+    private final LiveTrust trust;
+    private final LongSupplier ownRenewals;
     private final Predicate<Identity> expected;
 
-    TrustByName(X509Certificate authority, Predicate<Identity> expected) {
-        this.authority = authority;
+    TrustByName(LiveTrust trust, LongSupplier ownRenewals, Predicate<Identity> expected) {
+        this.trust = trust;
+        this.ownRenewals = ownRenewals;
         this.expected = expected;
-        this.signedAndInDate = anchoredAt(authority);
     }
 
-    static X509TrustManager anchoredAt(X509Certificate authority) {
-        try {
-            var anchors = KeyStore.getInstance(KeyStore.getDefaultType());
-            anchors.load(null, null);
-            anchors.setCertificateEntry("authority", authority);
-            var factory = TrustManagerFactory.getInstance("PKIX");
-            factory.init(anchors);
-            return (X509TrustManager) factory.getTrustManagers()[0];
-        } catch (GeneralSecurityException | IOException e) {
-            throw new IllegalStateException(e);
-        }
+    @Override
+    public long changes() {
+        return trust.current().edition() + ownRenewals.getAsLong();
+    }
+
+    @Override
+    public void closeWhenDistrusted(SSLSession session, Socket transport) throws IOException {
+        trust.watch(transport, List.of((X509Certificate) session.getPeerCertificates()[0]));
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
         checkCluster(chain[0]);
-        signedAndInDate.checkClientTrusted(chain, authType);
+        trust.pathCheck().checkClientTrusted(chain, authType);
         checkName(chain[0]);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
         checkCluster(chain[0]);
-        signedAndInDate.checkServerTrusted(chain, authType);
+        trust.pathCheck().checkServerTrusted(chain, authType);
         checkName(chain[0]);
     }
 
@@ -83,6 +80,7 @@ final class TrustByName extends X509ExtendedTrustManager {
 
     /** The signature would fail too, but would not tell the operator why. */
     private void checkCluster(X509Certificate certificate) throws CertificateException {
+        X509Certificate authority = trust.current().authorities().getFirst();
         if (!ClusterId.of(certificate).equals(ClusterId.of(authority))) {
             throw new CertificateException(
                     "the peer's certificate is of %s, but this is %s; check the topology's addresses"
@@ -91,6 +89,7 @@ final class TrustByName extends X509ExtendedTrustManager {
     }
 
     private void checkName(X509Certificate certificate) throws CertificateException {
+        trust.current().requireNotRevoked(certificate);
         var identity = Identity.of(certificate);
         if (!expected.test(identity)) {
             throw new CertificateException(identity + " is not expected here");

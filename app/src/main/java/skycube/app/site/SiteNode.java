@@ -16,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import skycube.app.Clock;
 import skycube.app.Failure;
+import skycube.app.FormatWatch;
 import skycube.app.Halt;
 import skycube.app.Node;
 import skycube.app.SpillCollector;
@@ -45,6 +46,7 @@ import skycube.site.ingest.ServicePeriodCheck;
 import skycube.site.log.ForeignLogException;
 import skycube.site.log.LogConfig;
 import skycube.site.log.ReplicatedLog;
+import skycube.site.log.port.NodeInfoExchange;
 import skycube.site.log.state.FleetNews;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.OutboxBudget;
@@ -56,6 +58,7 @@ import skycube.wire.Connection;
 import skycube.wire.FleetSite;
 import skycube.wire.FrameCodec;
 import skycube.wire.LinkBudget;
+import skycube.wire.NodeDirectory;
 
 /**
  * A running site node. Its data folder holds {@code log} (the only truth), {@code panes} (totals, which can be computed
@@ -116,7 +119,10 @@ final class SiteNode {
         service = new ServicePeriodCheck(firstSchema, this::member, log::sealedBefore, log::append);
         intake = new Intake(schema, log::time, service::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
-        loop.start(uplink);
+        loop.start(withNodeDirectory(uplink));
+        FormatWatch.start(
+                node.data(),
+                new ConfirmedFormat(log::catalog, node.credentials().catalogKeys()));
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
         repeat("panes", Duration.ofSeconds(1), () -> cube.freeDisk(disk.bytesToFree()));
         repeat("rehearsal", Duration.ofMillis(500), rehearser(uplinkParts)::poll);
@@ -158,6 +164,15 @@ final class SiteNode {
                 .add("GET", "/v1/records", Access.SCOPED, export::export, "from", "to")
                 .add("POST", "/v1/sql", Access.SCOPED_QUESTION, sql::answer, PageRequest.parametersAnd("cursor"))
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
+    }
+
+    private NodeDirectory withNodeDirectory(Uplink endpoint) {
+        NodeInfoExchange nodes = log.exchangeNodeInfo(node::info);
+        repeat(
+                "node-info",
+                Duration.ofSeconds(2),
+                () -> nodes.refresh(log.leadingTerm().isPresent()));
+        return new NodeDirectory(endpoint, nodes::known, _ -> true);
     }
 
     private FleetSite member() {

@@ -3,6 +3,7 @@ package skycube.app.hub;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -31,8 +32,8 @@ class StalledHubTest {
         try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
             var lastRan = new Now(Clock.elapsed() - 6_000, Clock.now().wall() - 6_000);
             var hub = new Hub(HubProcess.parts(node, loop, store), lastRan);
-            try (var _ = node.serve(
-                    HubRoutes.of(node, HubSql.of(new HubCaller(loop, hub, reserve)), pages, alertsOf(node, hub)))) {
+            try (var _ = node.serve(HubRoutes.of(
+                    node, HubSql.of(new HubCaller(loop, hub, reserve)), pages, alertsOf(node, hub), TreeMap::new))) {
                 Web web = Web.of(cluster, "east");
 
                 for (String path : new String[] {"/health", "/v1/status", "/v1/queries/q/windows/0"}) {
@@ -60,8 +61,8 @@ class StalledHubTest {
         try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
             var hub = new Hub(HubProcess.parts(node, loop, store), Clock.now());
             loop.start(hub);
-            try (var _ = node.serve(
-                    HubRoutes.of(node, HubSql.of(new HubCaller(loop, hub, reserve)), pages, alertsOf(node, hub)))) {
+            try (var _ = node.serve(HubRoutes.of(
+                    node, HubSql.of(new HubCaller(loop, hub, reserve)), pages, alertsOf(node, hub), TreeMap::new))) {
                 Web web = Web.of(cluster, "east");
                 web.get("/v1/status");
                 // This turn never ends, and the hub does not come to count as stalled.

@@ -15,6 +15,7 @@ import skycube.hub.links.Links;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
+import skycube.wire.FormatVersions;
 import skycube.wire.SchemaFormat;
 import skycube.wire.TopologyRefusedException;
 
@@ -90,6 +91,7 @@ public final class ActiveFleet {
         if (!next.supersedes(fleet)) {
             return;
         }
+        FormatVersions.requireKnown(next.format());
         if (next.hub(self).isEmpty()) {
             answers.disconnectFollowers();
         }

@@ -160,6 +160,10 @@ public final class FleetKeeper {
         return changes.askByCommand((fleet, agreedBy, _) -> TopologyRequest.withSite(fleet, wanted, agreedBy), now);
     }
 
+    public CompletableFuture<ChangeOutcome> confirmFormat(int format, Now now) {
+        return changes.askByCommand((fleet, _, _) -> fleet.withFormat(format), now);
+    }
+
     public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {
         FleetChanges.Edit edit = (fleet, agreedBy, time) -> {
             Fleet edited = fleet.with(writtenOff(siteOf(fleet, site), from, agreedBy));

@@ -44,7 +44,7 @@ import skycube.wire.SignedEntry;
  * <p>A site is also told to drop a genuine entry that the hubs have given up with it, by its write-off.
  *
  * <pre>
- * 'V' site     authority:8 under which the site was vetted
+ * 'V' site     signersVersion:8 under which the site was vetted
  * </pre>
  */
 public final class SiteEntryCheck {
@@ -65,7 +65,7 @@ public final class SiteEntryCheck {
     private final CatalogKeys keys;
     private final Store store;
     private final WorkerPool workerPool;
-    private final byte[] authority;
+
     private final LogThrottle complaints = new LogThrottle();
     private final Set<String> vetted = new HashSet<>();
     private final Set<String> trusted = new HashSet<>();
@@ -73,13 +73,15 @@ public final class SiteEntryCheck {
     /** For each site that is not vetted and has sent an unproved entry, what to tell an operator. */
     private final SortedMap<String, String> doubts = new TreeMap<>();
 
+    private long signersVersion;
+
     SiteEntryCheck(CatalogKeys keys, Store store, WorkerPool workerPool) {
         this.keys = keys;
         this.store = store;
         this.workerPool = workerPool;
-        authority = new ByteWriter().fixed(keys.authority()).toArray();
+        signersVersion = keys.signersVersion();
         store.scan(VETTED.prefix(), (key, value) -> {
-            if (Arrays.equals(value, authority)) {
+            if (Arrays.equals(value, vettingMark())) {
                 vetted.add(new String(key, 1, key.length - 1, UTF_8));
             }
         });
@@ -112,6 +114,7 @@ public final class SiteEntryCheck {
      */
     List<SignedEntry> provedNews(
             List<Session> sessions, Catalog catalog, BiPredicate<String, Catalog.Entry> isGivenUp, Now now) {
+        followSigners();
         var proved = new LinkedHashMap<Catalog.Entry, SignedEntry>();
         for (Session session : sessions) {
             String site = session.connection().peer();
@@ -144,9 +147,21 @@ public final class SiteEntryCheck {
         if (session.hasTheirCatalog() && vetted.add(site)) {
             byte[] name = site.getBytes(UTF_8);
             store.write(
-                    List.of(new Store.Put(VETTED.key().raw(name, 0, name.length).toArray(), authority)));
+                    List.of(new Store.Put(VETTED.key().raw(name, 0, name.length).toArray(), vettingMark())));
             doubts.remove(site);
         }
+    }
+
+    /** A site may hold genuine entries from before a hub's certificate was revoked, or its authority retired. */
+    private void followSigners() {
+        if (signersVersion != keys.signersVersion()) {
+            signersVersion = keys.signersVersion();
+            vetted.clear();
+        }
+    }
+
+    private byte[] vettingMark() {
+        return new ByteWriter().fixed(signersVersion).toArray();
     }
 
     private boolean isPaused(String site, Now now) {
@@ -160,8 +175,8 @@ public final class SiteEntryCheck {
         if (!isVetted && trusted.contains(site)) {
             return SignedEntry.unsigned(news.stream().map(SignedEntry::entry).toList());
         }
-        List<Boolean> verdicts = workerPool.map(
-                news, one -> (!isVetted || one.proof().authority() == keys.authority()) && keys.verifies(one));
+        List<Boolean> verdicts =
+                workerPool.map(news, one -> (!isVetted || keys.hasPresentSigner(one.proof())) && keys.verifies(one));
         var passed = new ArrayList<SignedEntry>();
         var failed = new ArrayList<SignedEntry>();
         for (int i = 0; i < news.size(); i++) {
@@ -207,7 +222,7 @@ public final class SiteEntryCheck {
         if (complaints.admits(site, now)) {
             LOG.error(
                     "The site {} has sent catalog entries that no hub has signed, such as {}. They are ignored, and it is"
-                            + " told to drop them. The key of one of its nodes may be stolen: replace the secrets",
+                            + " told to drop them. The key of one of its nodes may be stolen: revoke it",
                     site,
                     describe(forged.getFirst().entry()));
         }

@@ -10,6 +10,16 @@ public interface CatalogKeys {
     /** Names the secrets that this hub runs with. It is never that of {@link Proof#NONE}. */
     long authority();
 
+    /** It changes whenever {@link #hasPresentSigner} may, also while the hub runs. */
+    default long signersVersion() {
+        return authority();
+    }
+
+    /** Whether a hub could still sign with that proof's certificate. It does not check the signature. */
+    default boolean hasPresentSigner(Proof proof) {
+        return proof.authority() == authority();
+    }
+
     /** Whether the cluster is known to have had other secrets before, and so is not new. */
     boolean followsEarlierSecrets();
 

@@ -75,6 +75,16 @@ abstract class CommandChecks {
     }
 
     @Test
+    void statusGivesTheVersionOfEveryNode() throws Exception {
+        Wait.until(
+                "every node is heard",
+                Duration.ofMinutes(1),
+                () -> !run("status").out().contains("Not heard"));
+
+        assertThat(run("status").out()).containsPattern("Version \\S+: east, s0-1, s0-2, s0-3, s1-1, s1-2, s1-3, west");
+    }
+
+    @Test
     void strangersTextCannotReachTheTerminal() {
         String shown =
                 run("query", "show", Stage.QUERY, "--at=" + stage.settled).out();

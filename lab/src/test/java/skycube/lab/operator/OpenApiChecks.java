@@ -147,6 +147,8 @@ abstract class OpenApiChecks {
                 "s0",
                 "{\"region\": " + node("hub").read("/v1/status").at("/sites/0/region") + "}");
         expect(409, "hub", "PUT /v1/sites/{site}", "new", "{\"region\": \"asia\"}");
+        expect(200, "hub", "GET /v1/nodes", "", null);
+        expect(200, "hub", "POST /v1/confirm-release", "", null);
         expect(200, "hub", "GET /v1/alerts?limit=1", "", null);
         expect(200, "hub", "POST /v1/sites/{site}/accept-loss", "s0", null);
         expect(404, "hub", "POST /v1/sites/{site}/write-off", "nowhere", "{\"from\": 0}");

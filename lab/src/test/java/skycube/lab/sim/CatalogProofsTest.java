@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
@@ -8,8 +9,10 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.CatalogKeys;
@@ -17,6 +20,7 @@ import skycube.hub.model.Deletion;
 import skycube.hub.model.Registration;
 import skycube.hub.model.StandingQuery;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedKeys;
@@ -252,6 +256,73 @@ class CatalogProofsTest {
         hubs.run(30);
 
         assertThat(names(EAST)).isEqualTo(names(WEST)).containsExactly("q");
+    }
+
+    @Test
+    void anEntryOfARevokedHubIsTakenFromASiteThatWasAwayButFromNoneThatHasBeenHeardSince() {
+        var keys = new RevocableKeys(new AtomicBoolean());
+        restartBoth(keys, false);
+        hubs.run(20);
+        hubs.machine(WEST).kill();
+        hubs.cutOff(EAST);
+        hubs.run(30);
+        var genuine = new DeletedIds(query.id() + 10, query.id() + 11);
+        forge(NEW.signed(List.of(genuine)));
+
+        keys.isRevoked.set(true);
+        hubs.reconnect(EAST);
+        hubs.run(30);
+        forge(NEW.signed(List.of(DeletedIds.of(query))));
+        hubs.machine(WEST).start();
+
+        assertThat(site(1).catalog().has(genuine)).isTrue();
+        assertThatAllGoOnWith("q");
+    }
+
+    @Test
+    void aHubStoresNoFleetThatHasConfirmedALaterRelease() {
+        Fleet fleet = hubs.hub(EAST).fleet();
+        Fleet later = fleet.withFormat(fleet.format() + 1).succeeding(fleet, fleet.version() + 1);
+
+        assertThatThrownBy(() -> forge(SimulatedKeys.FIRST.signed(List.of(later))))
+                .hasMessageContaining("the fleet has confirmed format " + later.format());
+        for (var hub : hubs.world().hubs()) {
+            assertThat(Fleet.read(new ByteReader(hub.disk().get(StoreTable.FLEET.prefix()))))
+                    .isEqualTo(fleet);
+        }
+    }
+
+    /** {@link #NEW} stands for the certificate of another hub, which can be revoked while this one runs. */
+    private record RevocableKeys(AtomicBoolean isRevoked) implements CatalogKeys {
+        @Override
+        public long authority() {
+            return SimulatedKeys.FIRST.authority();
+        }
+
+        @Override
+        public long signersVersion() {
+            return authority() + (isRevoked.get() ? 1 : 0);
+        }
+
+        @Override
+        public boolean hasPresentSigner(Proof proof) {
+            return proof.authority() == authority() || !isRevoked.get();
+        }
+
+        @Override
+        public boolean followsEarlierSecrets() {
+            return false;
+        }
+
+        @Override
+        public Proof prove(byte[] content) {
+            return SimulatedKeys.FIRST.prove(content);
+        }
+
+        @Override
+        public boolean proves(Proof proof, byte[] content) {
+            return NEW.proves(proof, content);
+        }
     }
 
     /** Hubs then store and send each entry bare. */

@@ -224,6 +224,10 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
                 .thenApply(reply -> new ByteReader(reply).flag());
     }
 
+    PeerDialer dialer() {
+        return dialer;
+    }
+
     Tunnel openTunnel() {
         return Tunnel.open(dialer);
     }

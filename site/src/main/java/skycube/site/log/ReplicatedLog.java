@@ -25,6 +25,7 @@ import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
 import skycube.site.SiteTime;
 import skycube.site.ingest.Attempts;
+import skycube.site.log.port.NodeInfoExchange;
 import skycube.site.log.port.Tunnel;
 import skycube.site.log.raft.Raft;
 import skycube.site.log.state.Command;
@@ -33,6 +34,7 @@ import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Catalog;
 import skycube.wire.LogHistory;
+import skycube.wire.NodeInfo;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
@@ -249,6 +251,12 @@ public final class ReplicatedLog implements SiteLog {
     /** @param server it gets each tunnel that another node opens to this one, and must not block */
     public void serveTunnelsWith(Consumer<Tunnel> server) {
         tunnelServer = server;
+    }
+
+    /** Call it once. */
+    public NodeInfoExchange exchangeNodeInfo(Supplier<NodeInfo> own) {
+        return new NodeInfoExchange(
+                parts.port, parts.peers.all().stream().map(PeerNode::dialer).toList(), own);
     }
 
     /** The settings in force, as far as this node has applied the log. */

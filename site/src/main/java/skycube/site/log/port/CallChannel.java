@@ -18,11 +18,17 @@ public final class CallChannel implements Closeable {
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
 
     private final PeerDialer dialer;
+    private final Purpose purpose;
     private @Nullable Connection current;
     private int calls;
 
     public CallChannel(PeerDialer dialer) {
+        this(dialer, Purpose.CALLS);
+    }
+
+    CallChannel(PeerDialer dialer, Purpose purpose) {
         this.dialer = dialer;
+        this.purpose = purpose;
     }
 
     /** The future fails with {@link FailedAtPeerException} if the other node could not serve the call. */
@@ -49,6 +55,7 @@ public final class CallChannel implements Closeable {
 
     private final class Connection {
         private final PeerSocket socket = new PeerSocket();
+        private final long certificateChanges = dialer.tls().changes();
         private final SendQueue requests = new SendQueue();
         private final Map<Integer, CompletableFuture<byte[]>> unanswered = new ConcurrentHashMap<>();
         /** When the first call since the last reply was made. */
@@ -58,7 +65,9 @@ public final class CallChannel implements Closeable {
 
         boolean takesCalls() {
             long now = System.nanoTime();
-            return !hasEnded && now - silentSinceNanos.orElse(now) < LONGEST_SILENCE.toNanos();
+            return !hasEnded
+                    && certificateChanges == dialer.tls().changes()
+                    && now - silentSinceNanos.orElse(now) < LONGEST_SILENCE.toNanos();
         }
 
         CompletableFuture<byte[]> send(NodeMessage request) {
@@ -83,7 +92,7 @@ public final class CallChannel implements Closeable {
 
         void run() {
             try (socket) {
-                dialer.connect(socket, Purpose.CALLS, LogPort.HANDSHAKE_TIME);
+                dialer.connect(socket, purpose, LogPort.HANDSHAKE_TIME);
                 socket.limitSilence(Duration.ZERO);
                 requests.startWritingTo(socket);
                 while (true) {

@@ -6,5 +6,7 @@ public enum Purpose {
     RAFT,
     /** The calls of a {@link CallChannel}. */
     CALLS,
-    TUNNEL
+    TUNNEL,
+    /** The calls of a {@link NodeInfoExchange}. */
+    NODE_INFO
 }

@@ -1,0 +1,116 @@
+package skycube.app.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import skycube.app.Clock;
+import skycube.app.Failure;
+import skycube.app.Subcommand;
+import skycube.app.security.CertificateChanges;
+import skycube.app.security.Identity;
+
+@Command(
+        name = "authority",
+        synopsisSubcommandLabel = "COMMAND",
+        description =
+                "Replace the certificate authority: add, use, retire. A step is refused until every node has the files of the last.")
+public final class AuthorityCommand implements Subcommand {
+    /** Word of a file that was just copied takes a few seconds to reach a hub. */
+    private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    // Lets a replacement go on while nodes are away. It is off because they are locked out until they get their files.
+    // Give it when a stolen key cannot wait. Nothing was measured. See journal/certificates.md.
+    @Option(
+            names = "--without",
+            paramLabel = "NAME",
+            split = ",",
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Go on without those nodes or sites. They are locked out until they get their files.")
+    private List<String> leftOut = new ArrayList<>();
+
+    @Command(description = "Step 1: make a new authority, and have ca.pem trust both.")
+    void add() {
+        cluster.certificates().addAuthority();
+        terminal.remark(
+                "Give ca.pem to every node, and to every client of HTTPS or PostgreSQL's protocol. No command can check the"
+                        + " clients. Then run `skycube authority use`.");
+    }
+
+    @Command(description = "Step 2: give every node certificates from the new authority.")
+    void use() {
+        CertificateChanges changes = cluster.certificates();
+        int edition = changes.trust().edition();
+        changes.useAuthority(() ->
+                awaitAllNodes("this ca.pem", node -> node.get("ca_edition").asInt() == edition));
+        terminal.remark(
+                "ca.key is now the new authority's. Give each node its files in nodes/ and https/. Then run `skycube authority retire`.");
+    }
+
+    @Command(description = "Step 3: take the old authority out of ca.pem.")
+    void retire() {
+        CertificateChanges changes = cluster.certificates();
+        changes.retireAuthority(() -> awaitAllNodes(
+                "their newest certificates",
+                node -> node.get("serial_numbers")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .allMatch(changes.serialNumbersOf(node.get("node").asText())::contains)));
+        terminal.remark(
+                "Give ca.pem to every node and client once more. Each trusts the old authority until it has that file.");
+    }
+
+    private void awaitAllNodes(String files, Predicate<JsonNode> usesThem) {
+        var lacking = new ArrayList<>(Identity.allIn(cluster.topology()));
+        lacking.removeIf(node -> leftOut.contains(node.node()) || leftOut.contains(node.member()));
+        List<Client> hubs = cluster.hubs().each();
+        long deadline = Clock.elapsed() + PATIENCE.toMillis();
+        while (true) {
+            var troubles = new StringBuilder();
+            hubs.forEach(hub -> troubles.append(strikeOff(lacking, hub, usesThem)));
+            if (lacking.isEmpty()) {
+                return;
+            } else if (Clock.elapsed() > deadline) {
+                throw new Failure(
+                        Failure.REFUSED,
+                        ("nothing has changed, because no hub has heard that these nodes use %s: %s. Give them"
+                                        + " their files and see that they run, or name them in --without%s")
+                                .formatted(
+                                        files,
+                                        NodesCommand.some(lacking.stream()
+                                                .map(Identity::node)
+                                                .toList()),
+                                        troubles));
+            }
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
+    }
+
+    /** A site is believed only about its own nodes. Returns a remark if the hub cannot be asked. */
+    private static String strikeOff(List<Identity> lacking, Client hub, Predicate<JsonNode> isDone) {
+        try {
+            for (JsonNode heard : hub.get(NodesCommand.PATH).get("nodes")) {
+                lacking.removeIf(node -> node.node().equals(heard.get("node").asText())
+                        && node.member().equals(heard.get("member").asText())
+                        && isDone.test(heard));
+            }
+            return "";
+        } catch (Failure e) {
+            return ". A hub could not be asked: " + e.getMessage();
+        }
+    }
+}

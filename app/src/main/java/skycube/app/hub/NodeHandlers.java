@@ -1,0 +1,64 @@
+package skycube.app.hub;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import skycube.app.Node;
+import skycube.app.http.Call;
+import skycube.app.http.Json;
+import skycube.app.http.Problem;
+import skycube.hub.model.SiteStatus;
+import skycube.wire.NodeInfo;
+import skycube.wire.SessionMessage.Nodes;
+
+/** What each node runs with, and the confirmation of a release. */
+record NodeHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, Supplier<SortedMap<String, Nodes>> peersNodes) {
+    void list(Call call) throws IOException {
+        NodeCensus census = census();
+        ObjectNode reply = confirmedFormat().putPOJO("unheard", census.unheard());
+        ArrayNode nodes = reply.putArray("nodes");
+        census.heard().forEach((member, its) -> its.answering().forEach(info -> nodes.add(json(member, info))));
+        call.reply(200, reply);
+    }
+
+    void confirmRelease(Call call) throws IOException {
+        NodeCensus census = census();
+        if (census.newestFormat() > hubCaller.hub().fleet().format()
+                && census.objectionToConfirming().orElse(null) instanceof String reason) {
+            throw new Problem(409, "nothing has changed, because " + reason);
+        }
+        SiteHandlers.requireMade(hubCaller.await((hub, now) -> hub.confirmFormat(census.newestFormat(), now)));
+        call.reply(200, confirmedFormat());
+    }
+
+    private ObjectNode confirmedFormat() {
+        return Json.object().put("format", hubCaller.hub().fleet().format());
+    }
+
+    private NodeCensus census() {
+        var heard = new TreeMap<>(peersNodes.get());
+        heard.put(node.name(), node.asHub());
+        Stream<String> sites = monitor.status().sites().stream()
+                .filter(site -> !site.isRetired())
+                .map(SiteStatus::site);
+        return new NodeCensus(
+                heard,
+                Stream.concat(hubCaller.hub().fleet().hubNames().stream(), sites)
+                        .toList());
+    }
+
+    private static ObjectNode json(String member, NodeInfo info) {
+        return Json.object()
+                .put("node", info.node())
+                .put("member", member)
+                .put("version", info.version())
+                .put("format", info.format())
+                .put("ca_edition", info.trustEdition())
+                .putPOJO("serial_numbers", info.serialNumbers())
+                .put("certificate_expires", info.expiresAt());
+    }
+}

@@ -1,0 +1,36 @@
+package skycube.app.site;
+
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import skycube.hub.model.CatalogKeys;
+import skycube.wire.Catalog;
+import skycube.wire.Fleet;
+import skycube.wire.FormatVersions;
+import skycube.wire.SignedEntry;
+
+/** The format of the fleet in a site's log, or 0. A stolen key can forge that fleet, so a format that stops the node needs a hub's proof. */
+final class ConfirmedFormat implements IntSupplier {
+    private final Supplier<Catalog> catalog;
+    private final CatalogKeys keys;
+    private @Nullable SignedEntry unproved;
+
+    ConfirmedFormat(Supplier<Catalog> catalog, CatalogKeys keys) {
+        this.catalog = catalog;
+        this.keys = keys;
+    }
+
+    @Override
+    public int getAsInt() {
+        SignedEntry signed = catalog.get().signedFleet().orElse(null);
+        if (signed == null || signed == unproved) {
+            return 0;
+        }
+        int format = ((Fleet) signed.entry()).format();
+        if (FormatVersions.FOLDER.contains(format) || keys.verifies(signed)) {
+            return format;
+        }
+        unproved = signed;
+        return 0;
+    }
+}
