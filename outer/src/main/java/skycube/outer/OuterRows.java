@@ -1,9 +1,8 @@
 package skycube.outer;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Digest;
@@ -18,21 +17,23 @@ import skycube.sql.Rows;
 public final class OuterRows implements Rows {
     private final ResultTable result;
     private final Cut cut;
-    /** The first part's rows, or null if the result is exact. */
+    private final boolean isExact;
+    /** The main part's rows. It is null if the result is exact, or if the parts cover different positions. */
     private final @Nullable Rows part;
 
-    private OuterRows(ResultTable result, Cut cut, @Nullable Rows part) {
+    private OuterRows(ResultTable result, Cut cut, boolean isExact, @Nullable Rows part) {
         this.result = result;
         this.cut = cut;
+        this.isExact = isExact;
         this.part = part;
     }
 
     static OuterRows exact(ResultTable result, Cut cut) {
-        return new OuterRows(result, cut, null);
+        return new OuterRows(result, cut, true, null);
     }
 
-    static OuterRows bounded(ResultTable result, Cut cut, Rows part) {
-        return new OuterRows(result, cut, part);
+    static OuterRows bounded(ResultTable result, Cut cut, @Nullable Rows part) {
+        return new OuterRows(result, cut, false, part);
     }
 
     /** No rows, for an answer that can say nothing of them. */
@@ -91,15 +92,18 @@ public final class OuterRows implements Rows {
     }
 
     private Row row(List<@Nullable Object> values) {
-        Row source = part != null && cut.membership().hasRowColumn() && values.getLast() instanceof Long place
+        Row source = part != null
+                        && cut.membership().hasRowColumn()
+                        && values.get(cut.columns().size()) instanceof Long place
                 ? part.page(place.intValue(), 1).getFirst()
                 : null;
         var shown = new ArrayList<Row.Value>();
-        boolean maybe = part != null && (!cut.membership().followsPart() || (source != null && source.maybe()));
+        boolean maybe = !isExact && (!followsPart() || (source != null && source.maybe()));
         for (Cut.Output column : cut.columns()) {
             Object value = values.get(shown.size());
-            shown.add(part == null ? exact(value) : bounded(column, value, source));
-            maybe |= part != null && column.bounds() == Cut.Bounds.NONE;
+            Optional<Row.Value> known = isExact ? Optional.of(exact(value)) : bounded(column, value, values, source);
+            shown.add(known.orElseGet(() -> new Row.Bounded(number(value), null, null)));
+            maybe |= known.isEmpty();
         }
         return new Row(shown, maybe);
     }
@@ -108,13 +112,22 @@ public final class OuterRows implements Rows {
         return new Row.Exact(value instanceof JsonValue(String text) ? new Row.Json(text) : value);
     }
 
-    private static Row.Value bounded(Cut.Output column, @Nullable Object value, @Nullable Row source) {
-        Number estimate = value instanceof Number number ? number : null;
-        return switch (column.bounds()) {
-            case KEY -> exact(value);
-            case OF_PART -> requireNonNull(source).values().get(column.partColumn());
-            case AT_LEAST -> new Row.Bounded(estimate, estimate, null);
-            case NONE -> new Row.Bounded(estimate, null, null);
-        };
+    /** It is empty if no bounds can be carried to that column. */
+    private static Optional<Row.Value> bounded(
+            Cut.Output column, @Nullable Object value, List<@Nullable Object> row, @Nullable Row source) {
+        if (column.bounds() == Cut.Bounds.KEY) {
+            return Optional.of(exact(value));
+        }
+        if (column.bounds() == Cut.Bounds.OF_PART && source != null) {
+            return Optional.of(source.values().get(column.partColumn()));
+        }
+        int ends = column.endsColumn();
+        return ends < 0
+                ? Optional.empty()
+                : Optional.of(new Row.Bounded(number(value), number(row.get(ends)), number(row.get(ends + 1))));
+    }
+
+    private static @Nullable Number number(@Nullable Object value) {
+        return value instanceof Number number ? number : null;
     }
 }

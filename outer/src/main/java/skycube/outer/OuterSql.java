@@ -3,12 +3,10 @@ package skycube.outer;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.StreamSupport;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbException;
@@ -18,9 +16,9 @@ import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
 import skycube.outer.cut.Cut;
+import skycube.outer.cut.Merge;
 import skycube.sql.Plan;
 import skycube.sql.Row;
-import skycube.sql.Rows;
 import skycube.sql.SqlException;
 
 /**
@@ -46,11 +44,14 @@ public record OuterSql(Cut cut, List<Plan> plans) {
     /** SQL that fails on estimates may well succeed on the truth, so it then gives no rows instead of an error. */
     public OuterRows rows(DuckDbSession session, Span window, List<Answer> parts) {
         if (isExact(parts)) {
-            return OuterRows.exact(run(session, window, parts), cut);
+            return OuterRows.exact(run(session, window, parts, cut.outer()), cut);
         }
         try {
+            String sql = cut.boundedOuter().isEmpty() ? cut.outer() : cut.boundedOuter();
             return OuterRows.bounded(
-                    run(session, window, parts), cut, parts.getFirst().rows());
+                    run(session, window, parts, sql),
+                    cut,
+                    coverOnePosition(parts) ? mainOf(parts).rows() : null);
         } catch (SqlException _) {
             return OuterRows.unknown(cut);
         }
@@ -72,7 +73,7 @@ public record OuterSql(Cut cut, List<Plan> plans) {
                 coverage.writtenOff(),
                 cut.names(),
                 rows,
-                isExact ? null : unlisted(parts.getFirst(), rows.followsPart()),
+                isExact ? null : unlisted(mainOf(parts), rows.followsPart()),
                 List.of(),
                 List.of(),
                 coverage.missingBecause());
@@ -82,18 +83,32 @@ public record OuterSql(Cut cut, List<Plan> plans) {
         return coverOnePosition(parts) && parts.stream().allMatch(Answer::exact);
     }
 
-    private ResultTable run(DuckDbSession session, Span window, List<Answer> parts) {
-        if (cut.outer().contains(Cut.NOW_TABLE)) {
+    private Answer mainOf(List<Answer> parts) {
+        return parts.get(cut.membership().part());
+    }
+
+    private ResultTable run(DuckDbSession session, Span window, List<Answer> parts, String sql) {
+        if (sql.contains(Cut.NOW_TABLE)) {
             session.load(new Table(
                     "", Cut.NOW_TABLE, List.of(new TypedColumn("now", "TIMESTAMP")), List.of(List.of(window.end()))));
         }
         for (int part = 0; part < parts.size(); part++) {
-            Rows rows = parts.get(part).rows();
-            Iterable<List<?>> values = () -> estimates(rows);
-            session.load(new Table("", Cut.tableOfPart(part), Cut.columnsOfPart(plans.get(part)), values));
+            Answer answer = parts.get(part);
+            List<Merge> merges = cut.merges().get(part);
+            List<TypedColumn> columns = Cut.columnsOfPart(plans.get(part));
+            Iterable<List<?>> values = () -> new PartRows(answer.rows(), merges);
+            session.load(new Table("", Cut.tableOfPart(part), columns, values));
+            if (sql.contains(Cut.tableOfWithheld(part))) {
+                // A part that is behind the others says nothing of the records that it has yet to cover.
+                session.load(new Table(
+                        "",
+                        Cut.tableOfWithheld(part),
+                        columns,
+                        coverOnePosition(parts) ? List.of(withheldOf(answer, plans.get(part))) : List.of()));
+            }
         }
         try {
-            return session.query(cut.outer(), MAX_ROW_BYTES);
+            return session.query(sql, MAX_ROW_BYTES);
         } catch (DuckDbException e) {
             throw e.kind() == DuckDbException.Kind.INVALID
                     ? new SqlException(
@@ -105,18 +120,20 @@ public record OuterSql(Cut cut, List<Plan> plans) {
         }
     }
 
-    /** Each row's values or their estimates, and then its place. */
-    private static Iterator<List<?>> estimates(Rows rows) {
-        var place = new AtomicLong();
-        Iterable<Row> all = rows::iterator;
-        return StreamSupport.stream(all.spliterator(), false)
-                .<List<?>>map(row -> {
-                    var values = new ArrayList<@Nullable Object>();
-                    row.values().forEach(value -> values.add(value.shown()));
-                    values.add(place.getAndIncrement());
-                    return values;
-                })
-                .iterator();
+    /** See {@link Cut#tableOfWithheld}. */
+    private static List<?> withheldOf(Answer part, Plan plan) {
+        var values = new ArrayList<@Nullable Long>();
+        for (Plan.OutputType type : plan.outputTypes()) {
+            OptionalLong withheld = part.exact() && type == Plan.OutputType.INTEGER
+                    ? OptionalLong.of(0)
+                    : part.rows()
+                            .listing()
+                            .map(listing -> listing.withheld(values.size()))
+                            .orElse(OptionalLong.empty());
+            values.add(withheld.isPresent() ? withheld.getAsLong() : null);
+        }
+        values.add(null); // The row has no place.
+        return values;
     }
 
     private @Nullable Map<String, Row.Bounded> unlisted(Answer part, boolean followsPart) {

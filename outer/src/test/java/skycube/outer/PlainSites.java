@@ -199,7 +199,10 @@ public final class PlainSites implements PartSource {
                 most[slot] = low[0][row] == 0 ? Math.max(most[slot], high[slot][row]) : most[slot];
             }
         }
-        return new Groups(exact.keys(), low, high, most[0] == 0 ? null : new Groups.Bounds(least, most));
+        return new Groups(exact.keys(), low, high, most[0] == 0 ? null : new Groups.Bounds(least, most))
+                .withTotals(Stream.of(exact.low())
+                        .mapToLong(column -> LongStream.of(column).sum())
+                        .toArray());
     }
 
     private static long total(View.Measure measure, List<Map<String, Object>> group) {

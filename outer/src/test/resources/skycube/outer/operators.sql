@@ -42,3 +42,13 @@ FROM (SELECT site, status_class, count(*) AS n FROM requests GROUP BY ALL) PIVOT
 UNPIVOT (SELECT site, countif(status < 400) AS fine, countif(status >= 400) AS failed FROM requests GROUP BY site) ON fine, failed INTO NAME metric VALUE n ORDER BY site, metric
 SELECT s.site, t.path, t.n FROM (SELECT DISTINCT site FROM requests) s, LATERAL (SELECT path, count(*) AS n FROM requests r WHERE r.site = s.site GROUP BY path ORDER BY n DESC, path LIMIT 2) t ORDER BY 1, 3 DESC, 2
 SELECT o.owner, m.meaning, count(*) AS n FROM owners o CROSS JOIN meanings m JOIN requests r ON r.domain = o.domain AND r.status = m.status GROUP BY ALL ORDER BY ALL
+-- Several parts for one aggregation
+SELECT status, count(*), count(DISTINCT path), count(DISTINCT domain), count(DISTINCT latency_us) FILTER (WHERE bytes > 9), min(path) FROM requests GROUP BY 1
+SELECT count(*) / count(DISTINCT path), count(DISTINCT (domain, path)), quantile_disc(latency_us, 0.9), avg(bytes) FROM requests
+SELECT domain, count(DISTINCT path) AS n, median(latency_us), sum(bytes) FROM requests GROUP BY 1 HAVING count(*) > 20 ORDER BY n DESC, 1 LIMIT 3
+SELECT site, stddev_pop(latency_us), mad(status), count(DISTINCT lower(domain)), quantile_disc(length(path), 0.5), entropy(path) FROM requests GROUP BY 1
+SELECT region, site, grouping(site), count(*), quantile_disc(latency_us, 0.99), avg(status) FROM requests GROUP BY ROLLUP (region, site)
+SELECT nullif(status, 200) AS s, section, median(bytes), count(DISTINCT domain) FROM requests GROUP BY GROUPING SETS ((s), (section))
+SELECT status, site, count(DISTINCT path), count(DISTINCT domain) FROM requests GROUP BY CUBE (status, site)
+SELECT owner, count(DISTINCT path), count(DISTINCT bytes), count(*) FROM owners LEFT JOIN requests USING (domain) GROUP BY 1
+SELECT site, arg_max(path, bytes), last(status ORDER BY ts, status), first(domain ORDER BY latency_us DESC, domain) FILTER (WHERE status = 404) FROM requests GROUP BY 1

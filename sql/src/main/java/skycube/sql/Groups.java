@@ -17,16 +17,26 @@ import skycube.cube.Sums;
  * @param large the ends in full of sums whose high end is {@link Fold#UNBOUNDED}. Such a sum that is not there has no
  *     upper limit.
  * @param unseen bounds every group that has records but is no row here; null if there is none
+ * @param totals by measure, each count and sum over all records, whether or not their groups are known. Null if those are not known
  */
 public record Groups(
         Keys keys,
         long[][] low,
         long[][] high,
         LargeSums large,
-        @Nullable Bounds unseen) {
+        @Nullable Bounds unseen,
+        long @Nullable [] totals) {
+    public Groups(Keys keys, long[][] low, long[][] high, LargeSums large, @Nullable Bounds unseen) {
+        this(keys, low, high, large, unseen, null);
+    }
+
     /** For groups without large sums. */
     public Groups(Keys keys, long[][] low, long[][] high, @Nullable Bounds unseen) {
         this(keys, low, high, new LargeSums(), unseen);
+    }
+
+    public Groups withTotals(long[] ofAllRecords) {
+        return new Groups(keys, low, high, large, unseen, ofAllRecords);
     }
 
     /** The low end of a count or sum, rounded to the nearest double. */

@@ -185,7 +185,7 @@ public final class RandomSelect {
                     "sum(CASE WHEN " + test(1) + " THEN 1 ELSE 0 END)",
                     "sum(bytes)",
                     "sum(if(" + test(0) + ", bytes, 0))",
-                    "count(DISTINCT " + one("path", label(0)) + ")",
+                    "count(DISTINCT " + one("path", "latency_us", "(domain, status)", label(0)) + ")",
                     "max(status)"));
         }
 
@@ -220,6 +220,9 @@ public final class RandomSelect {
                             "bool_or(" + test(0) + ")",
                             "bool_and(" + test(0) + ")",
                             "max(ts) - min(ts)",
+                            "last(path ORDER BY ts, path)",
+                            "first(status ORDER BY " + number(1) + " + 0 * bytes DESC, status)",
+                            wholeAggregate() + " - " + wholeAggregate(),
                             "var_pop(latency_us)");
                 default -> aggregate();
             };

@@ -64,7 +64,7 @@ public final class BoundsMerger {
 
     /** Returns the plan's result, given the window's totals by measure. The {@link #groups} then lack those that a relative cap keeps out of it. */
     public Result evaluate(long[] totals) {
-        Result result = plan.evaluate(groups);
+        Result result = plan.evaluate(groups.withTotals(totals));
         if (result.exact() || pruning.isEmpty()) {
             return result;
         }

@@ -1,31 +1,25 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.Nodes.array;
+import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.functionOf;
-import static skycube.outer.tree.Trees.isQuery;
-import static skycube.outer.tree.Trees.member;
-import static skycube.outer.tree.Trees.rewrite;
-import static skycube.outer.tree.Trees.visitOwn;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skycube.duckdb.Quoting;
 import skycube.outer.cut.Relation.Join;
 import skycube.outer.cut.Relation.Selection;
 import skycube.outer.cut.Replacement.ColumnBounds;
-import skycube.outer.tree.Builtins;
 import skycube.outer.tree.SqlEngine;
 import skycube.outer.tree.Trees;
 
-/**
- * Cuts one aggregation over the records. Its part is <em>aligned</em> if each of the part's groups is one of the query's:
- * then the part can have percentiles, HAVING and LIMIT, and gives the bounds. Otherwise the hub groups the part's rows again.
- */
+/** Cuts one aggregation over the records. If it has one aligned part, that takes HAVING, ORDER BY and LIMIT, and may be the whole query. */
 final class AggregationCut {
     private final Read read;
     private final SqlEngine engine;
@@ -35,6 +29,7 @@ final class AggregationCut {
     /** The conditions on records that are left to the hub. */
     private final List<JsonNode> filters;
 
+    private final PartLayout layout;
     private final Selection selection;
     private final PartKeys keys;
     private final boolean isAligned;
@@ -50,79 +45,28 @@ final class AggregationCut {
         tests = new RecordTests(read);
         filters = read.records().filters();
 
-        Selection ifAligned = withFormulas(written, false);
-        isAligned = canAlign(ifAligned);
-        selection = isAligned ? ifAligned : withFormulas(written, true);
-        keys = keysOf(selection);
-        List<String> groupBy = keys.all().stream().map(PartKeys.Key::sql).toList();
-        plainPart = new Part(
-                read.columns().schema(), pushdown.where(), groupBy, List.of(), List.of(), OptionalLong.empty());
+        layout = new PartLayout(read, tests, written, parts.spare());
+        isAligned = layout.isMainPartAligned();
+        selection = layout.selection();
+        keys = layout.shares().getFirst().keys();
+        plainPart = Part.plain(read.columns().schema(), pushdown.where(), keys);
         printer = new GroupPrinter(
                 engine, keys, value -> plainPart.takes(value, List.of()), test -> plainPart.takes("1", List.of(test)));
     }
 
     /** @param names the columns' names if the selection is the whole query */
     Replacement cut(Optional<List<String>> names) {
-        Folding folding = isAligned
+        Folding folding = isAligned && layout.shares().size() == 1
                 ? Folding.of(plainPart, selection, printer, dropsGroups())
                 : Folding.none(plainPart, selection.having());
         Optional<List<String>> whole = names.flatMap(known -> outputsOfWhole(folding, known));
         if (whole.isPresent()) {
-            parts.add(folding.part(), whole.get(), read.records().place());
+            parts.add(folding.part(), whole.get(), List.of(), read.records().place());
             return new Replacement(Optional.empty(), List.of(), Cut.Membership.UNKNOWN);
         }
         // Without keys there is nothing to prune, and the outer SQL would make a row of no rows.
         return withOuterSql(
                 keys.all().isEmpty() ? Folding.none(plainPart, selection.having()) : folding, names.isPresent());
-    }
-
-    private Selection withFormulas(Selection written, boolean mustMerge) {
-        boolean hasRecords = !read.records().areOptional()
-                && !written.groups().isEmpty()
-                && written.groupSets().valueStream().noneMatch(JsonNode::isEmpty);
-        var formulas = new Formulas(read, tests, mustMerge, hasRecords);
-        return written.rewritten(tree -> rewrite(
-                tree,
-                node -> isQuery(node)
-                        ? node
-                        : Builtins.isAggregate(node) ? formulas.of(node).orElse(node) : null));
-    }
-
-    /** The aggregates that have no formula. */
-    private static List<JsonNode> callsIn(Selection selection) {
-        var calls = new ArrayList<JsonNode>();
-        selection
-                .expressions()
-                .forEach(tree -> visitOwn(tree, node -> {
-                    if (Builtins.isAggregate(node)) {
-                        calls.add(node);
-                    }
-                }));
-        return calls;
-    }
-
-    private PartKeys keysOf(Selection candidate) {
-        var needed = new PartKeys(read);
-        needed.requireGroups(candidate.groups(), candidate.limit().isPresent());
-        filters.forEach(needed::require);
-        if (read.records().areOptional()) {
-            needed.require(
-                    read.records().isPresent(engine)); // A part without keys would have a row even without records.
-        }
-        read.records().joins().forEach(join -> member(join.node(), "condition").ifPresent(needed::require));
-        callsIn(candidate)
-                .forEach(call -> WeightedAggregates.inputsOf(call, tests).forEach(needed::require));
-        return needed;
-    }
-
-    private boolean canAlign(Selection candidate) {
-        PartKeys needed = keysOf(candidate);
-        boolean isOneRow = candidate.groups().isEmpty()
-                && filters.isEmpty()
-                && read.records().joins().isEmpty();
-        return candidate.hasPlainGroups()
-                && read.records().joins().stream().allMatch(Join::matchesOnce)
-                && (needed.all().isEmpty() ? isOneRow : needed.areToldApartBy(candidate.groups()));
     }
 
     private boolean dropsGroups() {
@@ -161,54 +105,93 @@ final class AggregationCut {
     }
 
     private Replacement withOuterSql(Folding folding, boolean isWhole) {
-        var table = new GroupTable(read, keys, cutSubqueries);
-        var writer = new RegroupingWriter(read, tests, table, selection, cutSubqueries);
-        callsIn(selection).stream().filter(writer::needsEachRecord).findFirst().ifPresent(call -> {
-            table.repeatRows();
+        var tables = new GroupTables(read, tests, layout, cutSubqueries);
+        var writer = new RegroupingWriter(engine, tables, selection, cutSubqueries);
+        selection.calls().forEach(call -> warnOf(call, tables.repeatRowsFor(call)));
+        boolean hasBounds = isWhole && !dependsOnOtherReads();
+        boolean hasRowColumn = hasBounds && isAligned && selection.distinct().isEmpty();
+        boolean dropsLimit = hasRowColumn && keepsPartsRows(folding);
+        List<JsonNode> items = isWhole ? Field.values(selection.items()) : List.of();
+        var bounds = new ArrayList<>(items.stream()
+                .map(item -> boundsOf(item, hasRowColumn, tables.mainTable()))
+                .toList());
+        JsonNode draft = writer.draft(folding, dropsLimit, hasRowColumn);
+        JsonNode table = tables.finish(
+                own -> own.equals(keys) ? folding.part() : Part.plain(plainPart.schema(), plainPart.where(), own),
+                parts);
+        List<JsonNode> ends = hasBounds ? addEnds(bounds, items.size() + (hasRowColumn ? 1 : 0), tables) : List.of();
+        return new Replacement(
+                Optional.of(writer.complete(draft, table, List.of())),
+                ends.isEmpty() ? Optional.empty() : Optional.of(writer.complete(draft, table, ends)),
+                bounds,
+                new Cut.Membership(
+                        tables.mainTable().partNumber(),
+                        hasRowColumn,
+                        hasBounds && followsPart(folding, dropsLimit),
+                        true));
+    }
+
+    private void warnOf(JsonNode call, boolean needsEachRecord) {
+        if (needsEachRecord) {
             parts.warn("the hub computes " + functionOf(call)
                     + "() once for each record, so it suits only a narrow WHERE");
-        });
-        callsIn(selection)
-                .forEach(call -> parts.warn("sites keep no totals for this " + functionOf(call)
-                        + "(), so its arguments cross as further keys"));
+        }
+        parts.warn("sites keep no totals for this " + functionOf(call) + "(), so its arguments cross as further keys");
+    }
 
-        boolean hasRowColumn = isWhole && isAligned && selection.distinct().isEmpty();
-        boolean dropsLimit = hasRowColumn && keepsPartsRows(folding);
-        List<ColumnBounds> bounds = !isWhole
-                ? List.of()
-                : Field.values(selection.items()).stream()
-                        .map(item -> boundsOf(item, hasRowColumn, table))
-                        .toList();
-        JsonNode select = writer.select(
-                folding,
-                dropsLimit,
-                hasRowColumn,
-                () -> table.table(
+    /** Whether another read decides which records count, or how. The totals of this one then bound nothing. */
+    private boolean dependsOnOtherReads() {
+        return Stream.of(
                         filters,
-                        keys.all().isEmpty() && !isAligned,
-                        outputs -> parts.add(
-                                folding.part(),
-                                Part.numbered(outputs),
-                                read.records().place())));
-        boolean followsPart = !read.records().areOptional()
-                && folding.having().stream().allMatch(RisingValues::isOfKeysOnly)
+                        read.records().joins().stream()
+                                .map(join -> join.node().get("right"))
+                                .toList(),
+                        read.records().joins().stream()
+                                .map(join -> join.node().path("condition"))
+                                .toList(),
+                        selection.groups(),
+                        selection.calls())
+                .anyMatch(trees -> contains(array(trees), Normalizer::isRecords));
+    }
+
+    private boolean followsPart(Folding folding, boolean dropsLimit) {
+        return !read.records().areOptional()
+                && folding.having().stream().allMatch(ValueBounds::isOfKeysOnly)
                 && selection.qualify().isEmpty()
                 && selection.distinct().isEmpty()
                 && (selection.limit().isEmpty() || dropsLimit)
                 && Field.values(selection.items()).stream().noneMatch(item -> containsOwn(item, Trees::isUnnest));
-        return new Replacement(Optional.of(select), bounds, new Cut.Membership(hasRowColumn, followsPart, true));
     }
 
     private ColumnBounds boundsOf(JsonNode item, boolean hasRowColumn, GroupTable table) {
-        if (RisingValues.isOfKeysOnly(item)) {
+        if (ValueBounds.isOfKeysOnly(item)) {
             return ColumnBounds.of(Cut.Bounds.KEY);
         }
         return printer.value(item)
                 .filter(_ -> hasRowColumn)
-                .map(sql -> new ColumnBounds(Cut.Bounds.OF_PART, table.output(sql)))
-                .orElseGet(() -> ColumnBounds.of(
-                        !read.records().areOptional() && new RisingValues(engine).neverFalls(item)
-                                ? Cut.Bounds.AT_LEAST
-                                : Cut.Bounds.NONE));
+                .map(sql -> table.output(sql, Total.of(item).map(Total::merge).orElse(Merge.NONE)))
+                .map(place -> new ColumnBounds(Cut.Bounds.OF_PART, place, -1))
+                .orElse(ColumnBounds.of(Cut.Bounds.NONE));
+    }
+
+    /** Returns the ends of the values that have some, and notes in their bounds where those are, from that column on. */
+    private List<JsonNode> addEnds(List<ColumnBounds> bounds, int firstColumn, GroupTables tables) {
+        var ends = new ArrayList<JsonNode>();
+        for (int place = 0; place < bounds.size(); place++) {
+            ColumnBounds known = bounds.get(place);
+            boolean needsEnds = known.kind() == Cut.Bounds.NONE
+                    || (known.kind() == Cut.Bounds.OF_PART && parts.texts().size() > 1);
+            if (needsEnds
+                    && !read.records().areOptional()
+                    && selection.distinct().isEmpty()
+                    && new ValueBounds(engine, tables::withheld)
+                                    .of(selection.items().get(place).value())
+                                    .orElse(null)
+                            instanceof ValueBounds.Ends own) {
+                bounds.set(place, new ColumnBounds(known.kind(), known.partColumn(), firstColumn + ends.size()));
+                ends.addAll(List.of(own.low(), own.high()));
+            }
+        }
+        return ends;
     }
 }

@@ -15,12 +15,16 @@ import skycube.sql.Plan;
  *
  * @param parts texts in the sites' dialect
  * @param outer it is empty if the only part's answer is the query's
+ * @param boundedOuter the same with further columns for the ends of bounds, for parts that are not exact. It is empty if there are none
+ * @param merges for each part, how its outputs merge. A part without any keeps all its rows
  * @param tables those that the outer SQL reads, besides the parts'
  * @param warnings what {@code explain} says of its cost
  */
 public record Cut(
         List<String> parts,
         String outer,
+        String boundedOuter,
+        List<List<Merge>> merges,
         List<Output> columns,
         Membership membership,
         List<TableName> tables,
@@ -36,25 +40,27 @@ public record Cut(
     public enum Bounds {
         /** It says which row this is, and needs no bounds. */
         KEY,
-        /** It is a column of the only part, with that column's bounds. */
+        /** It is a column of the main part, with that column's bounds while all parts cover one position. */
         OF_PART,
-        /** The truth is at least the value. */
-        AT_LEAST,
         NONE
     }
 
-    /** @param partColumn for {@link Bounds#OF_PART}, the place among the part's outputs */
-    public record Output(String name, String type, Bounds bounds, int partColumn) {}
+    /**
+     * @param partColumn for {@link Bounds#OF_PART}, the place among the part's outputs
+     * @param endsColumn the column of {@link #boundedOuter} with its low end, before that with its high end, or -1. They hold at any positions
+     */
+    public record Output(String name, String type, Bounds bounds, int partColumn, int endsColumn) {}
 
     /**
      * What is known of the rows while a part is not exact.
      *
-     * @param hasRowColumn whether each row stems from one row of the only part. The outer SQL's last column is then that row's place
+     * @param part the main part, which has a row for each of the query's groups
+     * @param hasRowColumn whether each row stems from one row of that part. The outer SQL then gives that row's place after the query's columns
      * @param followsPart whether only the part decides which rows there are, so that a row is as sure as those that it stems from
      * @param hasUpperLimit whether more records may make a row vanish, by raising a count or a sum over a limit
      */
-    public record Membership(boolean hasRowColumn, boolean followsPart, boolean hasUpperLimit) {
-        static final Membership UNKNOWN = new Membership(false, false, true);
+    public record Membership(int part, boolean hasRowColumn, boolean followsPart, boolean hasUpperLimit) {
+        static final Membership UNKNOWN = new Membership(0, false, false, true);
     }
 
     /** That name, or that with a number if it is among those taken, in lower case. It is then taken too. */
@@ -70,6 +76,11 @@ public record Cut(
         return "_part" + part;
     }
 
+    /** The table whose only row has what the sites withhold of each of that part's counts and sums, or null. */
+    public static String tableOfWithheld(int part) {
+        return "_withheld" + part;
+    }
+
     /** The cut of a text that the sites' dialect has whole. */
     public static Cut of(Plan plan) {
         List<Output> columns = IntStream.range(0, plan.outputs().size())
@@ -79,9 +90,11 @@ public record Cut(
                                 ? "BIGINT"
                                 : typeOf(plan.outputTypes().get(place)),
                         plan.keyOutputs().contains(plan.outputs().get(place)) ? Bounds.KEY : Bounds.OF_PART,
-                        place))
+                        place,
+                        -1))
                 .toList();
-        return new Cut(List.of(plan.sql()), "", columns, Membership.UNKNOWN, List.of(), Warnings.of(plan));
+        return new Cut(
+                List.of(plan.sql()), "", "", List.of(), columns, Membership.UNKNOWN, List.of(), Warnings.of(plan));
     }
 
     /** The columns of the table that has that part's rows. */
@@ -105,7 +118,11 @@ public record Cut(
 
     /** The new parts must have the same outputs. */
     public Cut withParts(List<String> others) {
-        return new Cut(others, outer, columns, membership, tables, warnings);
+        return new Cut(others, outer, boundedOuter, merges, columns, membership, tables, warnings);
+    }
+
+    Cut withColumns(List<Output> others) {
+        return new Cut(parts, outer, boundedOuter, merges, others, membership, tables, warnings);
     }
 
     public boolean hasOuter() {

@@ -60,7 +60,6 @@ public final class Cutter {
     private final Analyzer analyzer;
     private Parts parts;
     private boolean sitesCompute;
-    private int reads;
 
     private Cutter(DuckDbSession session, Schema schema, TableCatalog catalog, OptionalLong from, OptionalLong to) {
         this.session = session;
@@ -176,7 +175,7 @@ public final class Cutter {
     private Cut cutWhole(JsonNode query, List<String> names, boolean withSiteExpressions) {
         sitesCompute = withSiteExpressions;
         parts = new Parts(columns.schema());
-        reads = 0;
+
         if (!sitesCompute) {
             parts.warn("the sites have no room for this query's expressions, so their arguments cross as further keys");
         }
@@ -187,29 +186,30 @@ public final class Cutter {
         if (whole != null && whole.query().isEmpty()) {
             Cut plain = Cut.of(Plan.compile(columns.schema(), parts.texts().getFirst()));
             List<ColumnBounds> bounds = plain.columns().stream()
-                    .map(column -> new ColumnBounds(column.bounds(), column.partColumn()))
+                    .map(column -> new ColumnBounds(column.bounds(), column.partColumn(), -1))
                     .toList();
-            return new Cut(
-                    plain.parts(), "", outputs(names, typed, bounds), plain.membership(), List.of(), plain.warnings());
+            return plain.withColumns(outputs(names, typed, bounds));
         }
         JsonNode outer =
                 whole != null ? whole.query().orElseThrow() : new Ties(engine).broken(query, cutWithin(query), true);
-        boolean hasOnePart = reads == 1;
+
         List<ColumnBounds> bounds = whole != null
-                ? whole.bounds().stream()
-                        .map(known ->
-                                hasOnePart || known.kind() == Cut.Bounds.KEY ? known : ColumnBounds.of(Cut.Bounds.NONE))
-                        .toList()
+                ? whole.bounds()
                 : new KeyColumns(query)
                         .of(query, typed).stream()
                                 .map(isKey -> ColumnBounds.of(isKey ? Cut.Bounds.KEY : Cut.Bounds.NONE))
                                 .toList();
-        Cut.Membership rows = whole != null && hasOnePart ? whole.membership() : Cut.Membership.UNKNOWN;
+        Cut.Membership rows = whole != null ? whole.membership() : Cut.Membership.UNKNOWN;
         return new Cut(
                 parts.texts(),
                 checked(outer, query),
+                Optional.ofNullable(whole)
+                        .flatMap(Replacement::bounded)
+                        .map(engine::print)
+                        .orElse(""),
+                parts.merges(),
                 outputs(names, typed, bounds),
-                new Cut.Membership(rows.hasRowColumn(), rows.followsPart(), UpperLimits.areIn(query)),
+                new Cut.Membership(rows.part(), rows.hasRowColumn(), rows.followsPart(), UpperLimits.areIn(query)),
                 List.copyOf(normalizer.tables().keySet()),
                 parts.warnings());
     }
@@ -224,7 +224,8 @@ public final class Cutter {
                         names.get(place),
                         typed.get(place).type(),
                         bounds.get(place).kind(),
-                        bounds.get(place).partColumn()))
+                        bounds.get(place).partColumn(),
+                        bounds.get(place).endsColumn()))
                 .toList();
     }
 
@@ -289,7 +290,7 @@ public final class Cutter {
         if (!(relation instanceof Selection selection)) {
             throw new Refusal(((Records) relation).place(), ListingCut.NEEDS_LIMIT);
         }
-        reads++;
+
         var read = new Read(
                 engine,
                 columns,

@@ -54,6 +54,23 @@ final class Formulas {
                         : withArguments(call, filter));
     }
 
+    /**
+     * A call that picks the record with the extreme of some value, as {@code arg_max(path, ts)} does, needs only that extreme for each of
+     * its other arguments' values. Any other call stays as it is.
+     */
+    JsonNode withExtremeAsTotal(JsonNode call) {
+        RecordTest filter =
+                member(call, "filter").flatMap(tests::passingOnlyRecords).orElse(RecordTest.TRUE);
+        return ExtremePick.of(call)
+                .filter(_ -> !read.records().areOptional())
+                .flatMap(pick -> split(pick.value(), filter)
+                        .filter(split ->
+                                !pick.prefersNull() || split.whereDefined().equals(filter))
+                        .flatMap(split -> extreme(pick.isGreatest() ? "max" : "min", split))
+                        .map(pick.withValue()))
+                .orElse(call);
+    }
+
     /** Totals know nothing of the rows that a join adds. */
     private boolean skipsRowsWithoutRecord(JsonNode call) {
         return !read.records().areOptional()
@@ -155,7 +172,7 @@ final class Formulas {
             return Optional.of(new Total(
                             "avg(" + RecordColumns.spelled(column) + ")"
                                     + split.whereDefined().asFilter(),
-                            "",
+                            Merge.NONE,
                             "DOUBLE")
                     .node());
         }
@@ -218,6 +235,7 @@ final class Formulas {
                                 fraction.signum() < 0 ? " DESC" : "",
                                 piece.when().asFilter()))
                 .map(sql -> read.replacing(
-                        value, _ -> new Total(sql, "", percentile.isContinuous() ? "DOUBLE" : "BIGINT").node()));
+                        value,
+                        _ -> new Total(sql, Merge.NONE, percentile.isContinuous() ? "DOUBLE" : "BIGINT").node()));
     }
 }

@@ -20,9 +20,10 @@ import static skycube.outer.tree.Trees.rewriteChildren;
 import static skycube.outer.tree.Trees.same;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import skycube.cube.Column;
@@ -36,43 +37,55 @@ final class GroupTable {
     private final Read read;
     private final SqlEngine engine;
     private final PartKeys keys;
+    private final String name;
     private final UnaryOperator<JsonNode> cutSubqueries;
-    /** The part's outputs, of which the keys are the first. */
-    private final List<String> outputs = new ArrayList<>();
+    /** A key that nothing asks for is not among them, so its values never reach DuckDB. */
+    private final List<PartOutput> outputs = new ArrayList<>();
 
+    private final List<JsonNode> groups = new ArrayList<>();
     private final List<JsonNode> values = new ArrayList<>();
     private final List<JsonNode> windows = new ArrayList<>();
     private boolean repeatsRows;
+    private int partNumber;
 
-    GroupTable(Read read, PartKeys keys, UnaryOperator<JsonNode> cutSubqueries) {
+    private record PartOutput(String sql, Merge merge) {}
+
+    /** @param number it tells apart the tables of one read */
+    GroupTable(Read read, PartKeys keys, int number, UnaryOperator<JsonNode> cutSubqueries) {
         this.read = read;
         this.keys = keys;
         this.cutSubqueries = cutSubqueries;
         engine = read.engine();
-        keys.all().forEach(key -> outputs.add(key.sql()));
+        name = read.records().alias() + "_"
+                + number; // A subquery may refer to its columns, so no other table has their names.
     }
 
-    List<String> outputs() {
-        return outputs;
+    PartKeys keys() {
+        return keys;
     }
 
     /** The place of that output of the part, which gains it if need be. */
-    int output(String sql) {
-        return Lists.placeOf(sql, outputs);
+    int output(String sql, Merge merge) {
+        return Lists.placeOf(new PartOutput(sql, merge), outputs);
     }
 
-    /** The column with an expression over the record. */
+    /** Adds a column of that name for a term of GROUP BY. */
+    void addGroup(String column, JsonNode expression) {
+        groups.add(aliased(overKeys(expression), column));
+    }
+
+    /** The column with an expression over the record, or over the totals of a row. */
     JsonNode value(JsonNode expression) {
         return column(overKeys(expression));
     }
 
     JsonNode total(Total total) {
-        return column(engine.cast(columnRef(read.records().alias(), Part.nameOf(output(total.sql()))), total.type()));
+        return column(ofPart(total));
     }
 
     /** How many rows the query itself has in a row's place: its records, or one if a join has given it none. */
     JsonNode weight() {
-        return engine.template("coalesce(_0, 1)", total(Total.count(RecordTest.TRUE)));
+        return column(engine.template("coalesce(_0, 1)", ofPart(Total.count(RecordTest.TRUE))));
     }
 
     /** The column with the place of the part's row. */
@@ -82,7 +95,7 @@ final class GroupTable {
 
     /** The column with a window function over the other columns. */
     JsonNode window(JsonNode function) {
-        return columnRef("_w" + Lists.placeOf(function, windows));
+        return columnRef(name + "w" + Lists.placeOf(function, windows));
     }
 
     /** From now on each row comes once for each of its records. */
@@ -90,35 +103,82 @@ final class GroupTable {
         repeatsRows = true;
     }
 
-    boolean repeatsRows() {
-        return repeatsRows;
-    }
-
     /** The column that numbers a row's copies from 0. */
     JsonNode copy() {
-        return columnRef("_copy");
+        return columnRef(name + "copy");
+    }
+
+    /** The sum of a column over the part's rows, each taken once. */
+    JsonNode sumOnce(JsonNode value) {
+        return engine.template(repeatsRows ? "sum(_0) FILTER (WHERE _1 = 0)" : "sum(_0)", value, copy());
+    }
+
+    /** The total of a group's rows. One that cannot be merged belongs to an aligned part, where each group has one row. */
+    JsonNode merged(Total total) {
+        JsonNode column = total(total);
+        if (!total.merge().addsUp()) {
+            return engine.template(total.merge() == Merge.MAX ? "max(_0)" : "min(_0)", column);
+        }
+        return total.isCount() ? engine.template("CAST(coalesce(_0, 0) AS BIGINT)", sumOnce(column)) : sumOnce(column);
     }
 
     /**
-     * @param filters the conditions on records that the part does not test
+     * Adds the part, once all columns have been asked for, and returns a SELECT of those.
+     *
      * @param dropsEmptyGroup whether to leave out the row that a part without keys has when there are no records
      */
-    JsonNode table(List<JsonNode> filters, boolean dropsEmptyGroup, ToIntFunction<List<String>> addPart) {
-        JsonNode count = weight();
-        var conditions = new ArrayList<>(filters.stream().map(this::overKeys).toList());
+    JsonNode finish(Part part, boolean dropsEmptyGroup, Parts parts) {
+        JsonNode copies = aliased(
+                engine.template("unnest(range(_0))", weight()), namesOf(copy()).getFirst());
+        var conditions = new ArrayList<>(
+                read.records().filters().stream().map(this::overKeys).toList());
         if (dropsEmptyGroup) {
-            conditions.add(
-                    engine.template("_0 > 0", columnRef(read.records().alias(), Part.nameOf(output("count(*)")))));
+            conditions.add(engine.template("_0 > 0", ofPart(Total.count(RecordTest.TRUE))));
         }
-        JsonNode part = namedTable(
-                Cut.tableOfPart(addPart.applyAsInt(outputs)), read.records().alias());
-        JsonNode joined = read.records().joinedTo(part, this::overKeys, cutSubqueries);
-        JsonNode table = subquery(with(selectFrom(named(prefix(), values), joined), "where_clause", allOf(conditions)));
-        if (!windows.isEmpty()) {
-            table = subquery(selectFrom(Lists.concat(List.of(engine.template("*")), named("_w", windows)), table));
-        }
-        JsonNode copies = aliased(engine.template("unnest(range(_0))", count), "_copy");
-        return repeatsRows ? subquery(selectFrom(List.of(engine.template("*"), copies), table)) : table;
+        ObjectNode rows = namedTable("", read.records().alias());
+        JsonNode joined = read.records().joinedTo(rows, this::overKeys, cutSubqueries);
+        partNumber = parts.add(
+                part,
+                Part.numbered(outputs.stream().map(PartOutput::sql).toList()),
+                merges(),
+                read.records().place());
+        rows.put(
+                "table_name", Cut.tableOfPart(partNumber)); // The joins may ask for keys, so the part comes after them.
+        JsonNode select = with(
+                selectFrom(Lists.concat(groups, named(name + "v", values)), joined), "where_clause", allOf(conditions));
+        return widened(widened(select, named(name + "w", windows)), repeatsRows ? List.of(copies) : List.of());
+    }
+
+    /** It is known once the table is finished. */
+    int partNumber() {
+        return partNumber;
+    }
+
+    /** What the sites withhold of a total that the finished table has, over all groups. It is null if that is not known. */
+    JsonNode withheld(Total total) {
+        String column = Part.nameOf(outputs.indexOf(new PartOutput(total.sql(), total.merge())));
+        return engine.cast(
+                engine.template("(SELECT " + column + " FROM " + Cut.tableOfWithheld(partNumber) + ")"), total.type());
+    }
+
+    /** Rows are worth merging if they can differ only in a key that is no output. */
+    private List<Merge> merges() {
+        List<Merge> merges = outputs.stream().map(PartOutput::merge).toList();
+        boolean hidesKey = Collections.frequency(merges, Merge.KEY) < keys.all().size();
+        return hidesKey || merges.contains(Merge.NONZERO_ROWS) ? merges : List.of();
+    }
+
+    private JsonNode ofPart(Total total) {
+        return engine.cast(
+                columnRef(read.records().alias(), Part.nameOf(output(total.sql(), total.merge()))), total.type());
+    }
+
+    private JsonNode widened(JsonNode select, List<JsonNode> columns) {
+        return columns.isEmpty()
+                ? select
+                : selectFrom(
+                        Lists.concat(List.of(engine.template("*")), columns),
+                        subqueryTable(select, "_groups", List.of()));
     }
 
     /** The expression over the part's keys. Each largest piece that is computed from the record alone is null if it fails. */
@@ -127,6 +187,7 @@ final class GroupTable {
                 expression,
                 node -> keys.computed(node)
                         .map(value -> value.decoded(key(value.column()), engine))
+                        .or(() -> Total.of(node).map(this::ofPart))
                         .orElse(null));
         return withKeys(cutSubqueries.apply(guarded(decoded, read)));
     }
@@ -188,7 +249,9 @@ final class GroupTable {
     }
 
     private JsonNode key(Column column) {
-        JsonNode key = columnRef(read.records().alias(), Part.nameOf(keys.placeOf(column)));
+        JsonNode key = columnRef(
+                read.records().alias(),
+                Part.nameOf(output(keys.all().get(keys.placeOf(column)).sql(), Merge.KEY)));
         return RecordColumns.typeOf(column).equals("BIGINT") ? engine.cast(key, "BIGINT") : key;
     }
 
@@ -200,21 +263,12 @@ final class GroupTable {
         if (place == values.size()) {
             values.add(value);
         }
-        return columnRef(prefix() + place);
-    }
-
-    /** A subquery may refer to these columns, so no two reads share their names. */
-    private String prefix() {
-        return read.records().alias() + "_v";
+        return columnRef(name + "v" + place);
     }
 
     private static List<JsonNode> named(String prefix, List<JsonNode> items) {
         return IntStream.range(0, items.size())
                 .mapToObj(place -> aliased(items.get(place), prefix + place))
                 .toList();
-    }
-
-    private static JsonNode subquery(JsonNode select) {
-        return subqueryTable(select, "_groups", List.of());
     }
 }

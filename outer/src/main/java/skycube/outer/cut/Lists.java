@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Small helpers for lists. */
@@ -25,6 +27,14 @@ final class Lists {
 
     static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
         return Stream.<T>concat(first.stream(), second.stream()).toList();
+    }
+
+    /** The place of the first such element, or -1. */
+    static <T> int placeWhere(List<T> list, Predicate<T> test) {
+        return IntStream.range(0, list.size())
+                .filter(place -> test.test(list.get(place)))
+                .findFirst()
+                .orElse(-1);
     }
 
     /** The element's place in the list, to which it is added if it is new. */

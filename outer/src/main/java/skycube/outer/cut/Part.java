@@ -22,6 +22,17 @@ record Part(
         List<String> having,
         List<String> order,
         OptionalLong limit) {
+    /** The part that lists all its groups. */
+    static Part plain(Schema schema, RecordTest where, PartKeys keys) {
+        return new Part(
+                schema,
+                where,
+                keys.all().stream().map(PartKeys.Key::sql).toList(),
+                List.of(),
+                List.of(),
+                OptionalLong.empty());
+    }
+
     /** @param outputs each with its alias */
     String sql(List<String> outputs) {
         return "SELECT " + String.join(", ", outputs) + " FROM " + Quoting.identifier(schema.table())

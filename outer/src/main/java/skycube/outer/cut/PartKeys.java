@@ -18,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.outer.tree.Constant;
 
@@ -55,6 +56,16 @@ final class PartKeys {
 
     int placeOf(Column column) {
         return all().stream().map(Key::column).toList().indexOf(column);
+    }
+
+    /** The columns with many values that those keys are made of. */
+    static Set<Column> wideColumnsOf(Stream<Key> keys) {
+        return keys.filter(key -> key.step() < 1_000)
+                .flatMap(key -> key.column() instanceof Column.Computed(var scalar)
+                        ? scalar.columns().stream()
+                        : Stream.of(key.column()))
+                .filter(RecordColumns::canHaveManyValues)
+                .collect(Collectors.toSet());
     }
 
     /** Adds what it takes to compute that expression over a record. Arithmetic on a measure has as many values as the measure. */

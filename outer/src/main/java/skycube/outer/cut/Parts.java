@@ -15,8 +15,10 @@ import skycube.wire.StoredCut;
 final class Parts {
     private static final int MAX_PARTS = StoredCut.MAX_PARTS;
 
+    private record Entry(String sql, List<Merge> merges) {}
+
     private final Schema schema;
-    private final List<String> texts = new ArrayList<>();
+    private final List<Entry> entries = new ArrayList<>();
     private final Set<String> warnings = new LinkedHashSet<>();
     private RecordTest.Times times = RecordTest.Times.NONE;
 
@@ -27,9 +29,10 @@ final class Parts {
     /**
      * Returns the part's number.
      *
+     * @param merging see {@link Cut#merges}
      * @param place where the query reads the records
      */
-    int add(Part part, List<String> outputs, JsonNode place) {
+    int add(Part part, List<String> outputs, List<Merge> merging, JsonNode place) {
         String sql = part.sql(outputs);
         try {
             warnings.addAll(Warnings.of(Plan.compile(schema, sql)));
@@ -40,7 +43,7 @@ final class Parts {
             throw new Refusal(place, "the sites cannot serve this read: " + e.problem());
         }
         times = times.or(part.where().passing());
-        int number = Lists.placeOf(sql, texts);
+        int number = Lists.placeOf(new Entry(sql, merging), entries);
         if (number >= MAX_PARTS) {
             throw new Refusal(
                     place, "a query may read the records in " + MAX_PARTS + " different ways at most; split it");
@@ -53,7 +56,16 @@ final class Parts {
     }
 
     List<String> texts() {
-        return List.copyOf(texts);
+        return entries.stream().map(Entry::sql).toList();
+    }
+
+    List<List<Merge>> merges() {
+        return entries.stream().map(Entry::merges).toList();
+    }
+
+    /** How many parts the next read may take to save bytes. The rest are kept for reads that need one. */
+    int spare() {
+        return Math.max(1, MAX_PARTS / 2 - entries.size());
     }
 
     List<String> warnings() {

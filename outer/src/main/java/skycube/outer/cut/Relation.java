@@ -6,13 +6,16 @@ import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.isUnnest;
 import static skycube.outer.tree.Trees.isWindow;
 import static skycube.outer.tree.Trees.member;
+import static skycube.outer.tree.Trees.visitOwn;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import skycube.cube.Column;
+import skycube.outer.tree.Builtins;
 import skycube.outer.tree.SqlEngine;
 
 /** A table or query that reads the records directly. Each expression in it is spelled out over the records' own columns. */
@@ -49,6 +52,11 @@ sealed interface Relation {
         /** Whether a join can give a row without a record, in which all their columns are null. */
         boolean areOptional() {
             return joins.stream().anyMatch(Join::keepsRowsWithoutRecord);
+        }
+
+        /** Whether each row is a record, and no record is in two rows. */
+        boolean keepsRecordsOnce() {
+            return !areOptional() && joins.stream().allMatch(Join::matchesOnce);
         }
 
         /** The condition that a row has a record. It tests the site, which as a key costs no bytes. */
@@ -158,6 +166,30 @@ sealed interface Relation {
                     order,
                     limit,
                     laterOrder);
+        }
+
+        /** Its own aggregates, but for those that have become formulas. */
+        List<JsonNode> calls() {
+            var calls = new ArrayList<JsonNode>();
+            expressions()
+                    .forEach(tree -> visitOwn(tree, node -> {
+                        if (Builtins.isAggregate(node)) {
+                            calls.add(node);
+                        }
+                    }));
+            return calls;
+        }
+
+        /** The terms of each grouping set. A plain GROUP BY has one set, and so has a query without any. */
+        List<List<JsonNode>> groupingSets() {
+            return hasPlainGroups()
+                    ? List.of(groups)
+                    : groupSets
+                            .valueStream()
+                            .map(set -> set.valueStream()
+                                    .map(place -> groups.get(place.asInt()))
+                                    .toList())
+                            .toList();
         }
 
         boolean hasPlainGroups() {

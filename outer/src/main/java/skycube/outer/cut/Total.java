@@ -10,23 +10,27 @@ import skycube.cube.Column;
 /**
  * An aggregate in the sites' dialect. It stands in a syntax tree as a node of the type TOTAL.
  *
- * @param merge the aggregate that joins the totals of several groups. It is empty if there is none, as for a percentile
  * @param type DuckDB's
  */
-record Total(String sql, String merge, String type) {
+record Total(String sql, Merge merge, String type) {
     static Total count(RecordTest test) {
-        return new Total("count(*)" + test.asFilter(), "sum", "BIGINT");
+        return new Total("count(*)" + test.asFilter(), Merge.SUM, "BIGINT");
+    }
+
+    /** How many of the part's groups have a record that passes the test. */
+    static Total groupsWith(RecordTest test) {
+        return new Total(count(test).sql, Merge.NONZERO_ROWS, "BIGINT");
     }
 
     static Total sum(Column column, RecordTest test) {
-        return new Total("sum(" + RecordColumns.spelled(column) + ")" + test.asFilter(), "sum", "HUGEINT");
+        return new Total("sum(" + RecordColumns.spelled(column) + ")" + test.asFilter(), Merge.SUM, "HUGEINT");
     }
 
     /** @param function min or max */
     static Total extreme(String function, Column column, RecordTest test) {
         return new Total(
                 function + "(" + RecordColumns.spelled(column) + ")" + test.asFilter(),
-                function,
+                function.equals("min") ? Merge.MIN : Merge.MAX,
                 RecordColumns.typeOf(column));
     }
 
@@ -34,7 +38,7 @@ record Total(String sql, String merge, String type) {
         return is(node, "TOTAL")
                 ? Optional.of(new Total(
                         node.get("sql").asText(),
-                        node.get("merge").asText(),
+                        Merge.valueOf(node.get("merge").asText()),
                         node.get("of").asText()))
                 : Optional.empty();
     }
@@ -50,7 +54,7 @@ record Total(String sql, String merge, String type) {
                 .put("type", "TOTAL")
                 .put("alias", "")
                 .put("sql", sql)
-                .put("merge", merge)
+                .put("merge", merge.name())
                 .put("of", type);
     }
 }

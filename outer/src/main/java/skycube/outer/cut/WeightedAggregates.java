@@ -69,16 +69,17 @@ final class WeightedAggregates {
         return !ignoresWeights(call) && weighted(call).isEmpty();
     }
 
+    /** The count whose withheld records bound what that call's own count may still gain. */
+    Total recordsOf(JsonNode call) {
+        return Total.count(
+                member(call, "filter").flatMap(tests::passingOnlyRecords).orElse(RecordTest.TRUE));
+    }
+
     JsonNode of(JsonNode call) {
         if (ignoresWeights(call)) {
             return filtered(ordered(call), engine.template("_0 > 0", weightOf(call)));
         }
         return weighted(call).orElseGet(() -> filtered(call, engine.template("_0 < _1", table.copy(), weightOf(call))));
-    }
-
-    /** The sum of a column over the part's rows, each taken once. */
-    JsonNode sumOnce(JsonNode value) {
-        return engine.template(table.repeatsRows() ? "sum(_0) FILTER (WHERE _1 = 0)" : "sum(_0)", value, table.copy());
     }
 
     private static boolean ignoresWeights(JsonNode call) {
@@ -140,7 +141,7 @@ final class WeightedAggregates {
     }
 
     private JsonNode count(JsonNode weight) {
-        return engine.template("CAST(coalesce(_0, 0) AS BIGINT)", sumOnce(weight));
+        return engine.template("CAST(coalesce(_0, 0) AS BIGINT)", table.sumOnce(weight));
     }
 
     private Optional<JsonNode> moment(String name, JsonNode value, JsonNode weight, String type) {
@@ -152,8 +153,9 @@ final class WeightedAggregates {
                 : engine.cast(value, type.matches("FLOAT|DOUBLE") ? "DOUBLE" : "HUGEINT");
         JsonNode product = engine.template("_0 * CAST(nullif(_1, 0) AS HUGEINT)", number, weight);
         return switch (name) {
-            case "sum", "countif", "fsum", "kahan_sum", "sumkahan" -> Optional.of(sumOnce(product));
-            case "avg", "favg" -> Optional.of(engine.template("_0 / _1", sumOnce(product), sumOnce(weight)));
+            case "sum", "countif", "fsum", "kahan_sum", "sumkahan" -> Optional.of(table.sumOnce(product));
+            case "avg", "favg" ->
+                Optional.of(engine.template("_0 / _1", table.sumOnce(product), table.sumOnce(weight)));
             default ->
                 Optional.ofNullable(SPREADS.get(name))
                         .flatMap(formula -> partition.map(groups -> {
@@ -161,9 +163,9 @@ final class WeightedAggregates {
                                     "_0 / _1",
                                     over("sum(_0) OVER ()", product, groups),
                                     over("sum(_0) OVER ()", weight, groups));
-                            JsonNode squares =
-                                    sumOnce(engine.template("pow(_0 - _1, 2) * nullif(_2, 0)", number, mean, weight));
-                            return engine.template(formula, squares, sumOnce(weight));
+                            JsonNode squares = table.sumOnce(
+                                    engine.template("pow(_0 - _1, 2) * nullif(_2, 0)", number, mean, weight));
+                            return engine.template(formula, squares, table.sumOnce(weight));
                         }));
         };
     }

@@ -100,7 +100,7 @@ final class OuterEvaluator {
                 parts.stream().map(part -> PartHead.of(part, STAND_IN_ROWS)).toList();
         Span window = parts.getFirst().window();
         try {
-            if (query.cut().membership().hasRowColumn()) {
+            if (parts.size() == 1 && query.cut().membership().hasRowColumn()) {
                 return sql.answer(window, heads, evaluate(query, sql, heads));
             }
         } catch (DuckDbException _) {

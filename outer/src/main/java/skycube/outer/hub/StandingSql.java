@@ -40,13 +40,13 @@ import skycube.wire.StoredCut;
 public final class StandingSql {
     /**
      * @param stored it is empty if the sites' dialect has the whole text, and no condition is added
-     * @param firstPart the plan of the cut's first part
+     * @param mainPart the plan of the part that has the query's groups
      */
-    public record Prepared(Cut cut, Optional<StoredCut> stored, Plan firstPart) {
+    public record Prepared(Cut cut, Optional<StoredCut> stored, Plan mainPart) {
         /** Whether its rows are known to be groups that its columns cannot all tell apart. */
         public boolean hidesGroupColumn() {
             return (!cut.hasOuter() || cut.membership().hasRowColumn())
-                    && cut.keyNames().size() < firstPart.groupBy().size();
+                    && cut.keyNames().size() < mainPart.groupBy().size();
         }
     }
 
@@ -117,7 +117,7 @@ public final class StandingSql {
         List<Plan> parts = cut.parts().stream()
                 .map(part -> Plan.compile(schema.get(), part))
                 .toList();
-        return new Prepared(cut, Optional.of(StoredCuts.store(cut, uploads)), parts.getFirst());
+        return new Prepared(cut, Optional.of(StoredCuts.store(cut, uploads)), parts.get(cut.membership().part()));
     }
 
     /** How a query was prepared when it was added. Its lookups may have changed since. */

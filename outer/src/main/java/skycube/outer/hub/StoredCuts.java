@@ -26,7 +26,15 @@ final class StoredCuts {
     static Cut load(StoredCut stored) {
         try {
             Cut cut = JSON.readValue(stored.description(), Cut.class);
-            return new Cut(stored.parts(), cut.outer(), cut.columns(), cut.membership(), cut.tables(), List.of());
+            return new Cut(
+                    stored.parts(),
+                    cut.outer(),
+                    cut.boundedOuter(),
+                    cut.merges(),
+                    cut.columns(),
+                    cut.membership(),
+                    cut.tables(),
+                    List.of());
         } catch (JsonProcessingException e) {
             throw new IllegalStateException("a hub has signed a cut that this one cannot read", e);
         }

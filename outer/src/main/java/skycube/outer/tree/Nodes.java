@@ -90,11 +90,22 @@ public final class Nodes {
         return select.<ObjectNode>set("select_list", array(items)).set("from_table", table);
     }
 
+    /** The rows of both queries. A column that only one of them has is null in the other's rows. */
+    public static JsonNode unionByName(JsonNode left, JsonNode right) {
+        ObjectNode union = JSON.objectNode()
+                .put("type", "SET_OPERATION_NODE")
+                .put("setop_type", "UNION_BY_NAME")
+                .put("setop_all", true);
+        union.putObject("cte_map").putArray("map");
+        union.putArray("modifiers");
+        return union.<ObjectNode>set("left", left).set("right", right);
+    }
+
     public static JsonNode noTable() {
         return JSON.objectNode().put("type", "EMPTY");
     }
 
-    public static JsonNode namedTable(String name, String alias) {
+    public static ObjectNode namedTable(String name, String alias) {
         return JSON.objectNode()
                 .put("type", "BASE_TABLE")
                 .put("table_name", name)

@@ -38,6 +38,16 @@ class OuterEvaluatorTest implements ResultStore {
     }
 
     @Test
+    void aStoredFinalOfSeveralReadsCanBeReadAgain() throws Exception {
+        CompiledQuery query =
+                compile("SELECT path, count(*) / (SELECT count(*) FROM requests) FROM requests GROUP BY path");
+        List<Answer> parts = partsOf(query, 50);
+        Answer before = evaluator(Oracle.POOL).answer(query, parts);
+
+        assertThat(rowsOf(evaluator(Oracle.POOL).answer(query, parts))).isEqualTo(rowsOf(before));
+    }
+
+    @Test
     void aWindowThatIsTooLargeHasItsFirstRowsAndIsNotFinal() throws Exception {
         CompiledQuery query = compile(
                 "SELECT bytes || '', latency_us, count(*) AS n FROM requests GROUP BY bytes, latency_us ORDER BY n DESC");

@@ -1,0 +1,98 @@
+package skycube.outer;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import skycube.outer.cut.Cut;
+import skycube.outer.cut.Merge;
+import skycube.sql.Row;
+import skycube.sql.Rows;
+
+/**
+ * A part's rows as the outer SQL reads them: their values or estimates, and then their place. Neighbours that agree on all keys among the
+ * outputs become one row on the way, so a count of any number of distinct values takes no memory.
+ */
+final class PartRows implements Iterator<List<?>> {
+    private final Iterator<Row> rows;
+    private final List<Merge> merges;
+    private @Nullable List<@Nullable Object> next;
+    private long place;
+
+    /** @param merges see {@link Cut#merges} */
+    PartRows(Rows part, List<Merge> merges) {
+        this.rows = part.iterator();
+        this.merges = merges;
+        advance();
+    }
+
+    @Override
+    public boolean hasNext() {
+        return next != null;
+    }
+
+    @Override
+    public List<?> next() {
+        List<@Nullable Object> merged = next;
+        if (merged == null) {
+            throw new NoSuchElementException();
+        }
+        for (advance(); next != null && canMerge(merged, next); advance()) {
+            for (int column = 0; column < merges.size(); column++) {
+                merged.set(column, merge(merges.get(column), merged.get(column), next.get(column)));
+            }
+        }
+        return merged;
+    }
+
+    private void advance() {
+        next = rows.hasNext() ? valuesOf(rows.next()) : null;
+    }
+
+    private List<@Nullable Object> valuesOf(Row row) {
+        var values = new ArrayList<@Nullable Object>(row.values().size() + 1);
+        for (Row.Value value : row.values()) {
+            boolean countsRows = !merges.isEmpty() && merges.get(values.size()) == Merge.NONZERO_ROWS;
+            values.add(countsRows && value.shown() instanceof Long count ? (Object) Math.min(count, 1) : value.shown());
+        }
+        values.add(place++);
+        return values;
+    }
+
+    private boolean canMerge(List<@Nullable Object> one, List<@Nullable Object> other) {
+        for (int column = 0; column < merges.size(); column++) {
+            Merge merge = merges.get(column);
+            if (merge == Merge.NONE || (merge == Merge.KEY && !Objects.equals(one.get(column), other.get(column)))) {
+                return false;
+            }
+        }
+        return !merges.isEmpty();
+    }
+
+    private static @Nullable Object merge(Merge merge, @Nullable Object one, @Nullable Object other) {
+        if (!(one instanceof Number first) || !(other instanceof Number second)) {
+            return one == null ? other : one;
+        }
+        return switch (merge) {
+            case SUM, NONZERO_ROWS -> sum(first, second);
+            case MIN -> first.longValue() <= second.longValue() ? first : second;
+            case MAX -> first.longValue() >= second.longValue() ? first : second;
+            case KEY, NONE -> first;
+        };
+    }
+
+    /** Totals are never negative, so a sum of longs that is negative has overflowed. */
+    private static Number sum(Number one, Number other) {
+        if (one instanceof Long first && other instanceof Long second && first + second >= 0) {
+            return first + second;
+        }
+        return inFull(one).add(inFull(other));
+    }
+
+    private static BigInteger inFull(Number total) {
+        return total instanceof BigInteger large ? large : BigInteger.valueOf(total.longValue());
+    }
+}
