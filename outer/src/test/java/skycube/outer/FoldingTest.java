@@ -95,6 +95,30 @@ class FoldingTest {
         assertThat(cut.warnings()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT domain, count(*) AS n, round(100.0 * count(*) / sum(count(*)) OVER (), 2) FROM requests WHERE status < 500 GROUP BY 1 ORDER BY n DESC, 1 LIMIT 3",
+                "SELECT rank() OVER (ORDER BY count(*) DESC) AS place, domain FROM requests GROUP BY domain ORDER BY place, domain LIMIT 4",
+                "FROM (SELECT path, sum(bytes), row_number() OVER (ORDER BY sum(bytes) DESC) AS place FROM requests GROUP BY 1) WHERE place <= 3 ORDER BY path",
+                "SELECT path, sum(bytes) AS n FROM requests GROUP BY 1 QUALIFY row_number() OVER (ORDER BY n DESC) < 3",
+                "WITH t AS (SELECT path, sum(bytes) AS n FROM requests GROUP BY 1) SELECT path, lag(n) OVER (ORDER BY n DESC), sum(n) OVER (ORDER BY n DESC ROWS UNBOUNDED PRECEDING) / sum(n) OVER () FROM t ORDER BY n DESC LIMIT 3 OFFSET 1",
+                "SELECT DISTINCT domain, count(*) AS n FROM requests GROUP BY 1 HAVING domain ILIKE '%B%' ORDER BY n DESC, 1 LIMIT 2",
+                "SELECT domain FROM requests GROUP BY 1 HAVING sum(bytes) IS NOT NULL AND bool_or(status = 503) ORDER BY count(*) DESC, 1 LIMIT 2",
+                "SELECT domain, sum(n), max(worst) FROM (SELECT domain, path, count(*) AS n, max(latency_us) AS worst FROM requests GROUP BY ALL) WHERE path <> '/' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
+                "SELECT domain, sum(greatest(bytes, 1024)), sum(least(100, latency_us)) FROM requests GROUP BY 1 ORDER BY 2 DESC LIMIT 3"
+            })
+    void aTopListInAnotherSpellingIsPrunedAndKeepsItsMeaning(String sql) throws Exception {
+        Cut cut = Oracle.cut(sql);
+
+        assertThat(Plan.compile(Schema.CDN, cut.parts().get(cut.membership().part()))
+                        .limit())
+                .isPresent();
+        assertThat(cut.warnings()).isEmpty();
+        new Oracle(300, 1).check(sql, sql);
+        new Oracle(0, 1).check(sql, sql);
+    }
+
     @Test
     void havingPrunesEvenIfTheHubMustTestTheKeys() throws Exception {
         Plan part = onlyPart(
@@ -113,6 +137,13 @@ class FoldingTest {
                 "floor(extract(epoch FROM ts) / 300) * 300 | 300000",
                 "date_trunc('month', ts) | 86400000",
                 "strftime(ts, '%H:%M') | 60000",
+                "time_bucket(INTERVAL 1 HOUR, event_ts, INTERVAL 20 MINUTE) | 1200000",
+                "time_bucket(INTERVAL 1 DAY, event_ts::TIMESTAMPTZ, 'Asia/Kolkata') | 900000",
+                "time_bucket('7 seconds', ts, TIMESTAMP '2001-01-01 00:00:03')::VARCHAR | 1000",
+                "epoch_ms(ts) - epoch_ms(ts) % 30000 | 30000",
+                "trunc(epoch(ts) / 30) * 30 | 30000",
+                "date_diff('minute', ts, TIMESTAMP '2027-01-04 00:00:13') | 60000",
+                "DATE_TRUNC('hour', event_ts) + INTERVAL '5 minutes' * FLOOR(EXTRACT(MINUTE FROM event_ts) / 5) | 300000",
                 "date_trunc('day', ts AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Kolkata') | 900000",
                 "hour(ts + INTERVAL 30 MINUTE) | 1800000"
             })

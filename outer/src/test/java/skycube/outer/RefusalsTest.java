@@ -22,6 +22,9 @@ class RefusalsTest {
             SELECT path FROM ^requests | Add a LIMIT
             SELECT upper(path) FROM requests LIMIT ^10001 | Add a LIMIT
             SELECT (SELECT path FROM ^requests) | Add a LIMIT
+            SELECT ^uniq(path) FROM requests | count(DISTINCT x)
+            SELECT ^domain, count(*) FROM requests | min(domain)
+            SELECT count(*) FROM requests WHERE ts ^> 1799000000000 | epoch_ms(
             SELECT path, ^row_number() OVER (ORDER BY ts) FROM requests LIMIT 5 | Apply it to totals
             SELECT count(*) FROM requests a JOIN ^requests b USING (path) | Aggregate one side
             SELECT count(*) FROM owners ^ANTI JOIN requests USING (domain) | in a subquery, and join that

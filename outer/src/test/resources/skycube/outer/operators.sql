@@ -52,3 +52,23 @@ SELECT nullif(status, 200) AS s, section, median(bytes), count(DISTINCT domain) 
 SELECT status, site, count(DISTINCT path), count(DISTINCT domain) FROM requests GROUP BY CUBE (status, site)
 SELECT owner, count(DISTINCT path), count(DISTINCT bytes), count(*) FROM owners LEFT JOIN requests USING (domain) GROUP BY 1
 SELECT site, arg_max(path, bytes), last(status ORDER BY ts, status), first(domain ORDER BY latency_us DESC, domain) FILTER (WHERE status = 404) FROM requests GROUP BY 1
+-- Steps of time as tools write them
+SELECT time_bucket(INTERVAL 1 HOUR, event_ts, INTERVAL 20 MINUTE), count(*), median(status) FROM requests GROUP BY 1
+SELECT time_bucket(INTERVAL 1 DAY, event_ts::TIMESTAMPTZ, 'Asia/Kolkata'), count(*), median(status) FROM requests GROUP BY 1
+SELECT time_bucket('7 seconds', ts, TIMESTAMP '2001-01-01 00:00:03')::VARCHAR, count(*), median(status) FROM requests GROUP BY 1
+SELECT epoch_ms(ts) - epoch_ms(ts) % 30000, count(*), median(status) FROM requests GROUP BY 1
+SELECT trunc(epoch(ts) / 30) * 30, count(*), median(status) FROM requests GROUP BY 1
+SELECT date_diff('minute', ts, TIMESTAMP '2027-01-04 00:00:13'), count(*), median(status) FROM requests GROUP BY 1
+SELECT DATE_TRUNC('hour', event_ts) + INTERVAL '5 minutes' * FLOOR(EXTRACT(MINUTE FROM event_ts) / 5), count(*), median(status) FROM requests GROUP BY 1
+-- Window functions and second aggregations that need every group
+SELECT path, sum(count(*)) OVER () FROM requests GROUP BY 1 HAVING count(*) > 43 ORDER BY 1 LIMIT 2
+SELECT path, sum(count(DISTINCT status)) OVER (), lead(path) OVER (ORDER BY path), rank() OVER (ORDER BY path DESC) FROM requests GROUP BY 1 ORDER BY 1 LIMIT 2
+SELECT path, sum(count(*)) OVER (ORDER BY max(status)) FROM requests GROUP BY 1 ORDER BY max(status), 1 LIMIT 2
+SELECT path FROM requests GROUP BY 1 QUALIFY rank() OVER (ORDER BY max(status)) <= 2
+SELECT path FROM (SELECT path, row_number() OVER (ORDER BY path) AS place FROM requests GROUP BY 1) WHERE place <= 3 AND path <> '/'
+SELECT place FROM (SELECT path, row_number() OVER (ORDER BY path) AS place FROM requests GROUP BY 1) WHERE path <> '/' ORDER BY 1 LIMIT 2
+SELECT sum(n), min(least) FROM (SELECT path, count(*) AS n, min(bytes) AS least FROM requests GROUP BY 1) WHERE path = 'none'
+SELECT sum(n), count(*) FROM (SELECT path, count(*) AS n FROM requests GROUP BY 1)
+SELECT sum(n) FROM (SELECT path, count(*) AS n FROM requests GROUP BY 1) WHERE n > 43
+SELECT site, sum(n), sum(sum(n)) OVER () FROM (SELECT site, path, countif(status = 200) AS n FROM requests GROUP BY ALL) GROUP BY ROLLUP (site)
+SELECT sum(n) FROM (SELECT path, count(DISTINCT status) AS n FROM requests GROUP BY 1)

@@ -4,6 +4,8 @@ import static skycube.outer.tree.Nodes.array;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.functionOf;
+import static skycube.outer.tree.Trees.isQuery;
+import static skycube.outer.tree.Trees.rewrite;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import skycube.duckdb.Quoting;
 import skycube.outer.cut.Relation.Join;
 import skycube.outer.cut.Relation.Selection;
 import skycube.outer.cut.Replacement.ColumnBounds;
+import skycube.outer.tree.Nodes;
 import skycube.outer.tree.SqlEngine;
 import skycube.outer.tree.Trees;
 
@@ -45,7 +48,7 @@ final class AggregationCut {
         tests = new RecordTests(read);
         filters = read.records().filters();
 
-        layout = new PartLayout(read, tests, written, parts.spare());
+        layout = new PartLayout(read, tests, withGrandTotalsApart(written, pushdown), parts.spare());
         isAligned = layout.isMainPartAligned();
         selection = layout.selection();
         keys = layout.shares().getFirst().keys();
@@ -67,6 +70,29 @@ final class AggregationCut {
         // Without keys there is nothing to prune, and the outer SQL would make a row of no rows.
         return withOuterSql(
                 keys.all().isEmpty() ? Folding.none(plainPart, selection.having()) : folding, names.isPresent());
+    }
+
+    /** A top list takes a total of all groups from a part without keys, and so needs only its own groups. */
+    private Selection withGrandTotalsApart(Selection written, Pushdown pushdown) {
+        if (written.limit().isEmpty()
+                || dropsGroups()
+                || parts.spare() == 1
+                || read.columnsIn(array(written.groups())).stream().noneMatch(RecordColumns::isText)) {
+            return written;
+        }
+        var rankings = new Rankings(engine, written);
+        return written.rewritten(tree -> rewrite(
+                tree,
+                node -> isQuery(node)
+                        ? node
+                        : rankings.grandTotalOf(node)
+                                .flatMap(call -> read.typeOf(node)
+                                        .map(type -> Selection.ofAll(read.records(), engine.cast(call, type))))
+                                .flatMap(all -> new AggregationCut(pushdown, all, parts, cutSubqueries)
+                                        .cut(Optional.empty())
+                                        .query())
+                                .map(Nodes::scalarSubquery)
+                                .orElse(null)));
     }
 
     private boolean dropsGroups() {

@@ -1,5 +1,6 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.Nodes.allOf;
 import static skycube.outer.tree.Nodes.array;
 import static skycube.outer.tree.Nodes.ascending;
 import static skycube.outer.tree.Nodes.noTable;
@@ -124,8 +125,23 @@ final class Analyzer {
     private Optional<Relation> select(JsonNode select, Relation from) {
         return switch (from) {
             case Records records -> Optional.of(overRecords(select, records));
-            case Selection inner -> canMerge(select, inner) ? Optional.of(merge(select, inner)) : Optional.empty();
+            case Selection inner ->
+                !canSpellOut(select)
+                        ? Optional.empty()
+                        : aggregates(select)
+                                ? reaggregate(select, inner)
+                                : canMerge(select, inner) ? merge(select, inner) : Optional.empty();
         };
+    }
+
+    private Optional<Relation> reaggregate(JsonNode outer, Selection inner) {
+        var reaggregation = new Reaggregation(engine, inner);
+        if (!reaggregation.isPossible() || inner.has(Trees::isSubquery)) {
+            return Optional.empty();
+        }
+        Scope scope = Scope.ofSelect(engine, inner.items(), outer);
+        Records records = inner.records().filteredBy(conditions(outer, "where_clause", scope::bind));
+        return reaggregation.flatten(aggregation(outer, records, scope)).map(Relation.class::cast);
     }
 
     private Relation overRecords(JsonNode select, Records from) {
@@ -135,7 +151,9 @@ final class Analyzer {
         Scope scope = Scope.ofSelect(engine, from.fields(), select);
         Records records = from.filteredBy(conditions(select, "where_clause", scope::bind));
         if (aggregates(select)) {
-            return aggregation(select, records, scope);
+            Selection selection = aggregation(select, records, scope);
+            selection.expressions().forEach(RecordRules::refuseUnordered);
+            return selection;
         }
         RecordRules.refuseAmongRecords(
                 array(List.of(select.get("select_list"), select.path("qualify"), select.get("modifiers"))));
@@ -183,7 +201,7 @@ final class Analyzer {
                         .toList();
         RecordRules.refuseAmongRecords(array(groups));
         UnaryOperator<JsonNode> above = expression -> scope.bindAbove(expression, groups);
-        var selection = new Selection(
+        return new Selection(
                 records,
                 true,
                 scope.aliases(),
@@ -195,8 +213,6 @@ final class Analyzer {
                 scope.bindSorts(select, above),
                 limitOf(select),
                 List.of());
-        selection.expressions().forEach(RecordRules::refuseUnordered);
-        return selection;
     }
 
     private static boolean isGroupedByAll(JsonNode item) {
@@ -251,10 +267,15 @@ final class Analyzer {
                                 .toList()));
     }
 
-    /**
-     * After a limit, only another choice of columns and another order leave the selection what it was. DuckDB takes no {@code try}
-     * around a group or an aggregate.
-     */
+    /** Whether the inner values can be written into that query. DuckDB takes no {@code try} around a group or an aggregate. */
+    private static boolean canSpellOut(JsonNode outer) {
+        return Scope.findOddStar(outer).isEmpty()
+                && !contains(
+                        with(outer, "from_table", noTable()),
+                        node -> Trees.isSubquery(node) || is(node, "OPERATOR_TRY"));
+    }
+
+    /** After a limit, only another choice of columns and another order leave the selection what it was. Window functions do not nest. */
     private static boolean canMerge(JsonNode outer, Selection inner) {
         JsonNode clauses = with(outer, "from_table", noTable());
         boolean onlyProjects = !outer.hasNonNull("where_clause")
@@ -263,16 +284,29 @@ final class Analyzer {
                 && modifier(outer, "DISTINCT_MODIFIER").isEmpty()
                 && !contains(clauses, node -> isWindow(node) || isUnnest(node));
         return inner.aggregates()
-                && inner.treatsGroupsApart()
-                && !aggregates(outer)
-                && Scope.findOddStar(outer).isEmpty()
-                && !contains(clauses, node -> Trees.isSubquery(node) || is(node, "OPERATOR_TRY"))
+                && inner.qualify().isEmpty()
+                && inner.distinct().isEmpty()
+                && !inner.has(Trees::isUnnest)
+                && !(inner.has(Trees::isWindow) && (outer.hasNonNull("qualify") || contains(clauses, Trees::isWindow)))
                 && (inner.limit().isEmpty() || onlyProjects);
     }
 
-    /** Rows keep the inner order unless the outer query has one. Its ties go by all its columns. */
-    private Selection merge(JsonNode outer, Selection inner) {
+    /** The outer WHERE comes after the inner window functions, as only a QUALIFY does, and that needs one of them. */
+    private Optional<Relation> merge(JsonNode outer, Selection inner) {
         Scope scope = Scope.ofSelect(engine, inner.items(), outer);
+        Selection merged = projected(outer, inner, scope);
+        List<JsonNode> where = conditions(outer, "where_clause", scope::bind);
+        if (where.isEmpty() || !inner.has(Trees::isWindow)) {
+            return Optional.of(
+                    merged.withConditions(Lists.concat(inner.having(), where), merged.qualify(), merged.distinct()));
+        }
+        return Optional.ofNullable(allOf(where))
+                .filter(test -> containsOwn(test, Trees::isWindow))
+                .map(test -> merged.withConditions(inner.having(), Optional.of(test), merged.distinct()));
+    }
+
+    /** Rows keep the inner order unless the outer query has one. Its ties go by all its columns. */
+    private Selection projected(JsonNode outer, Selection inner, Scope scope) {
         boolean keepsOrder = sortsOf(outer).isEmpty()
                 && !(inner.order().isEmpty() && inner.laterOrder().isEmpty());
         List<JsonNode> order = Stream.concat(
@@ -288,8 +322,7 @@ final class Analyzer {
                 scope.aliases(),
                 inner.groups(),
                 inner.groupSets(),
-                Stream.concat(inner.having().stream(), conditions(outer, "where_clause", scope::bind).stream())
-                        .toList(),
+                inner.having(),
                 member(outer, "qualify").map(scope::bind),
                 bindDistinct(outer, scope, scope::bind),
                 keepsOrder || isLimited ? inner.order() : order,

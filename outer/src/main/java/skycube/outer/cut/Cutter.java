@@ -1,7 +1,6 @@
 package skycube.outer.cut;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 import static skycube.outer.tree.Trees.find;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isQuery;
@@ -19,7 +18,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 import skycube.cube.Schema;
 import skycube.cube.View;
@@ -145,13 +143,9 @@ public final class Cutter {
             if (e.kind() != DuckDbException.Kind.INVALID) {
                 throw e;
             }
-            String known = columns.typed().stream().map(TypedColumn::name).collect(joining(", "));
-            String problem = String.valueOf(e.getMessage()).strip();
             throw new Refusal(
                     e.position().orElse(0),
-                    problem.replaceFirst(
-                            "(?s)^Referenced column \"(.*?)\" (was )?not found.*",
-                            "there is no column $1; the records' columns are " + Matcher.quoteReplacement(known)));
+                    Advice.on(String.valueOf(e.getMessage()).strip(), columns));
         }
     }
 
@@ -287,10 +281,11 @@ public final class Cutter {
     }
 
     private Replacement replace(Relation relation, Optional<List<String>> names) {
-        if (!(relation instanceof Selection selection)) {
+        if (!(relation instanceof Selection written)) {
             throw new Refusal(((Records) relation).place(), ListingCut.NEEDS_LIMIT);
         }
 
+        Selection selection = new Simplifier(engine).simplify(written);
         var read = new Read(
                 engine,
                 columns,

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import skycube.outer.tree.Trees;
 
 /**
  * An aggregate that picks the record with the least or greatest of a value, however it was spelled.
@@ -43,7 +44,7 @@ record ExtremePick(JsonNode value, boolean isGreatest, boolean prefersNull, Unar
         return new ExtremePick(
                 sort.get("expression"),
                 is(sort, "DESCENDING") != isLast,
-                sort.get("null_order").asText().equals("NULLS FIRST") != isLast,
+                Trees.hasNullsFirst(sort) != isLast,
                 other -> with(
                         call,
                         "order_bys",

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.SqlEngine;
+import skycube.outer.tree.Trees;
 
 /**
  * Moves HAVING, ORDER BY and LIMIT into a part whose groups are the query's own. Only then can the hub tell the sites which
@@ -38,7 +39,10 @@ record Folding(Part part, List<JsonNode> having, boolean isOrdered) {
         var left = new ArrayList<JsonNode>();
         selection.having().forEach(term -> printer.condition(term).ifPresentOrElse(folded::add, () -> left.add(term)));
         Optional<List<String>> order = order(selection, printer);
-        boolean decidesRows = order.isPresent() && left.isEmpty() && !dropsGroups && selection.treatsGroupsApart();
+        boolean decidesRows = order.isPresent()
+                && left.isEmpty()
+                && !dropsGroups
+                && new Rankings(printer.engine(), selection).needsOnlyFirstGroups();
         OptionalLong limit = decidesRows && selection.limit().isPresent()
                 ? rowsNeeded(selection.limit().get(), printer.engine())
                 : OptionalLong.empty();
@@ -77,7 +81,7 @@ record Folding(Part part, List<JsonNode> having, boolean isOrdered) {
             if (terms.keySet().containsAll(keys) || Constant.isConstant(value)) {
                 continue;
             }
-            boolean areNullsFirst = sort.get("null_order").asText().equals("NULLS FIRST");
+            boolean areNullsFirst = Trees.hasNullsFirst(sort);
             Optional<String> term = printer.keys()
                     .computedKey(value)
                     .filter(_ -> !is(sort, "DESCENDING") && !areNullsFirst)

@@ -45,8 +45,13 @@ record GroupPrinter(SqlEngine engine, PartKeys keys, Predicate<String> isValue, 
         List<JsonNode> operands = childrenOf(node);
         return switch (node.get("type").asText()) {
             case "FUNCTION" -> call(functionOf(node).replace("ceiling", "ceil"), operands);
+            case "OPERATOR_IS_NULL" -> format("coalesce(%s * 0, 1) = 1", operands);
+            case "OPERATOR_IS_NOT_NULL" -> format("coalesce(%s * 0, 1) = 0", operands);
             case "OPERATOR_CAST" ->
-                castType(node).flatMap(type -> format("CAST(%s AS " + type + ")", List.of(node.get("child"))));
+                castTypeOf(node).equals("BOOLEAN")
+                        ? condition(node.get("child"))
+                        : castType(node)
+                                .flatMap(type -> format("CAST(%s AS " + type + ")", List.of(node.get("child"))));
             case "OPERATOR_COALESCE" -> list("coalesce(", ", ", operands);
             case "CASE_EXPR" -> choice(elements(node.get("case_checks")), node.get("else_expr"));
             case "CONJUNCTION_AND" -> list("(", " AND ", operands);

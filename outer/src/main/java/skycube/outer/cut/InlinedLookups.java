@@ -27,7 +27,7 @@ import skycube.outer.cut.Relation.Selection;
 
 /**
  * Writes a small lookup into the query as lists, so that the sites can use its columns themselves. That pays only for log lines, and for a top list
- * that is not grouped by the column that it joins on, which would otherwise send all its groups.
+ * or percentile that is not grouped by the column that it joins on, which would otherwise send all its groups.
  *
  * @param own the records' column that the join compares. Likewise {@code theirs}
  * @param partners the other conditions of the join
@@ -42,7 +42,7 @@ record InlinedLookups(Read read, JsonNode table, JsonNode own, JsonNode theirs, 
     static Optional<Selection> of(Selection selection, Read read, Predicate<JsonNode> loadLookups) {
         List<Join> joins = read.records().joins();
         if ((selection.aggregates() && !read.sitesCompute())
-                || selection.limit().isEmpty()
+                || (selection.limit().isEmpty() && !selection.has(Percentile::isCall))
                 || joins.size() != 1) {
             return Optional.empty();
         }

@@ -21,13 +21,15 @@ import skycube.outer.cut.Relation.Selection;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.Refusal;
 import skycube.outer.tree.SqlEngine;
+import skycube.outer.tree.Trees;
 
 /** Cuts a SELECT of records with a LIMIT. Each site finds its first records, and the hub computes the columns. */
 final class ListingCut {
     private static final int MAX_RECORDS = 10_000;
 
-    static final String NEEDS_LIMIT = "records without a LIMIT would all cross the links. Add a LIMIT of " + MAX_RECORDS
+    private static final String NEAREST = ". Add a LIMIT of " + MAX_RECORDS
             + " at most, or aggregate them. GET /v1/records at a site exports all of its records";
+    static final String NEEDS_LIMIT = "records without a LIMIT would all cross the links" + NEAREST;
 
     private final Read read;
     private final SqlEngine engine;
@@ -46,7 +48,7 @@ final class ListingCut {
         JsonNode limit = selection.limit().orElseThrow();
         long count = Folding.rowsNeeded(limit, engine).orElse(Long.MAX_VALUE);
         if (count > MAX_RECORDS) {
-            throw new Refusal(limit, NEEDS_LIMIT);
+            throw new Refusal(limit, "so many records must not cross the links" + NEAREST);
         }
         List<JsonNode> sorts = selection.order().stream()
                 .filter(sort -> !Constant.isConstant(sort.get("expression")))
@@ -99,7 +101,7 @@ final class ListingCut {
     private String sortTerm(JsonNode sort) {
         JsonNode value = sort.get("expression");
         String direction = is(sort, "DESCENDING") ? " DESC" : "";
-        boolean areNullsFirst = sort.get("null_order").asText().equals("NULLS FIRST");
+        boolean areNullsFirst = Trees.hasNullsFirst(sort);
         if (read.columnOf(value).orElse(null) instanceof Column column && !(areNullsFirst && column.canBeNull())) {
             return RecordColumns.spelled(column) + direction;
         }

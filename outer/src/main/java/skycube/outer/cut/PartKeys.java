@@ -85,6 +85,11 @@ final class PartKeys {
                         RecordColumns.canHaveManyValues(column) || (areMany && column.type() == Column.Type.INTEGER)));
     }
 
+    /** The same if the part must have the query's own groups, as for a percentile. The sites then work out every term that they can. */
+    void requireOwnGroups(List<JsonNode> groups) {
+        groups.forEach(group -> require(group, _ -> true));
+    }
+
     /** It is present if that expression's value is a key. */
     Optional<SiteExpression> computed(JsonNode expression) {
         return computed.stream()

@@ -134,8 +134,10 @@ final class PartLayout {
                 ? List.of()
                 : Lists.eachOrNone(
                                 sets,
-                                groups ->
-                                        Optional.of(shareOf(groups, List.of())).filter(this::isAligned))
+                                groups -> Stream.of(false, true)
+                                        .map(computesAll -> shareOf(groups, List.of(), computesAll))
+                                        .filter(this::isAligned)
+                                        .findFirst())
                         .orElse(List.of());
     }
 
@@ -163,8 +165,16 @@ final class PartLayout {
     }
 
     private Share shareOf(List<JsonNode> groups, List<JsonNode> calls) {
+        return shareOf(groups, calls, false);
+    }
+
+    private Share shareOf(List<JsonNode> groups, List<JsonNode> calls, boolean sitesComputeAllGroups) {
         var keys = new PartKeys(read);
-        keys.requireGroups(groups, written.limit().isPresent());
+        if (sitesComputeAllGroups) {
+            keys.requireOwnGroups(groups);
+        } else {
+            keys.requireGroups(groups, written.limit().isPresent());
+        }
         read.records().filters().forEach(keys::require);
         if (read.records().areOptional()) {
             // A part without keys would have a row even without records.

@@ -21,6 +21,10 @@ record Percentile(JsonNode value, List<BigDecimal> fractions, boolean isList, bo
     /** The most that the dialect takes. */
     private static final int MAX_PLACES = 15;
 
+    static boolean isCall(JsonNode node) {
+        return functionOf(node).matches("median|quantile_(disc|cont)");
+    }
+
     static Optional<Percentile> of(JsonNode call, Read read) {
         List<JsonNode> arguments = childrenOf(call);
         String name = functionOf(call);

@@ -116,6 +116,15 @@ final class Pieces {
             return of(node.get("child"))
                     .flatMap(child -> map(child, value -> simple(bare(with(node, "child", value)))));
         }
+        if (functionOf(node).matches("greatest|least") && childrenOf(node).size() == 2) {
+            String choice = "CASE WHEN _0 %s _1 OR _1 IS NULL THEN _0 ELSE _1 END"
+                    .formatted(functionOf(node).equals("least") ? "<" : ">");
+            return childrenOf(node).stream()
+                            .allMatch(value -> Constant.isConstant(value)
+                                    || read.columnOf(value).isPresent())
+                    ? of(engine.template(choice, childrenOf(node).toArray(JsonNode[]::new)))
+                    : Optional.empty();
+        }
         if (ARITHMETIC.contains(functionOf(node))) {
             return ofArithmetic(node, childrenOf(node), List.of());
         }

@@ -1,5 +1,6 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.Nodes.array;
 import static skycube.outer.tree.Nodes.columnRef;
 import static skycube.outer.tree.Nodes.with;
 import static skycube.outer.tree.Trees.containsOwn;
@@ -12,6 +13,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import skycube.cube.Column;
@@ -121,6 +123,22 @@ sealed interface Relation {
             List<JsonNode> laterOrder)
             implements Relation {
 
+        /** The one row with that aggregate over all the records. */
+        static Selection ofAll(Records records, JsonNode value) {
+            return new Selection(
+                    records,
+                    true,
+                    List.of(new Field("", "total", value)),
+                    List.of(),
+                    array(List.of()),
+                    List.of(),
+                    Optional.empty(),
+                    Optional.empty(),
+                    List.of(),
+                    Optional.empty(),
+                    List.of());
+        }
+
         /** All that is computed from the groups. */
         Stream<JsonNode> expressions() {
             return Stream.of(
@@ -168,6 +186,41 @@ sealed interface Relation {
                     laterOrder);
         }
 
+        Selection withConditions(
+                List<JsonNode> otherHaving, Optional<JsonNode> otherQualify, Optional<JsonNode> otherDistinct) {
+            return new Selection(
+                    records,
+                    aggregates,
+                    items,
+                    groups,
+                    groupSets,
+                    otherHaving,
+                    otherQualify,
+                    otherDistinct,
+                    order,
+                    limit,
+                    laterOrder);
+        }
+
+        Selection withOrder(List<JsonNode> sorts, Optional<JsonNode> otherLimit, List<JsonNode> laterSorts) {
+            return new Selection(
+                    records,
+                    aggregates,
+                    items,
+                    groups,
+                    groupSets,
+                    having,
+                    qualify,
+                    distinct,
+                    sorts,
+                    otherLimit,
+                    laterSorts);
+        }
+
+        boolean has(Predicate<JsonNode> node) {
+            return expressions().anyMatch(value -> containsOwn(value, node));
+        }
+
         /** Its own aggregates, but for those that have become formulas. */
         List<JsonNode> calls() {
             var calls = new ArrayList<JsonNode>();
@@ -198,9 +251,7 @@ sealed interface Relation {
 
         /** Whether each group that passes HAVING gives exactly one row, without regard to the other groups. */
         boolean treatsGroupsApart() {
-            return qualify.isEmpty()
-                    && distinct.isEmpty()
-                    && expressions().noneMatch(value -> containsOwn(value, node -> isWindow(node) || isUnnest(node)));
+            return qualify.isEmpty() && distinct.isEmpty() && !has(node -> isWindow(node) || isUnnest(node));
         }
     }
 }

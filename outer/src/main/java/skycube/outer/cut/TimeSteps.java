@@ -1,10 +1,12 @@
 package skycube.outer.cut;
 
+import static java.util.Objects.requireNonNull;
 import static skycube.outer.tree.Nodes.integer;
 import static skycube.outer.tree.Trees.castTypeOf;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.lower;
+import static skycube.outer.tree.Trees.same;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.SqlEngine;
@@ -49,6 +52,9 @@ record TimeSteps(Read read) {
     private static final Pattern OF_THE_DAY = Pattern.compile(
             "day(of(week|month|year)|name)?|dow|doy|isodow|week(day|ofyear)?|yearweek|month(name)?|quarter|(iso)?year|decade|century|last_day");
 
+    /** A format that leaves out no field above its finest one. */
+    private static final Pattern WHOLE_TIME = Pattern.compile("%Y[^%]*%m[^%]*%d[^%]*(%H[^%]*(%M[^%]*(%S[^%]*)?)?)?");
+
     /** The length of a constant interval, unless it has months or parts of a millisecond. */
     static OptionalLong millisOf(JsonNode interval, SqlEngine engine) {
         JsonNode millis = engine.template(
@@ -77,7 +83,10 @@ record TimeSteps(Read read) {
             case "date_part", "datepart" -> ofUnit(textOf(arguments.getFirst()), arguments.getLast(), false);
             case "time_bucket" -> ofBucket(arguments);
             case "strftime" -> ofFormat(textOf(arguments.getLast()), arguments.getFirst());
-            case "floor" ->
+            case "date_diff", "datediff" -> ofDifference(arguments);
+            case "-" -> ofRoundedDown(arguments);
+            case "+" -> ofTruncatedPlusSteps(arguments);
+            case "floor", "trunc" ->
                 functionOf(arguments.getFirst()).equals("/")
                         ? ofQuotient(childrenOf(arguments.getFirst()))
                         : ofQuotient(List.of(arguments.getFirst(), integer(1)));
@@ -96,8 +105,12 @@ record TimeSteps(Read read) {
     }
 
     private Optional<Steps> ofBucket(List<JsonNode> arguments) {
-        if (!Constant.isConstant(arguments.getFirst()) || arguments.size() != 2) {
+        if (!Constant.isConstant(arguments.getFirst()) || arguments.size() < 2) {
             return Optional.empty();
+        }
+        if (arguments.size() == 3) {
+            return movedBy(arguments.get(1), arguments.getLast())
+                    .flatMap(time -> ofBucket(List.of(arguments.getFirst(), time)));
         }
         OptionalLong width = millisOf(arguments.getFirst(), read.engine());
         boolean isMonths = read.engine()
@@ -106,6 +119,70 @@ record TimeSteps(Read read) {
                 .filter(text -> text.matches("[\\d ]+(year|month)s?"))
                 .isPresent();
         return isMonths ? steps(arguments.getLast(), DAY, false) : steps(arguments.getLast(), width.orElse(0), true);
+    }
+
+    /** The time whose plain buckets begin when those with that offset, origin or time zone do. */
+    private Optional<JsonNode> movedBy(JsonNode time, JsonNode option) {
+        SqlEngine engine = read.engine();
+        return engine.evaluate(option).map(value -> switch (value.type()) {
+            case "INTERVAL" -> engine.template("_0 - _1", time, option);
+            case "VARCHAR" ->
+                textOf(option).matches("[A-Za-z_/]+") ? engine.template("timezone(_1, _0)", time, option) : null;
+            default -> engine.template("_0 - (CAST(_1 AS TIMESTAMP) - epoch_ms(" + ORIGIN + "))", time, option);
+        });
+    }
+
+    /** {@code date_diff} counts the starts of a unit between a time and a constant. */
+    private Optional<Steps> ofDifference(List<JsonNode> arguments) {
+        List<JsonNode> times = arguments.stream()
+                .filter(argument -> !Constant.isConstant(argument))
+                .toList();
+        String unit = lower(textOf(arguments.getFirst()));
+        return times.size() == 1 && unit.matches("(second|minute|hour|day)s?")
+                ? ofUnit(unit, times.getFirst(), false)
+                : Optional.empty();
+    }
+
+    /** Steps are also written as {@code epoch_ms(ts) - epoch_ms(ts) % 60000}. */
+    private Optional<Steps> ofRoundedDown(List<JsonNode> operands) {
+        JsonNode rest = operands.getLast();
+        return functionOf(rest).equals("%") && same(childrenOf(rest).getFirst(), operands.getFirst())
+                ? ofQuotient(childrenOf(rest))
+                : Optional.empty();
+    }
+
+    /** Superset writes five minutes as {@code date_trunc('hour', ts) + INTERVAL '5 minutes' * floor(extract(minute FROM ts) / 5)}. */
+    private Optional<Steps> ofTruncatedPlusSteps(List<JsonNode> operands) {
+        List<JsonNode> factors =
+                functionOf(operands.getLast()).equals("*") ? childrenOf(operands.getLast()) : List.of();
+        return Stream.of(factors, factors.reversed())
+                .filter(pair -> !pair.isEmpty()
+                        && functionOf(operands.getFirst()).equals("date_trunc")
+                        && Constant.isConstant(pair.getFirst()))
+                .flatMap(pair -> ofTruncatedPlusSteps(
+                        childrenOf(operands.getFirst()),
+                        millisOf(pair.getFirst(), read.engine()).orElse(0),
+                        pair.getLast())
+                        .stream())
+                .findFirst();
+    }
+
+    private Optional<Steps> ofTruncatedPlusSteps(List<JsonNode> truncated, long width, JsonNode count) {
+        String field = width < MINUTE ? "second" : width < HOUR ? "minute" : "hour";
+        String cycle = width < MINUTE ? "minute" : width < HOUR ? "hour" : "day";
+        long unit = requireNonNull(UNITS.get(field));
+        JsonNode time = truncated.getLast();
+        boolean fits = width > 0
+                && width % unit == 0
+                && requireNonNull(UNITS.get(cycle)) % width == 0
+                && textOf(truncated.getFirst()).equalsIgnoreCase(cycle);
+        JsonNode expected =
+                read.engine().template("floor(extract(%s FROM _0) / %d)".formatted(field, width / unit), time);
+        return fits
+                        && lower(read.engine().printExpression(count))
+                                .equals(lower(read.engine().printExpression(expected)))
+                ? steps(time, width, true)
+                : Optional.empty();
     }
 
     private Optional<Steps> ofFormat(String format, JsonNode time) {
@@ -118,7 +195,9 @@ record TimeSteps(Read read) {
                         .mapToLong(Map.Entry::getValue)
                         .min()
                         .orElse(DAY);
-        return format.isEmpty() ? Optional.empty() : steps(time, millis, false);
+        return format.isEmpty()
+                ? Optional.empty()
+                : steps(time, millis, WHOLE_TIME.matcher(format).matches());
     }
 
     /** Dashboards write steps as {@code floor(epoch(ts) / 60)}. */

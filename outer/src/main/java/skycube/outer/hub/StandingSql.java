@@ -117,13 +117,19 @@ public final class StandingSql {
         List<Plan> parts = cut.parts().stream()
                 .map(part -> Plan.compile(schema.get(), part))
                 .toList();
-        return new Prepared(cut, Optional.of(StoredCuts.store(cut, uploads)), parts.get(cut.membership().part()));
+        return new Prepared(
+                cut,
+                Optional.of(StoredCuts.store(cut, uploads)),
+                parts.get(cut.membership().part()));
     }
 
     /** How a query was prepared when it was added. Its lookups may have changed since. */
     public Prepared preparedAs(Definition query) {
         CompiledQuery known = compile(query);
-        return new Prepared(known.cut(), query.cut(), known.plans().getFirst());
+        return new Prepared(
+                known.cut(),
+                query.cut(),
+                known.plans().get(known.cut().membership().part()));
     }
 
     /** It needs no child, so the hub's thread may call it too. */

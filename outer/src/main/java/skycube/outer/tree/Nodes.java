@@ -101,6 +101,15 @@ public final class Nodes {
         return union.<ObjectNode>set("left", left).set("right", right);
     }
 
+    /** The value of a query with one row and column. */
+    public static JsonNode scalarSubquery(JsonNode query) {
+        ObjectNode value = expression("SUBQUERY", "SUBQUERY")
+                .put("subquery_type", "SCALAR")
+                .put("comparison_type", "INVALID");
+        value.putObject("subquery").set("node", query);
+        return value;
+    }
+
     public static JsonNode noTable() {
         return JSON.objectNode().put("type", "EMPTY");
     }

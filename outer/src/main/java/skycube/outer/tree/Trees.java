@@ -103,6 +103,10 @@ public final class Trees {
                 .orElse(List.of());
     }
 
+    public static boolean hasNullsFirst(JsonNode sort) {
+        return sort.get("null_order").asText().equals("NULLS FIRST");
+    }
+
     /** The name of the type that a CAST gives, without its precision. It is empty for any other node. */
     public static String castTypeOf(JsonNode node) {
         return node.at("/cast_type/id").asText();

@@ -9,12 +9,15 @@ public interface Respelling {
     /** @param end the place after the last token that it replaces */
     record Replacement(int end, String sql) {}
 
-    /** A schema's name is left out, and so is the format of a time that DuckDB reads anyway. Superset writes both. */
+    /** A schema's name is left out, and so is the format of a time that DuckDB reads anyway. Superset writes both. DuckDB has another name for {@code date_bin}. */
     Respelling OF_QUESTIONS = (statement, place) -> {
         if (statement.at(place).isName()
                 && statement.at(place).value().equals("public")
                 && statement.has(place + 1, ".")) {
             return Optional.of(new Replacement(place + 2, ""));
+        }
+        if (statement.has(place, "date_bin", "(")) {
+            return Optional.of(new Replacement(place + 1, "time_bucket"));
         }
         boolean isDate = statement.has(place, "to_date", "(");
         if ((isDate || statement.has(place, "to_timestamp", "("))
