@@ -53,12 +53,15 @@ class FloodedLinksTest {
         assertTopListStaysNarrow(0, 80, 65);
     }
 
+    /** Most of these runs show the bug, and the first that does ends the test. So no change of timing makes it pass by luck. */
     @Test
     @KnownBug(
             value = "a top list is wide if a hub is lost soon after a flood has begun",
             failsWith = "BOUNDS_ARE_OF_USE")
     void aTopListStaysNarrowWhenAHubIsLostSoonAfterAFloodHasBegun() {
-        assertTopListStaysNarrow(8, 86, 77);
+        for (int seed = 8; seed < 24; seed++) {
+            assertTopListStaysNarrow(seed, 86 - seed % 4, 77);
+        }
     }
 
     private static void assertTopListStaysNarrow(long seed, int hubLostAt, int floodFrom) {
