@@ -1,11 +1,14 @@
 package skycube.wire;
 
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Name;
 import skycube.cube.Span;
 import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Detail;
 import skycube.wire.OrderMessage.Orders;
 import skycube.wire.OrderMessage.Steer;
 
@@ -29,6 +32,14 @@ final class OrderFormat {
             out.list(ask.groups(), name -> out.bytes(name.bytes()))
                     .list(ask.ranges(), range -> Plain.write(range, out));
         });
+        out.list(
+                orders.details(),
+                detail -> out.fixed(detail.view())
+                        .varint(detail.plan())
+                        .list(
+                                detail.bands().entrySet(),
+                                group -> group.getValue()
+                                        .write(out.bytes(group.getKey().bytes()))));
     }
 
     static Orders read(Chain chain, ByteReader in) {
@@ -49,7 +60,16 @@ final class OrderFormat {
                         in.flag(),
                         readSieves(in),
                         readNames(in),
-                        in.list(() -> Plain.readRange(in)))));
+                        in.list(() -> Plain.readRange(in)))),
+                in.list(() -> new Detail(in.fixed(), in.below(Detail.PLAN_MASK + 1), readBands(in))));
+    }
+
+    private static SortedMap<Name, Bands> readBands(ByteReader in) {
+        var bands = new TreeMap<Name, Bands>();
+        for (int left = in.count(); left > 0; left--) {
+            bands.put(new Name(in.bytes()), Bands.read(in));
+        }
+        return bands;
     }
 
     /** A share keeps its exponent and six bits, which rounds it down by under 2%. */

@@ -1,6 +1,7 @@
 package skycube.wire;
 
 import java.util.List;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 import skycube.cube.Name;
 import skycube.cube.Range;
@@ -13,7 +14,28 @@ public sealed interface OrderMessage extends Message {
      *
      * @param seen the number of the first frame that the hub had not yet applied
      */
-    record Orders(Chain chain, long seen, List<Steer> steers, List<Ask> asks) implements OrderMessage, ToSite {}
+    record Orders(Chain chain, long seen, List<Steer> steers, List<Ask> asks, List<Detail> details)
+            implements OrderMessage, ToSite {
+        public Orders(Chain chain, long seen, List<Steer> steers, List<Ask> asks) {
+            this(chain, seen, steers, asks, List.of());
+        }
+    }
+
+    /**
+     * Where one plan's percentiles lie, in all of a view's windows. Of a group that it does not name, the plan wants every bucket.
+     *
+     * @param plan tells the view's plans apart; a clash costs only repeated orders
+     */
+    record Detail(long view, int plan, SortedMap<Name, Bands> bands) {
+        /** A site forgets an order that is not given again within this time. */
+        public static final long LIFE_MILLIS = 1_200_000;
+
+        /** Only so many groups of a window have bands. */
+        public static final int MAX_GROUPS = 32;
+
+        public static final int MAX_NAME_BYTES = 256;
+        public static final int PLAN_MASK = (1 << 21) - 1;
+    }
 
     /**
      * What to send of a view's windows of one length, from now on.
@@ -34,6 +56,9 @@ public sealed interface OrderMessage extends Message {
             boolean awaited) {
         /** How long {@code awaited} holds, if the order that ends it is lost or never given. */
         public static final long AWAITED_MILLIS = 4_000;
+
+        /** What a tag takes on the link. */
+        public static final int TAG_BYTES = 3;
 
         public static int tagOf(Name group) {
             return group.hashCode() * 0x9e3779b9 >>> 11;

@@ -15,6 +15,7 @@ import skycube.cube.Now;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.aggregate.ExactValues;
+import skycube.hub.asks.BandPlanner;
 import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
@@ -33,6 +34,7 @@ final class SharedPlan {
     private static final int RECENT_FINALS = 4;
 
     private final Plan plan;
+    private final BandPlanner bands = new BandPlanner();
     private final Plan rolledUp;
 
     /** By the start of each {@link RegionPeriod} that matters to the plan, the id under which sites report its view. */
@@ -122,6 +124,10 @@ final class SharedPlan {
     /** How long the fleet keeps final answers. */
     long finalsMillis() {
         return finalsMillis;
+    }
+
+    BandPlanner bands() {
+        return bands;
     }
 
     Plan rolledUp() {

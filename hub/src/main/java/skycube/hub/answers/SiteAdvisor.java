@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import skycube.cube.Now;
+import skycube.hub.asks.BandPlanner;
 import skycube.hub.asks.Focus.Blur;
 import skycube.hub.asks.Steering;
 import skycube.hub.asks.Steering.Haste;
@@ -65,6 +66,9 @@ final class SiteAdvisor {
 
     /** Passes the wishes on to the sites that take this hub's orders. */
     void steer(List<Advice> advice, Now now) {
+        long time = links.sites().time().now(now);
+        advice.forEach(
+                one -> one.on.evaluation().bands(time, newestChainAt, now).forEach(this::tell));
         List<Advice> news = advice.stream().filter(one -> !one.wishes.isEmpty()).toList();
         workerPool.forEach(
                 links.sites().active().stream().filter(SiteReceiver::leads).toList(), receiver -> {
@@ -96,6 +100,14 @@ final class SiteAdvisor {
         return pending.sharedPlan().sitesIn(pending.window()).stream()
                 .filter(site -> site.countsIn(pending.window()))
                 .anyMatch(site -> links.sites().get(site.name()).progress().backlogKilobytes() > 0);
+    }
+
+    /** The other hub may have no reader, and then does not see that a band was missed. */
+    private void tell(BandPlanner.Order order) {
+        order.panel().stream()
+                .map(site -> links.sites().get(site.site()))
+                .filter(receiver -> order.isMissed() || receiver.leads())
+                .forEach(receiver -> receiver.orders().add(order.detail()));
     }
 
     private Haste hasteOf(Evaluated one, Now now) {

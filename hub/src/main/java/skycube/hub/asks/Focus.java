@@ -79,7 +79,11 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
             return new Focus(
                     candidates,
                     withinNameBytes(groups, large),
-                    blurred ? Blur.WIDE : Blur.NONE,
+                    blurred
+                            ? Blur.WIDE
+                            : BandPlanner.missesBands(plan, groups, IntStream.range(0, counts.length))
+                                    ? Blur.SLIGHT
+                                    : Blur.NONE,
                     Optional.of(new Limit(0, withheld, withheld, withheld, Proportion.NONE)),
                     false);
         }

@@ -14,6 +14,7 @@ import skycube.cube.Now;
 import skycube.hub.ledger.WindowId;
 import skycube.wire.Chain;
 import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Detail;
 import skycube.wire.OrderMessage.Orders;
 import skycube.wire.OrderMessage.Steer;
 
@@ -30,6 +31,7 @@ public final class OrderBook {
     private final Set<StandingOrders> touched = new LinkedHashSet<>();
     private final Map<WindowId, Asked> asked = new HashMap<>();
     private final List<Ask> asks = new ArrayList<>();
+    private final List<Detail> details = new ArrayList<>();
     /** At least what the names in {@link #asked} take. */
     private long askedBytes;
 
@@ -47,6 +49,10 @@ public final class OrderBook {
         StandingOrders orders = standing.computeIfAbsent(rhythm, _ -> new StandingOrders(rhythm.view, rhythm.length));
         orders.add(wish, now);
         touched.add(orders);
+    }
+
+    public void add(Detail detail) {
+        details.add(detail);
     }
 
     public void ask(Ask ask, Now now) {
@@ -90,17 +96,18 @@ public final class OrderBook {
     }
 
     public boolean hasNews() {
-        return !touched.isEmpty() || !asks.isEmpty();
+        return !touched.isEmpty() || !asks.isEmpty() || !details.isEmpty();
     }
 
     public Optional<Orders> take(Chain chain, long seen, Now now) {
         List<Steer> steers =
                 touched.stream().flatMap(orders -> orders.news(now).stream()).toList();
         touched.clear();
-        if (steers.isEmpty() && asks.isEmpty()) {
+        if (steers.isEmpty() && asks.isEmpty() && details.isEmpty()) {
             return Optional.empty();
         }
-        var orders = OrderLimit.applyTo(new Orders(chain, seen, steers, asks));
+        var orders = OrderLimit.applyTo(new Orders(chain, seen, steers, asks, List.copyOf(details)));
+        details.clear();
         asks.clear();
         asked.values().removeIf(old -> now.since(old.at) > MEMORY_MILLIS);
         return Optional.of(orders);

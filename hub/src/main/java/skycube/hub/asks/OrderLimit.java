@@ -1,10 +1,10 @@
 package skycube.hub.asks;
 
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import skycube.cube.Name;
-import skycube.cube.Range;
 import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Detail;
 import skycube.wire.OrderMessage.Orders;
 import skycube.wire.OrderMessage.Steer;
 
@@ -27,7 +27,8 @@ final class OrderLimit {
         var limit = new OrderLimit();
         List<Ask> asks = orders.asks().stream().map(limit::cut).toList();
         List<Steer> steers = orders.steers().stream().map(limit::cut).toList();
-        return new Orders(orders.chain(), orders.seen(), steers, asks);
+        return new Orders(
+                orders.chain(), orders.seen(), steers, asks, limit.fitting(orders.details(), OrderLimit::bytesOf));
     }
 
     private Ask cut(Ask ask) {
@@ -36,8 +37,8 @@ final class OrderLimit {
                 ask.window(),
                 ask.restart(),
                 ask.sieves(),
-                fitting(ask.groups(), name -> name),
-                fitting(ask.ranges(), Range::group));
+                fitting(ask.groups(), OrderLimit::bytesOf),
+                fitting(ask.ranges(), range -> bytesOf(range.group())));
     }
 
     private Steer cut(Steer steer) {
@@ -46,14 +47,24 @@ final class OrderLimit {
                 steer.length(),
                 steer.sieves(),
                 steer.anew(),
-                fitting(steer.watch(), name -> name),
+                fitting(steer.watch(), OrderLimit::bytesOf),
                 steer.unwatch(),
                 steer.awaited());
     }
 
-    private <T> List<T> fitting(List<T> items, Function<T, Name> nameOf) {
+    private static long bytesOf(Name name) {
+        return name.bytes().length + OVERHEAD_BYTES;
+    }
+
+    private static long bytesOf(Detail detail) {
+        return detail.bands().entrySet().stream()
+                .mapToLong(group -> bytesOf(group.getKey()) + group.getValue().size())
+                .sum();
+    }
+
+    private <T> List<T> fitting(List<T> items, ToLongFunction<T> bytesOf) {
         for (int count = 0; count < items.size(); count++) {
-            bytes += nameOf.apply(items.get(count)).bytes().length + OVERHEAD_BYTES;
+            bytes += bytesOf.applyAsLong(items.get(count));
             if (bytes > MAX_NAME_BYTES) {
                 return items.subList(0, count);
             }

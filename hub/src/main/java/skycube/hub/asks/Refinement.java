@@ -2,8 +2,8 @@ package skycube.hub.asks;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +18,9 @@ import skycube.cube.Range;
 import skycube.cube.Split.Piece;
 import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.evidence.Percentiles;
+import skycube.hub.ledger.Histograms;
 import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.Tally;
 import skycube.hub.ledger.WindowId;
 import skycube.sql.Groups;
 import skycube.sql.Plan;
@@ -44,9 +46,10 @@ public final class Refinement {
     private final BoundsMerger evidence;
     private final Focus focus;
     private final Map<String, Draft> drafts = new TreeMap<>();
+    private final Map<Tally, Histograms> histograms = new IdentityHashMap<>();
     private long nameBytes;
 
-    private record Draft(List<SendThreshold> sieves, Set<Name> groups, Set<Range> ranges) {}
+    private record Draft(Set<SendThreshold> sieves, Set<Name> groups, Set<Range> ranges) {}
 
     private Refinement(Plan plan, BoundsMerger evidence, Focus focus) {
         this.plan = plan;
@@ -96,7 +99,7 @@ public final class Refinement {
                         id.view(),
                         id.window(),
                         false,
-                        draft.sieves,
+                        List.copyOf(draft.sieves),
                         List.copyOf(draft.groups),
                         List.copyOf(draft.ranges))));
         return asks;
@@ -229,6 +232,13 @@ public final class Refinement {
         }
         Name name = nameOf(row);
         int bucket = Buckets.of(low);
+        List<SiteContribution> coarse = contributions.stream()
+                .filter(site -> !histogramsOf(site, distribution).resolves(evidence.windowRow(row), bucket))
+                .toList();
+        if (!coarse.isEmpty()) {
+            coarse.forEach(site -> draft(site).sieves.add(SendThreshold.OPEN));
+            return 0;
+        }
         for (SiteContribution contribution : contributions) {
             for (Piece piece : Percentiles.pieces(
                     requireNonNull(contribution.siteTotals()), distribution, evidence.windowRow(row), name, bucket)) {
@@ -240,8 +250,14 @@ public final class Refinement {
         return 1;
     }
 
+    private Histograms histogramsOf(SiteContribution site, int distribution) {
+        return histograms.computeIfAbsent(
+                requireNonNull(site.siteTotals()).histogram(distribution), tally -> new Histograms(List.of(tally)));
+    }
+
     private Draft draft(SiteContribution contribution) {
         return drafts.computeIfAbsent(
-                contribution.site(), _ -> new Draft(new ArrayList<>(), new LinkedHashSet<>(), new LinkedHashSet<>()));
+                contribution.site(),
+                _ -> new Draft(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>()));
     }
 }

@@ -43,11 +43,11 @@ final class SendThresholds {
     private static boolean areClose(SendThreshold wanted, SendThreshold told) {
         return wanted.measure() == told.measure()
                 && wanted.proportion().equals(told.proportion())
-                && fineness(wanted) >= 0.75 * fineness(told)
-                && fineness(wanted) <= 1.5 * fineness(told);
+                && areClose((double) wanted.floor(), (double) told.floor())
+                && areClose(wanted.share(), told.share());
     }
 
-    private static double fineness(SendThreshold threshold) {
-        return threshold.floor() + (double) threshold.share();
+    private static boolean areClose(double wanted, double told) {
+        return wanted >= 0.75 * told && wanted <= 1.5 * told;
     }
 }

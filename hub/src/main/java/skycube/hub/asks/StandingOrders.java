@@ -125,6 +125,7 @@ final class StandingOrders {
                 .toList();
         stale.forEach(wantedAt::remove);
         nameBytes -= stale.stream().mapToLong(group -> group.bytes().length).sum();
+        anew |= nameBytes < (long) Steer.TAG_BYTES * stale.size();
         // The site drops every group that has one of these tags, so any that is still wanted is named again.
         Set<Integer> staleTags = stale.stream().map(Steer::tagOf).collect(Collectors.toSet());
         wantedAt.keySet().stream()

@@ -179,7 +179,9 @@ public final class Steering {
         if (plan.listsAll()) {
             return List.of(new SendThreshold(0, 0, Focus.WITHHELD_SHARE));
         }
-        return List.of(shareOf(plan, panel, limit.measure(), limit.total()));
+        // In a window's first seconds that share is less than a record, and every new name would cross.
+        float share = shareOf(plan, panel, limit.measure(), limit.total()).share();
+        return List.of(new SendThreshold(limit.measure(), limit.most() >= 2L * panel.size() ? 1 : 0, share));
     }
 
     /** The send threshold with which the sites' caps on that measure add up to that much. */

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import skycube.cube.Buckets;
 import skycube.cube.Fold;
 import skycube.cube.Keys;
@@ -13,6 +12,8 @@ import skycube.cube.Name;
 import skycube.cube.Range;
 import skycube.cube.Split;
 import skycube.cube.Split.Piece;
+import skycube.hub.ledger.Histograms;
+import skycube.hub.ledger.Histograms.End;
 import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.Tally;
 import skycube.sql.Plan;
@@ -26,11 +27,7 @@ public final class Percentiles {
     private final int distribution;
     private final List<SiteTotals> allSiteTotals;
     private final Keys keys;
-    /** All sites' buckets, by group: those of group {@code g} lie from {@code starts[g]} to {@code starts[g + 1]}. */
-    private final int[] starts;
-
-    private final short[] buckets;
-    private final long[] counts;
+    private final Histograms histograms;
 
     /** The group in hand: its values by bucket, in all, and the buckets between which they lie. */
     private final long[] histogram = new long[Buckets.COUNT];
@@ -43,22 +40,8 @@ public final class Percentiles {
         this.distribution = distribution;
         this.allSiteTotals = allSiteTotals;
         this.keys = keys;
-        starts = new int[keys.size() + 1];
-        for (SiteTotals siteTotals : allSiteTotals) {
-            Tally tally = siteTotals.histogram(distribution);
-            IntStream.range(0, tally.size()).forEach(row -> starts[SiteTotals.groupOf(tally.number(row))]++);
-        }
-        Arrays.setAll(starts, group -> starts[group] + (group == 0 ? 0 : starts[group - 1]));
-        buckets = new short[starts[keys.size()]];
-        counts = new long[buckets.length];
-        for (SiteTotals siteTotals : allSiteTotals) {
-            Tally tally = siteTotals.histogram(distribution);
-            for (int row = 0; row < tally.size(); row++) {
-                int at = --starts[SiteTotals.groupOf(tally.number(row))];
-                buckets[at] = (short) SiteTotals.bucketOf(tally.number(row));
-                counts[at] = tally.known(row, 0);
-            }
-        }
+        histograms = new Histograms(
+                allSiteTotals.stream().map(site -> site.histogram(distribution)).toList());
     }
 
     /** Fills the percentiles' slots, given the measures'. */
@@ -70,18 +53,8 @@ public final class Percentiles {
         for (int distribution = 0; distribution < plan.view().distributions().size(); distribution++) {
             var values = new Percentiles(distribution, allSiteTotals, keys);
             for (int group = 0; group < keys.size(); group++) {
-                values.take(group);
-                for (int i = 0; i < plan.percentiles().size(); i++) {
-                    Plan.Percentile percentile = plan.percentiles().get(i);
-                    if (percentile.distribution() == distribution) {
-                        long most = Math.max(
-                                values.known, percentile.values().most(intervals.low(), intervals.high(), group));
-                        long rank = percentile.rank(most);
-                        intervals.low()[firstSlot + i][group] =
-                                values.at(group, rank - (most - values.known), Piece::low);
-                        intervals.high()[firstSlot + i][group] = values.at(group, rank, Piece::high);
-                    }
-                }
+                values.bound(plan, group, End.LOWEST, intervals);
+                values.bound(plan, group, End.HIGHEST, intervals);
             }
         }
     }
@@ -116,17 +89,34 @@ public final class Percentiles {
         }
     }
 
-    private void take(int group) {
+    /** Fills one end of that group's percentiles of this distribution. */
+    private void bound(Plan plan, int group, End end, Intervals intervals) {
+        take(group, end);
+        for (int i = 0; i < plan.percentiles().size(); i++) {
+            Plan.Percentile percentile = plan.percentiles().get(i);
+            if (percentile.distribution() == distribution) {
+                int slot = plan.view().measures().size() + i;
+                long most = Math.max(known, percentile.values().most(intervals.low(), intervals.high(), group));
+                if (end == End.LOWEST) {
+                    intervals.low()[slot][group] = at(group, percentile.rank(most) - (most - known), Piece::low);
+                } else {
+                    intervals.high()[slot][group] = at(group, percentile.rank(most), Piece::high);
+                }
+            }
+        }
+    }
+
+    private void take(int group, End end) {
         Arrays.fill(histogram, Math.min(firstBucket, lastBucket + 1), lastBucket + 1, 0);
         firstBucket = Buckets.COUNT;
         lastBucket = -1;
         known = 0;
-        for (int at = starts[group]; at < starts[group + 1]; at++) {
-            histogram[buckets[at]] = Fold.add(histogram[buckets[at]], counts[at]);
-            known = Fold.add(known, counts[at]);
-            firstBucket = Math.min(firstBucket, buckets[at]);
-            lastBucket = Math.max(lastBucket, buckets[at]);
-        }
+        histograms.place(group, end, (bucket, values) -> {
+            histogram[bucket] = Fold.add(histogram[bucket], values);
+            known = Fold.add(known, values);
+            firstBucket = Math.min(firstBucket, bucket);
+            lastBucket = Math.max(lastBucket, bucket);
+        });
     }
 
     /** One end of the known value at that rank. Ranks beyond the known values could have any. */
@@ -147,6 +137,10 @@ public final class Percentiles {
         for (SiteTotals siteTotals : allSiteTotals) {
             pieces.addAll(pieces(siteTotals, distribution, group, name, bucket));
         }
+        // The values of longer runs that were placed here may lie anywhere in the bucket.
+        long unsplit =
+                histogram[bucket] - pieces.stream().mapToLong(Piece::count).reduce(0, Fold::add);
+        pieces.add(new Piece(Buckets.low(bucket), Buckets.high(bucket), unsplit));
         pieces.sort(Comparator.comparingLong(end));
         int piece = 0;
         for (; pieces.get(piece).count() < left; piece++) {

@@ -2,12 +2,14 @@ package skycube.hub.ledger;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Shape;
+import skycube.hub.ledger.Histograms.End;
 import skycube.wire.Proportion;
 import skycube.wire.RelativeCap;
 import skycube.wire.Report.Withheld;
@@ -141,13 +143,12 @@ public record RatioCeilings(SiteTotals site, Shape shape, Map<Ratio, Excesses> k
             delivered.own[row] = groups.own(row, measure);
         }
         ValuesAbove.of(measure, shape).ifPresent(values -> {
-            Tally histogram = site.histogram(values.distribution());
-            for (int cell = 0; cell < histogram.size(); cell++) {
-                if (SiteTotals.bucketOf(histogram.number(cell)) > values.bucket()) {
-                    int row = groups.find(SiteTotals.groupOf(histogram.number(cell)));
-                    delivered.known[row] += histogram.known(cell, 0);
-                    delivered.own[row] += histogram.own(cell, 0);
-                }
+            List<Tally> histogram = List.of(site.histogram(values.distribution()));
+            var known = new Histograms(histogram);
+            Histograms own = histogram.getFirst().hasInherited() ? new Histograms(histogram, Tally::own) : known;
+            for (int row = 0; row < groups.size(); row++) {
+                delivered.known[row] = known.countAbove((int) groups.number(row), values.bucket(), End.HIGHEST);
+                delivered.own[row] = own.countAbove((int) groups.number(row), values.bucket(), End.HIGHEST);
             }
         });
         return delivered;

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Buckets;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Fold;
@@ -24,6 +23,7 @@ import skycube.cube.Split;
 import skycube.cube.Sums;
 import skycube.cube.Totals;
 import skycube.hub.ledger.RatioCeilings.Excesses;
+import skycube.wire.BucketRun;
 import skycube.wire.Chain;
 import skycube.wire.NumberedCells;
 import skycube.wire.Plain;
@@ -37,7 +37,7 @@ import skycube.wire.Report.Withheld;
  * that is not here lie within the {@link #caps}. Groups go by their row in the window's keys.
  */
 public final class SiteTotals {
-    private static final int BUCKET_BITS = 32 - Integer.numberOfLeadingZeros(Buckets.COUNT);
+    private static final int BUCKET_BITS = BucketRun.BUCKET_BITS;
 
     private static final long OBJECT_BYTES = 40;
 
@@ -83,21 +83,22 @@ public final class SiteTotals {
         return groups;
     }
 
-    /** Its numbers hold a group and a bucket: see {@link #groupOf} and {@link #bucketOf}. */
+    /** Its numbers hold a group and a {@link BucketRun}: see {@link #groupOf} and {@link #runOf}. */
     public Tally histogram(int distribution) {
         return histograms.get(distribution);
     }
 
-    public static long cellOf(int group, int bucket) {
-        return (long) group << BUCKET_BITS | bucket;
+    /** The group's bits stand between the run's length and its first bucket. */
+    public static long cellOf(int group, int run) {
+        return ((long) (run >>> BUCKET_BITS) << Integer.SIZE | group) << BUCKET_BITS | BucketRun.first(run);
     }
 
     public static int groupOf(long cell) {
         return (int) (cell >>> BUCKET_BITS);
     }
 
-    public static int bucketOf(long cell) {
-        return (int) cell & ((1 << BUCKET_BITS) - 1);
+    public static int runOf(long cell) {
+        return (int) (cell >>> (Integer.SIZE + BUCKET_BITS)) << BUCKET_BITS | BucketRun.first((int) cell);
     }
 
     /** By measure; null if every group is exact. */
@@ -335,7 +336,7 @@ public final class SiteTotals {
             Tally theirs = other.histogram(distribution);
             for (int row = 0; row < theirs.size(); row++) {
                 int group = groupOfRow[other.groups.find(groupOf(theirs.number(row)))];
-                histogram.inherit(histogram.row(cellOf(group, bucketOf(theirs.number(row)))), theirs, row);
+                histogram.inherit(histogram.row(cellOf(group, runOf(theirs.number(row)))), theirs, row);
             }
         }
         if (other.total(0) == total(0)) {

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import skycube.cube.Buckets;
 import skycube.cube.Column;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
@@ -15,6 +14,7 @@ import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.Split;
 import skycube.hub.ledger.WindowId;
+import skycube.wire.BucketRun;
 import skycube.wire.Definition;
 import skycube.wire.Frame;
 import skycube.wire.FrameMessage.EncodedFrame;
@@ -197,7 +197,7 @@ final class FrameValidator {
         require(
                 (isHistogram ? skip(Column.Type.INTEGER, key.bytes(), at, key.length()) : at) == key.length(),
                 "a cell");
-        require(!isHistogram || Long.compareUnsigned(Key.integerAt(key.bytes(), at), Buckets.COUNT) < 0, "a bucket");
+        require(!isHistogram || BucketRun.isValid(Key.integerAt(key.bytes(), at)), "a bucket");
     }
 
     private static int skip(Column.Type type, byte[] key, int from, int length) {

@@ -58,6 +58,24 @@ class TrialTest {
     }
 
     @Test
+    void percentilesCostAFractionOfTheirWholeHistogramsAndFollowAShift() {
+        String sql =
+                "SELECT section, percentile_disc(0.5) WITHIN GROUP (ORDER BY latency_us) AS p50 FROM requests GROUP BY section";
+        var listing = new Query("listing", sql, 30);
+        // A ranking over the same view wants every bucket.
+        var ranking = new Query("ranking", sql + " ORDER BY section LIMIT 100", 30);
+        // A flood's requests are quick, and so take this median far out of its band.
+        var shifting = new Query("shifting", "SELECT median(latency_us) FROM requests WHERE status >= 400", 10);
+
+        Score banded = run(setup(Design.BUILT, List.of(listing, shifting), USUAL_LINK, 3, "sites:flood=0.2@62+95"));
+        Score whole =
+                run(setup(Design.BUILT, List.of(listing, ranking, shifting), USUAL_LINK, 3, "sites:flood=0.2@62+95"));
+
+        assertThat(banded.siteKilobytes()).isLessThan(whole.siteKilobytes() - 5);
+        assertThat(banded.stalestMillis()).isLessThan(8_000);
+    }
+
+    @Test
     void aFloodStaysUnderAFloorThatMostOtherGroupsPass() {
         List<Query> floor = having("count(*) >= 10");
 

@@ -20,6 +20,7 @@ import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.Cube;
+import skycube.site.uplink.BandedHistograms.Cell;
 import skycube.wire.OrderMessage.Steer;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
@@ -303,7 +304,7 @@ final class Channel {
         });
         pending.clear();
         var blocks = new ArrayList<Block>();
-        panes.forEach((outboxes, increments) -> blocks.add(share(increments, outboxes)));
+        panes.forEach((outboxes, increments) -> blocks.addAll(share(increments, outboxes)));
         return blocks;
     }
 
@@ -321,13 +322,19 @@ final class Channel {
                         > MAX_SHARED_EXCESS_BYTES;
     }
 
-    private Block share(List<Partial> increments, List<Outbox> outboxes) {
+    /** It is one block, unless the windows have different runs of buckets to catch up on. */
+    private List<Block> share(List<Partial> increments, List<Outbox> outboxes) {
         Partial pane = increments.size() == 1 ? increments.getFirst() : Partial.empty(shape);
         if (increments.size() > 1) {
             increments.forEach(pane::addAll);
         }
         long[] totals = new Increment(pane, shape).totals();
         outboxes.forEach(outbox -> outbox.passOn(totals));
-        return new Block(outboxes.stream().map(Outbox::window).toList(), pane);
+        var alike = new LinkedHashMap<Optional<List<Cell>>, List<Span>>();
+        outboxes.forEach(outbox -> alike.computeIfAbsent(outbox.inBands(pane), _ -> new ArrayList<>())
+                .add(outbox.window()));
+        return alike.entrySet().stream()
+                .map(some -> new Block(some.getValue(), BandedHistograms.replace(pane, some.getKey(), shape)))
+                .toList();
     }
 }

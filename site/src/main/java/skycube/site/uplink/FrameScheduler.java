@@ -161,6 +161,7 @@ final class FrameScheduler {
                 channel.onSteer(steer, now);
             }
         }
+        orders.details().forEach(detail -> withView(detail.view(), windows -> windows.onDetail(detail, now)));
         orders.asks()
                 .forEach(ask ->
                         withView(ask.view(), windows -> windows.onAsk(ask, orders.seen(), cut.sealedBefore(), now)));

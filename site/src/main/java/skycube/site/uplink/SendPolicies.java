@@ -12,12 +12,18 @@ import skycube.wire.OrderMessage.Steer;
 /** Holds one view's {@link SendPolicy} for each length of window. */
 final class SendPolicies {
     private final Map<Long, SendPolicy> byLength = new TreeMap<>();
+    private final WantedBands bands = new WantedBands();
 
     SendPolicy of(long length) {
-        return byLength.computeIfAbsent(length, _ -> new SendPolicy());
+        return byLength.computeIfAbsent(length, _ -> new SendPolicy(bands));
+    }
+
+    WantedBands bands() {
+        return bands;
     }
 
     void demand(List<Demand> demands) {
+        bands.demand(demands);
         demands.forEach(demand -> of(demand.windows().length()));
         byLength.forEach((length, policy) -> policy.demand(demands.stream()
                 .filter(demand -> demand.windows().length() == length)

@@ -14,11 +14,21 @@ import skycube.wire.SendThreshold;
 final class SendPolicy {
     private static final int MAX_WATCHED = 20_000;
 
+    private final WantedBands bands;
     private final Set<Name> watched = new LinkedHashSet<>();
     private List<SendThreshold> sieves = List.of();
     private boolean whole;
     private boolean listsAll;
     private int depth;
+
+    /** @param bands those of the whole view, whose windows share their blocks */
+    SendPolicy(WantedBands bands) {
+        this.bands = bands;
+    }
+
+    WantedBands bands() {
+        return bands;
+    }
 
     void demand(List<Demand> demands) {
         whole = demands.stream().anyMatch(Demand::whole);

@@ -21,6 +21,7 @@ import skycube.site.views.RollUpPendingException;
 import skycube.site.views.TooCostlyException;
 import skycube.wire.Message;
 import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Detail;
 import skycube.wire.OrderMessage.Steer;
 import skycube.wire.TailMessage.Declined;
 
@@ -85,6 +86,7 @@ final class Windows {
         policies.demand(demands);
         follower.demand(demands);
         policies.retain(demands, outboxes.all());
+        outboxes.all().forEach(Outbox::sendLackingDetail);
     }
 
     void close() {
@@ -100,6 +102,11 @@ final class Windows {
 
     void onSteer(Steer steer) {
         policies.onSteer(steer, outboxes.all());
+    }
+
+    void onDetail(Detail detail, Now now) {
+        policies.bands().onDetail(detail, now);
+        outboxes.all().forEach(Outbox::sendLackingDetail);
     }
 
     /** @param seen the first frame that the hub had not applied when it asked */

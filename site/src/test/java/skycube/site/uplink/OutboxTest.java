@@ -27,7 +27,8 @@ final class OutboxTest {
     private static final Span WINDOW = new Span(0, 60_000);
     private static final Now NOW = new Now(0, 0);
 
-    private final Outbox outbox = new Outbox(WINDOW, SHAPE, new SendPolicy(), new Coarsener(Schema.CDN, List.of()));
+    private final Outbox outbox =
+            new Outbox(WINDOW, SHAPE, new SendPolicy(new WantedBands()), new Coarsener(Schema.CDN, List.of()));
 
     @Test
     void theLastFewGroupsGoWhenAskedForTogetherWithSplits() {
