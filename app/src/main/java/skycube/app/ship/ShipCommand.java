@@ -4,48 +4,32 @@ import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skycube.app.DataFolder;
 import skycube.app.Failure;
 import skycube.app.Subcommand;
-import skycube.app.security.Secrets;
-import skycube.app.security.Tls;
 import skycube.app.topology.Address;
-import skycube.formats.FormatException;
-import skycube.formats.Formats;
 import skycube.formats.LineFormat;
 import skycube.shipper.DryRun;
 import skycube.shipper.Limits;
 import skycube.shipper.SendOptions;
 import skycube.shipper.Shipper;
 import skycube.shipper.accounting.OldLines;
-import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.IngestToken;
-import skycube.shipper.delivery.SiteClient;
 import skycube.shipper.follow.FollowOptions;
-import skycube.shipper.refusal.Refusal;
 import skycube.shipper.refusal.WhenUnsure;
-import skycube.site.ingest.BinaryBodyMaker;
 
 @Command(
         name = "ship",
@@ -53,19 +37,12 @@ import skycube.site.ingest.BinaryBodyMaker;
         description = "Follow log files, and send each line to a site exactly once.")
 public final class ShipCommand implements Subcommand, Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(ShipCommand.class);
-    private static final int STOP_SECONDS = 5;
 
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "A log. Its rotated files are found beside it.")
     private List<Path> files = List.of();
 
-    @Option(names = "--to", split = ",", paramLabel = "URL", description = "The nodes of one site.")
-    private List<URI> nodes = new ArrayList<>();
-
-    @Option(names = "--token-file", paramLabel = "FILE", description = "The cluster's ingest.token.")
-    private @Nullable Path tokenFile;
-
-    @Option(names = "--ca", paramLabel = "FILE", description = "The cluster's ca.pem, for HTTPS.")
-    private @Nullable Path authority;
+    @Mixin
+    private SiteOptions site = new SiteOptions();
 
     @Option(
             names = "--state",
@@ -73,23 +50,8 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
             description = "Where the shipper remembers what it has sent. Each shipper needs its own.")
     private @Nullable Path state;
 
-    @Option(
-            names = "--format",
-            description =
-                    "json (the default) for a record on each line, a format file, or one of " + Formats.STOCK + ".")
-    private String format = "json";
-
-    @Option(
-            names = "--log-format",
-            paramLabel = "TEXT",
-            description = "nginx's log_format, if it is not combined followed by host and request_time.")
-    private @Nullable String logFormat;
-
-    @Option(
-            names = "--field",
-            paramLabel = "NAME=VARIABLE",
-            description = "Send one more of the log's fields, as text: cache_status=upstream_cache_status.")
-    private Map<String, String> fields = new LinkedHashMap<>();
+    @Mixin
+    private FormatOptions format = new FormatOptions();
 
     // Keeps a shipper without state from repeating lines. It is off because lines that were never sent are skipped too.
     // Turn it on after a lost state, or to leave out a log's past. journal/shipper.md counts both effects, in its table
@@ -151,19 +113,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        try {
-            List<String> problems = dryRun ? printRecords() : ship();
-            if (!problems.isEmpty()) {
-                throw new Failure(String.join("\n", problems));
-            }
-            return 0;
-        } catch (Refusal refusal) {
-            throw new Failure(
-                    refusal.by() == Refusal.By.SITE ? Failure.REFUSED : Failure.MISCONFIGURED,
-                    Objects.requireNonNull(refusal.getMessage()));
-        } catch (IOException e) {
-            throw new Failure(Failure.BROKEN, "cannot go on shipping: " + e);
-        }
+        return SourceRunner.exitCodeOf(dryRun ? this::printRecords : this::ship);
     }
 
     private List<String> printRecords() throws IOException {
@@ -171,7 +121,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
             throw new Failure("--dry-run needs --once");
         }
         var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
-        var run = new DryRun(lineFormat(), out);
+        var run = new DryRun(format.lineFormat(), out);
         var problems = new ArrayList<String>();
         for (Path file : files) {
             problems.addAll(run.print(file));
@@ -181,58 +131,20 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     }
 
     private List<String> ship() throws IOException, InterruptedException {
-        if (nodes.isEmpty() || tokenFile == null || state == null) {
+        if (!site.isComplete() || state == null) {
             throw new Failure("give --to, --token-file and --state, or else --dry-run --once");
         }
-        LineFormat lineFormat = lineFormat();
-        Path source = tokenFile;
-        var token = new IngestToken(() -> Secrets.read(source), !once);
-        SendOptions sending = sendOptions(token);
+        LineFormat lineFormat = format.lineFormat();
+        IngestToken token = site.token(!once);
+        var sending = new SendOptions(site.nodes(), site.couriers(token), !noLease, oldLines, resendRejected);
         DataFolder folder = DataFolder.lock(state, "shipper");
         var options = new FollowOptions(files, folder.path(), token.text(), lineFormat, fromEnd, whenUnsure);
-        var ended = new CountDownLatch(1);
         try (var shipper = new Shipper(options, sending, Limits.USUAL);
                 var _ = metricsAddress == null
                         ? null
                         : ShipperMetrics.serve(metricsAddress, folder.path(), shipper::stats)) {
             files.stream().filter(Files::notExists).forEach(file -> LOG.warn("{} does not exist yet", file));
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(shipper, ended)));
-            return shipper.run(once);
-        } finally {
-            ended.countDown();
-        }
-    }
-
-    private SendOptions sendOptions(IngestToken token) {
-        Collections.shuffle(nodes); // so that shippers spread over them
-        SSLContext tls = authority == null ? null : Tls.forClients(authority);
-        return new SendOptions(
-                nodes,
-                some -> new Courier(
-                        SiteClient.connect(some, token, tls, schema -> new BinaryBodyMaker(schema)::convert),
-                        Thread::sleep),
-                !noLease,
-                oldLines,
-                resendRejected);
-    }
-
-    /** A shipper that stops with no batch under way is free to start again at another site. */
-    private static void stop(Shipper shipper, CountDownLatch ended) {
-        shipper.stop();
-        try {
-            if (!ended.await(STOP_SECONDS, TimeUnit.SECONDS)) {
-                LOG.warn("Stopping before the site has answered. The next start sends the last batch again");
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    private LineFormat lineFormat() {
-        try {
-            return Formats.of(format, Optional.ofNullable(logFormat), fields);
-        } catch (FormatException e) {
-            throw new Failure(Failure.MISCONFIGURED, String.valueOf(e.getMessage()));
+            return SourceRunner.untilStopped(() -> shipper.run(once), shipper::stop);
         }
     }
 }

@@ -1,13 +1,6 @@
 package skycube.shipper.accounting;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.github.luben.zstd.Zstd;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +8,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.formats.Json;
 import skycube.formats.LineFormat;
 import skycube.formats.Lines;
 import skycube.formats.ParsedLine;
@@ -24,27 +16,14 @@ import skycube.shipper.refusal.Refusal;
 import skycube.shipper.state.LogStandings;
 import skycube.shipper.state.PendingBatch;
 
-/**
- * Makes the body of a batch, with one line for each line of the logs, so that a receipt's numbers lead back to them. A
- * line that does not fit the format stays on this machine. The site gets the reason in its place, which it rejects,
- * counts and shows.
- */
+/** Makes a batch of the logs' lines, and leaves out a new log's past. */
 public final class BatchBodies {
     private static final Logger LOG = LoggerFactory.getLogger(BatchBodies.class);
-
-    private static final String REASON = "skycube_unfit";
-    private static final byte[] REASON_START = ("{\"" + REASON + "\":").getBytes(UTF_8);
-    /** It stands for each line that does not fit once the reasons have used up their room. */
-    private static final byte[] NO_REASON = {'{', '}'};
-
-    private static final int MAX_REASON_BYTES = 1 << 20;
-    private static final byte[] BLANK = {};
 
     private final LineFormat format;
     private final OldLines oldLines;
     private final LogStandings standings;
     private final Set<String> logsWithSkippedLines = new HashSet<>();
-    private int reasonBytes;
 
     public BatchBodies(LineFormat format, OldLines oldLines, LogStandings standings) {
         this.format = format;
@@ -54,52 +33,18 @@ public final class BatchBodies {
 
     /** @throws Refusal if the lines are a log's past, and the operator has not said what to do with that */
     public PendingBatch of(List<LogLines> parts) {
-        var body = new ByteArrayOutputStream();
-        reasonBytes = 0;
+        var body = new BodyWriter();
         for (LogLines part : parts) {
-            Lines.forwards(part.lines()).forEach(line -> {
-                body.writeBytes(bodyLineOf(line, part));
-                body.write('\n');
-            });
+            Lines.forwards(part.lines()).forEach(line -> body.add(parse(line, part)));
         }
-        return new PendingBatch(
-                Zstd.compress(body.toByteArray(), LogLines.ZSTD_LEVEL), parts, LogLines.marksDue(parts));
+        return new PendingBatch(body.compress(), parts, LogLines.marksDue(parts));
     }
 
-    /** Why the log's line did not fit, if this line of a body stands for such a one. */
-    static Optional<String> reasonIn(byte[] bodyLine) {
-        if (bodyLine.length == NO_REASON.length + 1 && Arrays.mismatch(bodyLine, NO_REASON) == NO_REASON.length) {
-            return Optional.of("the line does not fit the format");
-        }
-        if (Arrays.mismatch(bodyLine, REASON_START) != REASON_START.length) {
-            return Optional.empty();
-        }
-        try {
-            JsonNode json = Json.MAPPER.readTree(bodyLine);
-            return json.has("ts")
-                    ? Optional.empty()
-                    : Optional.of(json.path(REASON).asText());
-        } catch (IOException _) {
-            return Optional.empty(); // A log had that line, and the site judges it.
-        }
-    }
-
-    private byte[] bodyLineOf(byte[] line, LogLines part) {
-        return switch (part.formatOr(format).parse(line)) {
-            case ParsedLine.NoRequest _ -> BLANK;
-            case ParsedLine.Misfit(String reason, boolean _) -> standIn(reason);
-            case ParsedLine.Request(byte[] json)
-            when json.length >= Lines.MAX_LINE_BYTES -> standIn("the line is longer than a site takes");
-            case ParsedLine.Request(byte[] json) -> isSkipped(json, part.log()) ? BLANK : json;
-        };
-    }
-
-    private byte[] standIn(String reason) {
-        byte[] line = reasonBytes < MAX_REASON_BYTES
-                ? Json.object().put(REASON, reason).toString().getBytes(UTF_8)
-                : NO_REASON;
-        reasonBytes += line.length;
-        return line;
+    private ParsedLine parse(byte[] line, LogLines part) {
+        ParsedLine parsed = part.formatOr(format).parse(line);
+        return parsed instanceof ParsedLine.Request(byte[] json) && isSkipped(json, part.log())
+                ? new ParsedLine.NoRequest()
+                : parsed;
     }
 
     private boolean isSkipped(byte[] record, String log) {

@@ -10,8 +10,8 @@ import skycube.formats.Lines;
 import skycube.shipper.delivery.Verdict;
 
 /** Reads from a receipt what became of each line of its batch. */
-final class LineFates {
-    enum Kind {
+public final class LineFates {
+    public enum Kind {
         NO_REQUEST,
         COUNTS,
         DOES_NOT_COUNT,
@@ -19,7 +19,7 @@ final class LineFates {
         UNKNOWN
     }
 
-    record Fate(Kind kind, String reason) {}
+    public record Fate(Kind kind, String reason) {}
 
     private static final Fate COUNTS = new Fate(Kind.COUNTS, "");
     private static final Fate UNKNOWN =
@@ -32,13 +32,13 @@ final class LineFates {
     /** Whether that is every rejected line. */
     private final boolean isComplete;
 
-    LineFates(byte[] body, Verdict.Receipt receipt) {
+    public LineFates(byte[] body, Verdict.Receipt receipt) {
         this.receipt = receipt;
         bodyLines = Lines.forwards(Zstd.decompress(body)).toList();
         errors = receipt.errors();
         rejected = receipt.rejectedLines();
         for (int index = 0; index < bodyLines.size(); index++) {
-            if (BatchBodies.reasonIn(bodyLines.get(index)).isPresent()) {
+            if (BodyWriter.reasonIn(bodyLines.get(index)).isPresent()) {
                 rejected.set(index + 1);
             }
         }
@@ -46,12 +46,12 @@ final class LineFates {
     }
 
     /** @param number counts from 1 */
-    Fate of(int number) {
+    public Fate of(int number) {
         byte[] line = bodyLines.get(number - 1);
         if (Lines.isBlank(line)) {
             return new Fate(Kind.NO_REQUEST, "");
         }
-        Optional<String> misfit = BatchBodies.reasonIn(line);
+        Optional<String> misfit = BodyWriter.reasonIn(line);
         if (misfit.isPresent() || rejected.get(number) || !receipt.hasSavedAny()) {
             return new Fate(
                     Kind.DOES_NOT_COUNT, misfit.orElseGet(() -> errors.getOrDefault(number, "the site rejected it")));

@@ -3,6 +3,7 @@ package skycube.shipper.delivery;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.formats.Json;
@@ -79,13 +80,20 @@ public final class Courier {
     }
 
     /** The site has another batch with this number from this producer, or a later one. */
-    static final class SequenceConflict extends Refusal {
-        SequenceConflict() {
+    public static final class SequenceConflict extends Refusal {
+        private final long newest;
+
+        SequenceConflict(long newest) {
             super(
                     Refusal.By.SITE,
                     "the site has later batches from this shipper, so its --state is an old copy, or another shipper's."
                             + " Put the newest state back. Failing that, empty it and start with --from-end,"
                             + " which sends no line twice, but skips those that were not sent yet");
+            this.newest = newest;
+        }
+
+        public long newest() {
+            return newest;
         }
     }
 
@@ -120,13 +128,31 @@ public final class Courier {
                     !reply.json().path("out_of_service").asText().equals("not_yet"));
         }
         if (reply.status() == 409) {
-            throw new SequenceConflict();
+            throw new SequenceConflict(reply.json().path("newest_sequence").asLong());
         }
         if (!reply.hasReceipt()) {
             throw new Refusal(Refusal.By.SITE, "the site refused a batch with " + reply.detail());
         }
         moveToLeader();
         return new Verdict.Receipt(reply.json(), reply.status() == 200);
+    }
+
+    /** Asks by an empty batch that is meant for no site. */
+    public String siteName() throws InterruptedException {
+        if (deliver(new Batch("skycube", 0, Batch.NO_SITE, new byte[0])) instanceof Verdict.OtherSite other) {
+            return other.name();
+        }
+        throw new Refusal("--to names something that is no node of a site");
+    }
+
+    /** Asks by an empty batch with the oldest number. It is empty if the site has no batch of that producer. */
+    public OptionalLong newestSequence(String producer, String site) throws InterruptedException {
+        try {
+            deliver(new Batch(producer, 0, site, new byte[0]));
+            return OptionalLong.empty();
+        } catch (SequenceConflict conflict) {
+            return OptionalLong.of(conflict.newest());
+        }
     }
 
     /** @param isInsistent whether to go on until a node answers, and not only until each has been tried */

@@ -7,4 +7,11 @@ import java.util.OptionalLong;
  *
  * @param sentThroughMillis empty to give the lease back
  */
-public record LeaseChange(String producer, long sequence, OptionalLong sentThroughMillis) {}
+public record LeaseChange(String producer, long sequence, OptionalLong sentThroughMillis) {
+    static final long NO_SEQUENCE = -1;
+
+    /** Ends the lease as an operator does, which uses up no number. A renewal with a later time takes it again. */
+    public static LeaseChange ending(String producer) {
+        return new LeaseChange(producer, NO_SEQUENCE, OptionalLong.empty());
+    }
+}

@@ -73,20 +73,17 @@ public final class SiteClient implements Courier.Destination {
         this.usualTimeoutMillis = timeout.toMillis();
     }
 
+    public static HttpClient httpClient(@Nullable SSLContext tls) {
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
+        return (tls == null ? http : http.sslContext(tls)).build();
+    }
+
     /** These clients send binary batches to a node that offers to take them. */
     public static List<Courier.Destination> connect(
-            List<URI> nodes,
-            IngestToken token,
-            @Nullable SSLContext tls,
-            Function<String, BinaryOffer.Converter> converters) {
-        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
-        if (tls != null) {
-            http.sslContext(tls);
-        }
-        HttpClient shared = http.build();
+            HttpClient http, List<URI> nodes, IngestToken token, Function<String, BinaryOffer.Converter> converters) {
         return nodes.stream()
                 .<Courier.Destination>map(
-                        node -> new SiteClient(shared, recordsOf(node), token, TIMEOUT, new BinaryOffer(converters)))
+                        node -> new SiteClient(http, recordsOf(node), token, TIMEOUT, new BinaryOffer(converters)))
                 .toList();
     }
 
@@ -194,7 +191,10 @@ public final class SiteClient implements Courier.Destination {
 
     private Attempt send(HttpRequest.Builder request, long sequence, OptionalLong sentThroughMillis) {
         String bearer = token.text();
-        request.header("Authorization", "Bearer " + bearer).header("Skycube-Sequence", Long.toString(sequence));
+        request.header("Authorization", "Bearer " + bearer);
+        if (sequence != LeaseChange.NO_SEQUENCE) {
+            request.header("Skycube-Sequence", Long.toString(sequence));
+        }
         sentThroughMillis.ifPresent(
                 millis -> request.header("Skycube-Sent-Through", Long.toString(Math.max(millis, EARLIEST_MILLIS))));
         long startNanos = System.nanoTime();

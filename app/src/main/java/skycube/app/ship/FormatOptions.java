@@ -1,0 +1,40 @@
+package skycube.app.ship;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import skycube.app.Failure;
+import skycube.formats.FormatException;
+import skycube.formats.Formats;
+import skycube.formats.LineFormat;
+
+/** The options that say how to read a line. */
+final class FormatOptions {
+    @Option(
+            names = "--format",
+            description =
+                    "json (the default) for a record on each line, a format file, or one of " + Formats.STOCK + ".")
+    private String format = "json";
+
+    @Option(
+            names = "--log-format",
+            paramLabel = "TEXT",
+            description = "nginx's log_format, if it is not combined followed by host and request_time.")
+    private @Nullable String logFormat;
+
+    @Option(
+            names = "--field",
+            paramLabel = "NAME=VARIABLE",
+            description = "Send one more of the log's fields, as text: cache_status=upstream_cache_status.")
+    private Map<String, String> fields = new LinkedHashMap<>();
+
+    LineFormat lineFormat() {
+        try {
+            return Formats.of(format, Optional.ofNullable(logFormat), fields);
+        } catch (FormatException e) {
+            throw new Failure(Failure.MISCONFIGURED, String.valueOf(e.getMessage()));
+        }
+    }
+}
