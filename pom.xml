@@ -21,12 +21,14 @@
     <module>hub</module>
     <module>outer</module>
     <module>shipper</module>
+    <module>kafka</module>
     <module>app</module>
     <module>lab</module>
   </modules>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- bin/skycube builds elsewhere, so that it never disturbs a build or a test that is under way. -->

@@ -24,6 +24,11 @@
     </dependency>
     <dependency>
       <groupId>skycube</groupId>
+      <artifactId>skycube-kafka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>skycube</groupId>
       <artifactId>skycube-shipper</artifactId>
       <version>${project.version}</version>
     </dependency>

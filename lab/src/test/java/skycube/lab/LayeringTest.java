@@ -38,6 +38,7 @@ class LayeringTest {
                 "hub",
                 "outer",
                 "shipper",
+                "kafka",
                 "app",
                 "lab",
                 "testing")) {
@@ -61,6 +62,8 @@ class LayeringTest {
                 .mayOnlyAccessLayers("cube", "wire", "sql")
                 .whereLayer("shipper")
                 .mayOnlyAccessLayers("cube", "formats")
+                .whereLayer("kafka")
+                .mayOnlyAccessLayers("cube", "formats", "shipper")
                 .whereLayer("outer")
                 .mayOnlyAccessLayers("cube", "wire", "sql", "duckdb", "hub")
                 .whereLayer("lab")

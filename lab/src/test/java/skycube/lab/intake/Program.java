@@ -7,17 +7,21 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import skycube.lab.cluster.Cluster;
+import skycube.lab.cluster.Launcher;
 
 /** A process that a test has started. Its output goes to {@code output.log} in its folder. Closing it sends SIGKILL. */
 public final class Program implements AutoCloseable {
     private final Process process;
     private final Path output;
+    private boolean isKilled;
 
     Program(Path folder, List<String> command, Map<String, String> environment) throws IOException {
         output = folder.resolve("output.log");
@@ -26,6 +30,15 @@ public final class Program implements AutoCloseable {
                 .redirectOutput(Redirect.appendTo(output.toFile()));
         builder.environment().putAll(environment);
         process = builder.start();
+    }
+
+    /** Starts a command of this build that sends records to the cluster's first site. */
+    static Program sendingTo(Cluster cluster, Path folder, List<String> arguments) throws IOException {
+        var command = new ArrayList<>(Launcher.ofThisBuild().command());
+        command.addAll(arguments);
+        cluster.clients().ingestAt("s0").forEach(node -> command.add("--to=" + node.address()));
+        return new Program(
+                folder, command, Map.of("SKYCUBE_JAVA_OPTS", "-Xmx128m -XX:+UseSerialGC -XX:TieredStopAtLevel=1"));
     }
 
     /** Fetches Debian packages if need be, and returns the folder that they are unpacked in. */
@@ -62,6 +75,15 @@ public final class Program implements AutoCloseable {
                 .waitFor();
     }
 
+    /** Waits until it has ended. The last tenth of a second is not counted. */
+    Duration cpuAtExit() throws InterruptedException {
+        Duration cpu = Duration.ZERO;
+        while (!process.waitFor(100, TimeUnit.MILLISECONDS)) {
+            cpu = process.info().totalCpuDuration().orElse(cpu);
+        }
+        return cpu;
+    }
+
     int exitCode() throws InterruptedException {
         assertThat(process.waitFor(2, TimeUnit.MINUTES)).as("that it ended").isTrue();
         return process.exitValue();
@@ -69,9 +91,14 @@ public final class Program implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        if (!process.isAlive() && process.exitValue() != 0) {
+        if (!isKilled && !process.isAlive() && process.exitValue() != 0) {
             throw new IOException("it ended by itself, with " + process.exitValue() + ": " + Files.readString(output));
         }
+        kill();
+    }
+
+    void kill() {
+        isKilled = true;
         process.destroyForcibly().onExit().join();
     }
 }

@@ -31,7 +31,6 @@ import skycube.lab.client.Standing;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Blueprint;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Launcher;
 import skycube.lab.traffic.Query;
 
 /** Real programs send to a real cluster: nginx through the shipper, syslog-ng, and OpenTelemetry's Java SDK. */
@@ -228,20 +227,14 @@ class RealSourcesTest {
     }
 
     private static Program shipper(String format, Path log, Path token, String... more) throws IOException {
-        String nodes = cluster.clients().ingestAt("s0").stream()
-                .map(node -> node.address().toString())
-                .collect(Collectors.joining(","));
-        var command = new ArrayList<>(Launcher.ofThisBuild().command());
-        command.addAll(List.of(
+        var command = new ArrayList<>(List.of(
                 "ship",
                 "--format=" + format,
-                "--to=" + nodes,
                 "--state=" + folder.resolve(format + "-shipper"),
                 "--token-file=" + token,
                 log.toString()));
         command.addAll(List.of(more));
-        return new Program(
-                folder, command, Map.of("SKYCUBE_JAVA_OPTS", "-Xmx128m -XX:+UseSerialGC -XX:TieredStopAtLevel=1"));
+        return Program.sendingTo(cluster, folder, command);
     }
 
     private static void awaitShipped(Nginx nginx) throws Exception {

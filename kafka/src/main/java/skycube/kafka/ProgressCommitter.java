@@ -1,0 +1,77 @@
+package skycube.kafka;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/** Commits the group's offsets. Rejected records go to their own topic in the same transaction, so each is there once. */
+final class ProgressCommitter implements AutoCloseable {
+    static final int MAX_RECORD_BYTES = 32 << 20;
+
+    /** A member that dies in a transaction keeps its successor waiting for this long. */
+    private static final int TRANSACTION_MILLIS = 10_000;
+
+    private final Consumer<byte[], byte[]> consumer;
+    private final SourceOptions options;
+    private final String transactionalId;
+    private @Nullable Producer<byte[], byte[]> producer;
+
+    ProgressCommitter(Consumer<byte[], byte[]> consumer, SourceOptions options) {
+        this.consumer = consumer;
+        this.options = options;
+        transactionalId = options.group() + "-" + UUID.randomUUID();
+    }
+
+    /** Shows at the start, and not at the first bad record, whether the brokers allow transactions. */
+    void connect() {
+        producer();
+    }
+
+    /** @throws KafkaException if the commit may or may not have been made */
+    void commit(Map<TopicPartition, OffsetAndMetadata> offsets, List<RejectedRecord> rejected) {
+        if (rejected.isEmpty()) {
+            consumer.commitSync(offsets);
+            return;
+        }
+        try {
+            Producer<byte[], byte[]> transaction = producer();
+            transaction.beginTransaction();
+            for (RejectedRecord record : rejected) {
+                var _ = transaction.send(record.copyFor(options.rejectedTopic())); // Its failure fails the commit.
+            }
+            transaction.sendOffsetsToTransaction(offsets, consumer.groupMetadata());
+            transaction.commitTransaction();
+        } catch (KafkaException e) {
+            close(); // The next producer with this id settles what this one has left open.
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        if (producer != null) {
+            producer.close(Duration.ZERO);
+            producer = null;
+        }
+    }
+
+    private Producer<byte[], byte[]> producer() {
+        if (producer == null) {
+            Map<String, Object> settings = options.settings(
+                    Map.of("max.request.size", MAX_RECORD_BYTES, "compression.type", "zstd"),
+                    Map.of("transactional.id", transactionalId, "transaction.timeout.ms", TRANSACTION_MILLIS));
+            producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+            producer.initTransactions();
+        }
+        return producer;
+    }
+}

@@ -1,0 +1,206 @@
+package skycube.lab.intake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.lab.client.Api;
+import skycube.lab.client.Wait;
+import skycube.lab.cluster.Blueprint;
+import skycube.lab.cluster.Cluster;
+import skycube.lab.cluster.NodeProcess;
+
+/** Real {@code skycube consume} processes between a real broker and a real site. Each record has its number as its bytes. */
+class KafkaSourceTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    @TempDir
+    private static Path folder;
+
+    private static KafkaBroker broker;
+    private static Cluster cluster;
+
+    @BeforeAll
+    static void start() throws Exception {
+        broker = new KafkaBroker(Files.createDirectory(folder.resolve("kafka")));
+        Blueprint blueprint = Blueprint.local(0);
+        blueprint.addSite(List.of("127.0.0.1")).put("lateness", "10s"); // The test's machine may be busy.
+        cluster = Cluster.start(blueprint, folder);
+        Files.writeString(
+                folder.resolve("client.properties"), "\uFEFFsession.timeout.ms=3000\r\nheartbeat.interval.ms=300\r\n");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        try (var _ = broker) {
+            cluster.close();
+        }
+    }
+
+    @Test
+    void eachRecordIsSavedOnceInItsOwnWindowOrKeptOnceThroughCrashesPausesAndRebalances() throws Exception {
+        broker.createTopic("edge", 4);
+        var isWriting = new AtomicBoolean(true);
+        var traffic = new FutureTask<>(() -> writeWhile(isWriting));
+        try (var survivor = consume("edge")) {
+            try (var victim = consume("edge")) {
+                broker.awaitMembers("skycube-edge", 2);
+                Wait.until("the leases", PATIENCE, () -> leases() == 4);
+                Thread.ofVirtual().start(traffic);
+                Wait.until("records", PATIENCE, () -> saved("edge").size() > 1_000);
+                killWithBatchesInDoubt(victim);
+            }
+            try (var _ = consume("edge")) {
+                broker.awaitMembers("skycube-edge", 2);
+                survivor.signal("STOP");
+                broker.awaitMembers("skycube-edge", 1);
+                survivor.signal("CONT");
+                broker.awaitMembers("skycube-edge", 2);
+            }
+        } finally {
+            isWriting.set(false);
+        }
+        int written = traffic.get();
+
+        assertThat(exitCodeOf("edge", "--once")).isZero();
+
+        List<JsonNode> saved = saved("edge");
+        assertThat(numbersOf(saved))
+                .isEqualTo(IntStream.range(0, written)
+                        .filter(number -> !isBad(number))
+                        .boxed()
+                        .toList());
+        assertThat(saved.stream()
+                        .filter(record -> !record.path("booked").equals(record.path("ts")))
+                        .count())
+                .as("late")
+                .isZero();
+        assertThat(broker.valuesOf("edge.rejected")).doesNotHaveDuplicates().hasSize(written - saved.size());
+        assertThat(leases()).isZero();
+    }
+
+    @Test
+    void slipsWithTheFormatOrTheGroupLoseNothingAndSaveNothingTwice() throws Exception {
+        broker.createTopic("slips", 1);
+        write("slips", 0, 0, 10);
+        assertThat(exitCodeOf("slips", "--once")).as("without --start").isEqualTo(2);
+        assertThat(exitCodeOf("slips", "--once", "--start=beginning", "--format=envoy"))
+                .isEqualTo(2);
+        assertThat(exitCodeOf("slips.rejected", "--once", "--start=beginning")).isZero();
+
+        broker.admin()
+                .createPartitions(Map.of("slips", NewPartitions.increaseTo(2)))
+                .all()
+                .get();
+        write("slips", 1, 10, 20);
+        assertThat(exitCodeOf("slips", "--once", "--start=end")).isZero();
+
+        broker.admin().deleteConsumerGroups(List.of("skycube-slips")).all().get();
+        write("slips", 1, 20, 30);
+        assertThat(exitCodeOf("slips", "--once", "--start=end")).isZero();
+
+        assertThat(numbersOf(saved("slips")))
+                .isEqualTo(IntStream.range(0, 30).boxed().toList());
+    }
+
+    /** Its requests wait in the sockets of paused nodes, which save them once it is dead. */
+    private static void killWithBatchesInDoubt(Program victim) throws Exception {
+        for (NodeProcess node : cluster.nodesOf("s0")) {
+            node.pause();
+        }
+        Thread.sleep(700);
+        victim.kill();
+        for (NodeProcess node : cluster.nodesOf("s0")) {
+            node.resume();
+        }
+    }
+
+    private static boolean isBad(int number) {
+        return number % 500 == 499;
+    }
+
+    private static int writeWhile(AtomicBoolean isWriting) throws InterruptedException {
+        try (var producer = broker.producer()) {
+            int number = 0;
+            for (; isWriting.get(); number++) {
+                String line = line("edge", number);
+                String bad = number % 1_000 == 499 ? "garbage " + number : line.replace("status", "code");
+                var _ = producer.send(new ProducerRecord<>("edge", number / 7 % 4, null, isBad(number) ? bad : line));
+                Thread.sleep(1);
+            }
+            return number;
+        }
+    }
+
+    private static void write(String topic, int partition, int from, int to) {
+        try (var producer = broker.producer()) {
+            for (int number = from; number < to; number++) {
+                var _ = producer.send(new ProducerRecord<>(topic, partition, null, line(topic, number)));
+            }
+        }
+    }
+
+    private static String line(String domain, int number) {
+        return "{\"ts\":%d,\"domain\":\"%s\",\"path\":\"/\",\n\"status\":200,\"bytes\":%d,\"latency_us\":null}"
+                .formatted(System.currentTimeMillis(), domain, number);
+    }
+
+    private static int exitCodeOf(String... arguments) throws Exception {
+        Program program = consume(arguments);
+        try {
+            return program.exitCode();
+        } finally {
+            program.kill();
+        }
+    }
+
+    private static Program consume(String... arguments) throws IOException {
+        var command = new ArrayList<>(List.of(
+                "consume",
+                "--brokers=" + broker.address(),
+                "--kafka-config=" + folder.resolve("client.properties"),
+                "--token-file=" + folder.resolve("secrets/ingest.token")));
+        command.addAll(List.of(arguments));
+        return Program.sendingTo(cluster, folder, command);
+    }
+
+    private static int leases() throws IOException, InterruptedException {
+        return cluster.clients()
+                .nodesOf("s0")
+                .getFirst()
+                .read("/v1/leases")
+                .path("leases")
+                .size();
+    }
+
+    private static List<Integer> numbersOf(List<JsonNode> records) {
+        return records.stream()
+                .map(record -> record.path("bytes").asInt())
+                .sorted()
+                .toList();
+    }
+
+    private static List<JsonNode> saved(String domain) throws IOException, InterruptedException {
+        Api node = cluster.clients().nodesOf("s0").getFirst();
+        try (var in = node.open("/v1/records?from=0&to=" + (System.currentTimeMillis() + 60_000))) {
+            return Api.JSON.readerFor(JsonNode.class).<JsonNode>readValues(in).readAll().stream()
+                    .filter(record -> record.path("domain").asText().equals(domain))
+                    .toList();
+        }
+    }
+}
