@@ -20,6 +20,7 @@ Each was found by reading who uses a `Schema`, before the first run.
 
 - **Files that list added columns.** Dimensions come before measures in a file, so an added one lies in the middle. A node must find what its log began with: from a note in its folder, its peers or a hub.
   A new site that hears nobody begins with the whole file. Its indexes then differ from the other sites', which is harmless, since only batches use them. A mark in the file was rejected: users paste what they sent.
+  The first version took the file whenever nobody answered, so an emptied node that started before its peers guessed wrong and was refused. It now waits for them, as it must anyway.
 - **Aliases.** `SELECT domain AS customer … GROUP BY customer` would stop compiling once `customer` is a column. Stored texts keep the alias, and a new one goes to DuckDB's rules by way of the outer SQL.
   The alternative, a schema version in each definition, changes a signed format.
 - **Levels.** A first level for an old dimension would change the keys of roll-ups that are on disk and on the link. So only a level that came with its dimension stands in for it.

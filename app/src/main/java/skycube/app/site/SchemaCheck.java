@@ -7,17 +7,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import skycube.app.Failure;
 import skycube.app.Node;
+import skycube.app.http.Problem;
+import skycube.app.http.Routes;
 import skycube.app.link.LinkLoop;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.SchemaGrowth;
-import skycube.site.log.PeerSchemas;
 import skycube.site.log.ReplicatedLog;
-import skycube.site.log.port.NodeTls;
 import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
@@ -46,23 +47,23 @@ final class SchemaCheck implements Endpoint {
     }
 
     /** @throws Failure if the node has no log yet, and its dimensions or measures do not fit the cluster's */
-    static ConfirmedSchema run(Node node) throws IOException {
+    static ConfirmedSchema run(Node node) throws IOException, InterruptedException {
         Schema file = node.topology().schema();
         var noted = new ConfirmedSchema(node, firstWithin(file, ConfirmedSchema.notedAt(node).stream()));
         if (noted.isConfirmed()) {
             return noted;
         }
         Optional<Schema> clusters = askHubs(node);
-        List<Schema> peers = PeerSchemas.ask(
-                SiteNode.logPeers(node),
-                new NodeTls(node.logTls().keys(), node.logTls().trust()));
+        boolean hasLog = ReplicatedLog.existsIn(SiteNode.logFolder(node));
+        boolean couldGuessWrong = clusters.isEmpty() && !hasLog && !file.equals(Schema.CDN);
+        List<Schema> peers =
+                couldGuessWrong ? awaitPeers(node) : SiteNode.peerSchemas(node).ask();
         var found = new ConfirmedSchema(
                 node, firstWithin(file, Stream.concat(peers.stream(), clusters.map(Schema::founding).stream())));
         if (clusters.orElse(null) instanceof Schema schema) {
             if (SchemaGrowth.fits(found.schema(), schema)) {
                 found.confirm();
-            } else if (!SchemaGrowth.fieldsFit(found.schema(), schema)
-                    && !ReplicatedLog.existsIn(SiteNode.logFolder(node))) {
+            } else if (!SchemaGrowth.fieldsFit(found.schema(), schema) && !hasLog) {
                 throw new Failure(
                         ("the topology has the schema %s, but the cluster has %s. This node has saved nothing."
                                         + " Give it the cluster's schema, and start it again")
@@ -70,6 +71,22 @@ final class SchemaCheck implements Endpoint {
             }
         }
         return found;
+    }
+
+    /** This costs no time, since a node without a log cannot serve before it has heard the others. */
+    private static List<Schema> awaitPeers(Node node) throws IOException, InterruptedException {
+        var unheard = new AtomicReference<>(List.of("the site's other nodes"));
+        Routes.Handler refusal = _ -> {
+            throw new Problem(503, "waiting to hear from " + String.join(" and ", unheard.get()));
+        };
+        var routes = new Routes();
+        for (String anyPath : List.of("/{name}", "/v1/{kind}", "/v1/{kind}/{name}")) {
+            Stream.of("GET", "POST", "PUT", "DELETE")
+                    .forEach(method -> routes.add(method, anyPath, Routes.Access.PUBLIC, refusal));
+        }
+        try (var _ = node.serve(routes)) {
+            return SiteNode.peerSchemas(node).await(unheard::set);
+        }
     }
 
     /** If the file contradicts them all, its own schema is taken, which the log or the fleet then refuses with the reason. */

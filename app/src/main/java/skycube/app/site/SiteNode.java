@@ -45,8 +45,10 @@ import skycube.site.ingest.Intake;
 import skycube.site.ingest.ServicePeriodCheck;
 import skycube.site.log.ForeignLogException;
 import skycube.site.log.LogConfig;
+import skycube.site.log.PeerSchemas;
 import skycube.site.log.ReplicatedLog;
 import skycube.site.log.port.NodeInfoExchange;
+import skycube.site.log.port.NodeTls;
 import skycube.site.log.state.FleetNews;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.OutboxBudget;
@@ -267,11 +269,15 @@ final class SiteNode {
         Halt.because(cause);
     }
 
-    static List<LogConfig.Member> logPeers(Node node) {
-        return node.site().nodes().stream()
-                .filter(peer -> !peer.name().equals(node.name()))
-                .map(SiteNode::logMember)
-                .toList();
+    static PeerSchemas peerSchemas(Node node) {
+        List<LogConfig.Member> members =
+                node.site().nodes().stream().map(SiteNode::logMember).toList();
+        LogConfig.Member self = members.stream()
+                .filter(member -> member.name().equals(node.name()))
+                .findAny()
+                .orElseThrow();
+        Tls tls = node.logTls();
+        return new PeerSchemas(self, members, new NodeTls(tls.keys(), tls.trust()));
     }
 
     private static LogConfig.Member logMember(Topology.SiteNode peer) {

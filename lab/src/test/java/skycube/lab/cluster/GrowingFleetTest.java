@@ -60,7 +60,21 @@ class GrowingFleetTest {
             assertThat(apply("site", "s1")).contains("The fleet has s1 in asia since");
 
             cluster.link("s0").cut(true);
-            empty(cluster.node("s0-1"));
+            cluster.nodesOf("s0").forEach(NodeProcess::kill);
+            Folders.delete(cluster.node("s0-1").data());
+            cluster.node("s0-1").start();
+            Wait.until(
+                    "the emptied node waits",
+                    PATIENCE,
+                    () -> post(
+                                            cluster.clients().ingestAt("s0").getFirst(),
+                                            "/v1/records",
+                                            "x-ndjson",
+                                            RECORD.formatted(from))
+                                    .status()
+                            == 503);
+            cluster.node("s0-2").start();
+            cluster.node("s0-3").start();
             cluster.startOn(_ -> true, _ -> cutLink());
             cluster.awaitHealthy();
             List.of("s0", "s1").forEach(site -> cluster.link(site).cut(false));
@@ -99,12 +113,6 @@ class GrowingFleetTest {
         var link = new Link(20, Duration.ofMillis(40));
         link.cut(true);
         return link;
-    }
-
-    private static void empty(NodeProcess node) throws IOException {
-        node.kill();
-        Folders.delete(node.data());
-        node.start();
     }
 
     /** Returns the start of the slice in which the record is booked. */

@@ -46,6 +46,7 @@ public final class LogPort implements Closeable {
     private final ConnectionLimit<PeerSocket> strangers = new ConnectionLimit<>(MAX_HANDSHAKES, PeerSocket::close);
     private final ConnectionLimit<PeerSocket> trusted = new ConnectionLimit<>(MAX_TRUSTED, PeerSocket::close);
     private @Nullable Listener listener;
+    private @Nullable Thread acceptor;
 
     public LogPort(NodeTls tls, String self) {
         this.tls = tls;
@@ -57,7 +58,7 @@ public final class LogPort implements Closeable {
         if (listener == null) {
             var bound = new Listener(host, port);
             listener = bound;
-            Thread.ofPlatform().daemon().name("log-port").start(() -> acceptAll(bound));
+            acceptor = Thread.ofPlatform().daemon().name("log-port").start(() -> acceptAll(bound));
         }
         return listener.getLocalPort();
     }
@@ -78,6 +79,14 @@ public final class LogPort implements Closeable {
             listener.close();
         }
         connections.keySet().forEach(PeerSocket::close);
+    }
+
+    /** Closes it, and returns once its address can be bound again. */
+    public synchronized void release() throws IOException, InterruptedException {
+        close();
+        if (acceptor != null) {
+            acceptor.join();
+        }
     }
 
     private void acceptAll(Listener from) {
