@@ -109,6 +109,27 @@ class AddedColumnsTest {
         assertFinals("a", 70);
     }
 
+    @Test
+    void aQueryThatEmptiedHubsTookByTheirFilesIsCompiledAgainWhenTheFleetComes() {
+        var _ = add(EAST, "a", Type.TEXT);
+        hubs.run(10);
+        for (int hub : List.of(EAST, WEST)) {
+            hubs.cut(hub, "s0", "s1", "s2");
+            hubs.machine(hub).setFile(hubs.machine(hub).file().withSchema(withField(Schema.CDN, "a", Type.TEXT)));
+            hubs.restartOn(hub, new Disk());
+        }
+        hubs.awaitServing(EAST);
+        hubs.put(EAST, "nulls", "SELECT count(*) - count(*) FILTER (WHERE a IS NULL) AS known FROM requests");
+        List.of(EAST, WEST).forEach(hubs::reconnect);
+        hubs.runUntil(150);
+
+        Answer answer = hubs.answer(EAST, "nulls", 120);
+        assertThat(answer.isFinal()).isTrue();
+        assertThat(answer.rows().iterator().next().values())
+                .map(Row.Value::shown)
+                .containsExactly(0L);
+    }
+
     /** Returns what ends it. */
     private Runnable beginFault(SplittableRandom random) {
         SimulatedSite site = hubs.world().sites().get(random.nextInt(3));
