@@ -11,6 +11,7 @@ import skycube.cube.Place;
 import skycube.cube.Series;
 import skycube.cube.View;
 import skycube.cube.aggregate.Binding;
+import skycube.hub.model.Panes;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
@@ -92,6 +93,7 @@ public final class Demands {
         boolean whole =
                 plan.listsAll() && !definition.bounded() && plan.percentiles().isEmpty();
         int depth = plan.limit().orElse(plan.listsAll() ? LISTING_DEPTH : 100);
-        return new Demand(id, view, windows, until, definition.refreshMillis(), whole, depth, plan.listsAll());
+        var demand = new Demand(id, view, windows, until, definition.refreshMillis(), whole, depth, plan.listsAll());
+        return Panes.of(definition, plan).map(demand::byPanes).orElse(demand);
     }
 }

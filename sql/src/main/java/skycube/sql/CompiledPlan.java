@@ -64,6 +64,12 @@ record CompiledPlan(
                 clauses.map(clause -> clause.collect(Collectors.joining(", "))).collect(Collectors.joining("; ")));
     }
 
+    @Override
+    public Plan withMark(long mark) {
+        var plain = new CompiledPlan(sql, view, where, groupBy, percentiles, select, having, orderBy, limit);
+        return new CompiledPlan(sql, view, where, groupBy, percentiles, select, having, orderBy, limit, plain.fingerprint + mark);
+    }
+
     static List<Column> viewKeys(List<Column> groupBy) {
         return groupBy.stream()
                 .filter(column -> !(column instanceof Column.Location))

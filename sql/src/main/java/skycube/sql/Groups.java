@@ -1,5 +1,6 @@
 package skycube.sql;
 
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Fold;
 import skycube.cube.Keys;
@@ -52,6 +53,16 @@ public record Groups(
         return largeSum(slot, row) instanceof LargeSums.Ends ends && Sums.isFinite(ends.high())
                 ? ends.high().doubleValue()
                 : Interval.NO_LIMIT;
+    }
+
+    /** The low end of a sum, in full. */
+    public BigInteger leastSum(int slot, int row) {
+        return largeSum(slot, row) instanceof LargeSums.Ends ends ? ends.low() : BigInteger.valueOf(low[slot][row]);
+    }
+
+    /** The high end of a sum, in full. */
+    public BigInteger greatestSum(int slot, int row) {
+        return largeSum(slot, row) instanceof LargeSums.Ends ends ? ends.high() : Sums.of(high[slot][row]);
     }
 
     LargeSums.@Nullable Ends largeSum(int slot, int row) {

@@ -47,7 +47,7 @@ public final class ListingCodec {
     }
 
     public void write(ByteWriter out) {
-        out.text(plan.sql()).fixed(plan.fingerprint()).varint(slots).bytes(oneEnded.toByteArray());
+        out.text(plan.sql()).fixed(plan.withMark(0).fingerprint()).varint(slots).bytes(oneEnded.toByteArray());
     }
 
     public byte[] encode(Listing listing, int from, int to) {

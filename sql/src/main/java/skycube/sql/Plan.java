@@ -107,6 +107,9 @@ public interface Plan {
     /** Equal for plans that give the same rows, however their text was spelled. Aliases count. */
     long fingerprint();
 
+    /** The same plan, with a fingerprint that only those with the same mark share. A compiled plan has the mark 0. */
+    Plan withMark(long mark);
+
     /**
      * What sites must total. Terms of WHERE that only pick sites are left to {@link #covers}, so that views are shared.
      */

@@ -26,6 +26,7 @@ import skycube.cube.Span;
  * @param alert present if each row of its answers is an alert
  * @param cut present if its text is beyond the sites' dialect
  * @param lookupPiece present if this is no query, but an entry that carries a piece of a lookup
+ * @param mayUsePanes whether sites may report each slide once, in place of every window that has it. Earlier releases never set it
  */
 public record Definition(
         long id,
@@ -40,7 +41,8 @@ public record Definition(
         long deletedAt,
         Optional<AlertRule> alert,
         Optional<StoredCut> cut,
-        Optional<LookupPiece> lookupPiece)
+        Optional<LookupPiece> lookupPiece,
+        boolean mayUsePanes)
         implements Catalog.Entry {
 
     public static final long NEVER = Long.MAX_VALUE;
@@ -70,10 +72,42 @@ public record Definition(
     private static final int HAS_ALERT = 2;
     private static final int HAS_CUT = 4;
     private static final int HAS_LOOKUP_PIECE = 8;
-    private static final int ALL_PARTS = HAS_DELETION | HAS_ALERT | HAS_CUT | HAS_LOOKUP_PIECE;
+    private static final int MAY_USE_PANES = 16;
+    private static final int ALL_PARTS = HAS_DELETION | HAS_ALERT | HAS_CUT | HAS_LOOKUP_PIECE | MAY_USE_PANES;
 
     /** The name of every entry that carries a piece of a lookup. */
     private static final String LOOKUP = "~lookup";
+
+    public Definition(
+            long id,
+            String name,
+            String sql,
+            Series windows,
+            long refreshMillis,
+            boolean bounded,
+            String owner,
+            long createdAt,
+            long priorDeletions,
+            long deletedAt,
+            Optional<AlertRule> alert,
+            Optional<StoredCut> cut,
+            Optional<LookupPiece> lookupPiece) {
+        this(
+                id,
+                name,
+                sql,
+                windows,
+                refreshMillis,
+                bounded,
+                owner,
+                createdAt,
+                priorDeletions,
+                deletedAt,
+                alert,
+                cut,
+                lookupPiece,
+                false);
+    }
 
     /** A query in the sites' dialect. */
     public Definition(
@@ -168,7 +202,10 @@ public record Definition(
                         createdAt,
                         priorDeletions,
                         deletedAt,
-                        Optional.empty()))
+                        Optional.empty(),
+                        Optional.empty(),
+                        Optional.empty(),
+                        mayUsePanes))
                 .toList();
     }
 
@@ -216,7 +253,8 @@ public record Definition(
                 .oneByte((deleted() ? HAS_DELETION : 0)
                         | (alert.isPresent() ? HAS_ALERT : 0)
                         | (cut.isPresent() ? HAS_CUT : 0)
-                        | (lookupPiece.isPresent() ? HAS_LOOKUP_PIECE : 0));
+                        | (lookupPiece.isPresent() ? HAS_LOOKUP_PIECE : 0)
+                        | (mayUsePanes ? MAY_USE_PANES : 0));
         if (deleted()) {
             out.varint(deletedAt);
         }
@@ -255,7 +293,8 @@ public record Definition(
                 deletedAt,
                 alert,
                 cut,
-                piece);
+                piece,
+                (parts & MAY_USE_PANES) != 0);
         if (!definition.hasUsableTimes()) {
             throw new CorruptException("the query %s has the windows %s and a refresh of %d ms, which no hub accepts"
                     .formatted(definition.idText(), definition.windows, definition.refreshMillis));

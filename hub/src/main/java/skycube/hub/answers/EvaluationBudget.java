@@ -70,6 +70,11 @@ final class EvaluationBudget {
                 + Math.min(panelKeys, windowTotals.groupsOfAllSites()) * (slotBytes + ROW_BYTES);
     }
 
+    /** The same for that many groups that are merged from panes. */
+    static long bytesOfRows(PendingAnswer pending, long rows) {
+        return rows * (SLOT_BYTES * pending.sharedPlan().shape().width() + ROW_BYTES);
+    }
+
     /** What it takes besides for the names that it watches, asks for and lists, if those are long. */
     private static long nameBytesOf(Keys keys) {
         return NAME_COPIES * Math.clamp(keys.keyBytes() - ROW_BYTES * keys.size(), 0, Focus.MOST_NAME_BYTES);
@@ -88,6 +93,10 @@ final class EvaluationBudget {
     /** Takes the room for an evaluation, if it may begin now. A large one need not wait until all others have ended. */
     boolean reserve(PendingAnswer pending, @Nullable WindowTotals windowTotals) {
         long bytes = windowTotals == null ? 0 : bytesOf(pending, windowTotals) + nameBytesOf(windowTotals.keys());
+        return reserveBytes(pending, bytes);
+    }
+
+    boolean reserveBytes(PendingAnswer pending, long bytes) {
         boolean hasRoom = bytes <= workBytes / SMALL_DIVISOR || bytesInWork <= workBytes / 2;
         if (hasRoom) {
             inWork.put(pending, bytes);

@@ -66,6 +66,10 @@ final class EvaluationSchedule {
         ripeAt = Now.LONG_AGO;
     }
 
+    void onChangeAt(long elapsed) {
+        ripeAt = Math.min(ripeAt, elapsed);
+    }
+
     /** @param deadline until when the other sites' reports are waited for */
     void onReports(BitSet sites, long deadline) {
         heard.or(sites);

@@ -1,5 +1,7 @@
 package skycube.hub.answers;
 
+import skycube.cube.Span;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -66,7 +68,11 @@ final class FinalPublisher {
                 : links.sites().sealedTime(now);
     }
 
-    /**
+    boolean hasEnded(Span window) {
+return window.end() <= latestTime;
+}
+
+/**
      * Whether an evaluation with that roll may give the final answer. The workers may call it while the hub's thread waits for
      * them. A site's seal shows that a window has ended, and a window without sites has only the time to go by.
      */

@@ -14,6 +14,7 @@ import skycube.hub.ledger.WindowTotals;
 import skycube.hub.links.TailLinks;
 import skycube.hub.tails.TailId;
 import skycube.hub.tails.Tails;
+import skycube.sql.Rows;
 import skycube.wire.FleetSite;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.TailMessage;
@@ -48,6 +49,7 @@ final class LargeFinals {
 
     void onMessage(TailLinks.Way way, TailMessage message) {
         if (message instanceof Declined declined) {
+            plans.ofView(declined.view()).forEach(plan -> plan.onPaneUnattainable(declined.window()));
             pendingOf(new WindowId(declined.view(), declined.window()))
                     .filter(pending -> !pending.merge().isNeeded() && reliesOn(pending, way.site(), declined))
                     .forEach(pending -> {
@@ -96,10 +98,17 @@ final class LargeFinals {
             return Optional.of(pursueMerge(pending, now));
         }
         pending.merge().setGroups(0);
-        if (one.conclusion().awaitsStoring() && publisher.mayStore(pending, one.roll(), now)) {
-            builder.store(pending, one.conclusion().shown().answer().rows(), one.roll());
+        if (one.conclusion().awaitsStoring()) {
+            store(pending, one.conclusion().shown().answer().rows(), one.roll(), now);
         }
         return Optional.empty();
+    }
+
+    /** Stores exact rows over complete sites as the final answer, once that is allowed. */
+    void store(PendingAnswer pending, Rows rows, Roll roll, Now now) {
+        if (publisher.mayStore(pending, roll, now)) {
+            builder.store(pending, rows, roll);
+        }
     }
 
     /** Has the final answer merged on disk if all that it takes has come. Returns an ask for each site that it waits for. */

@@ -12,6 +12,7 @@ import skycube.hub.asks.Steering.Haste;
 import skycube.hub.asks.SteeringGate;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.model.Lookup;
+import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Ask;
 
 /**
@@ -39,6 +40,9 @@ final class PendingAnswer {
 
     /** False if its last evaluation since the hub woke named no site as missing whose frames are coming. */
     private boolean mayLackReports = true;
+
+    /** Whether its next evaluation goes by the whole window, although its plan has panes. */
+    private boolean isWholeNext;
 
     PendingAnswer(SharedPlan sharedPlan, Span window) {
         this.sharedPlan = sharedPlan;
@@ -177,6 +181,37 @@ final class PendingAnswer {
     void postpone() {
         schedule.onDiscarded();
         sharedPlan.wake();
+    }
+
+    /** Its panes cannot make it final, so after this evaluation there is one that asks the sites for the whole window. */
+    void evaluateWholeNext() {
+        isWholeNext = true;
+        touch();
+    }
+
+    /** Call it once for each evaluation. */
+    boolean takeTurnForPanes() {
+        boolean isByPanes = sharedPlan.panes().isPresent() && !isWholeNext;
+        isWholeNext = false;
+        return isByPanes;
+    }
+
+    /** Nobody reads it, so its evaluation has only found what to ask of the sites. */
+    void onLeftUnmade(Now now) {
+        endEvaluation(0, now);
+        answer.forget();
+    }
+
+    /** A site is back from an outage, and has yet to send some of the window's panes. Readers keep the last answer, if there is one. */
+    void onAwaitingPanes(Now now) {
+        onAwaitingStore(0, now);
+        close(new Lookup.NotYet("a site that was away has yet to send some of that window"));
+    }
+
+    /** That evaluation has used up any news of its panes, so they are looked at again in a while, or at once for a reader. */
+    void onWholeEvaluated(long workMillis, Now now) {
+        endEvaluation(workMillis, now);
+        schedule.onChangeAt(now.elapsed() + (answer.hasReaders() ? 0 : FreshnessBudget.EVALUATION_GAP_MILLIS));
     }
 
     /** Without the frames behind a revision, only exact totals are sure not to regress from it. */

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
@@ -61,10 +63,55 @@ final class RollCall {
     /** @param leftOut see {@link ChangedWindows#sitesToLeaveOut} */
     Roll call(
             PendingAnswer pending, WindowId id, @Nullable WindowTotals windowTotals, List<FleetSite> leftOut, Now now) {
+        WindowReader reader = windowStore.reader(id, windowTotals);
+        return call(pending, reader, site -> contributionOf(site, pending, reader, leftOut), now);
+    }
+
+    /** Where the sites are whose totals count in the window. */
+    List<Place> placesIn(PendingAnswer pending, List<FleetSite> leftOut) {
+        return pending.sharedPlan().sitesIn(pending.window()).stream()
+                .filter(site -> site.countsIn(pending.window()) && !leftOut.contains(site))
+                .map(site -> site.placeAt(pending.window().start()))
+                .toList();
+    }
+
+    /** As {@link #call}, for a window that is made of those panes. The listener is given each site that is in the answer. */
+    Roll callPanes(
+            PendingAnswer pending, List<Pane> panes, List<FleetSite> leftOut, Consumer<PanedSite> listener, Now now) {
+        WindowId last = panes.getLast().id();
+        WindowReader reader =
+                windowStore.reader(last, totalsOf(last, pending.sharedPlan().shape()));
+        return call(
+                pending,
+                reader,
+                member -> {
+                    Place place = member.placeAt(pending.window().start());
+                    var site = new PanedSite(member.name(), panes);
+                    if (site.isHeard()) {
+                        listener.accept(site);
+                        return site.isComplete()
+                                ? reader.contribution(place)
+                                : Optional.of(
+                                        new SiteContribution(place, site.through(), site.cutAt(now), false, null));
+                    }
+                    Optional<SiteContribution> atStart = Optional.of(SiteContribution.atStartOfLog(place))
+                            .filter(_ -> leftOut.contains(member)
+                                    || pending.sharedPlan().startsOver(member.name(), pending.window()));
+                    atStart.ifPresent(_ -> listener.accept(new PanedSite(member.name(), List.of())));
+                    return atStart;
+                },
+                now);
+    }
+
+    private Roll call(
+            PendingAnswer pending,
+            WindowReader reader,
+            Function<FleetSite, Optional<SiteContribution>> partOf,
+            Now now) {
         Span window = pending.window();
         List<FleetSite> sites = pending.sharedPlan().sitesIn(window);
         var roll = new Roll(fleet.version(), new ArrayList<>(sites.size()));
-        WindowReader reader = windowStore.reader(id, windowTotals);
+
         Set<String> inDoubt = sitesInDoubt(pending);
         // They count as out of reach, so the answer names them as missing and does not wait for them.
         roll.unreachable().addAll(inDoubt);
@@ -76,7 +123,7 @@ final class RollCall {
                 roll.writtenOff().add(site.name());
                 continue;
             }
-            Optional<SiteContribution> part = contributionOf(site, pending, reader, leftOut);
+            Optional<SiteContribution> part = partOf.apply(site);
             part.ifPresentOrElse(roll.contributions()::add, () -> roll.unheard().add(site.name()));
             KeptFrom kept = links.sites()
                     .keptFields()

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import skycube.cube.Now;
+import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.aggregate.ExactValues;
@@ -44,6 +45,7 @@ final class SharedPlan {
     private final String viewText;
     private final Set<String> fieldNames;
     private final Shape shape;
+    private final Optional<PaneCache> panes;
     private final Agenda<SharedPlan> agenda;
     private final SiteSelection.Pool selections;
 
@@ -56,17 +58,24 @@ final class SharedPlan {
     private SiteSelection selection;
 
     private long finalsMillis;
+    
 
     /** How long an evaluation waits for the slower sites. It is at most half a refresh, so no two rounds run together. */
     private long stragglerMillis = FreshnessBudget.STRAGGLER_MILLIS;
 
     /** For a plan that is used by itself. */
     SharedPlan(Plan plan, Fleet fleet) {
-        this(plan, fleet, new SiteSelection.Pool(new SiteNumbers()), new Agenda<>());
+        this(plan, Optional.empty(), fleet, new SiteSelection.Pool(new SiteNumbers()), new Agenda<>());
     }
 
-    SharedPlan(Plan plan, Fleet fleet, SiteSelection.Pool selections, Agenda<SharedPlan> agenda) {
+    SharedPlan(
+            Plan plan,
+            Optional<Series> byPanes,
+            Fleet fleet,
+            SiteSelection.Pool selections,
+            Agenda<SharedPlan> agenda) {
         this.agenda = agenda;
+        panes = byPanes.map(series -> new PaneCache(plan, series.length()));
         ownView = plan.view().id();
         viewText = plan.view().canonical();
         fieldNames = plan.view().fieldNames();
@@ -92,6 +101,7 @@ final class SharedPlan {
         selection = covered;
         views = ids;
         if (hasChanged) {
+            panes.ifPresent(PaneCache::clear);
             pendingAnswers.values().forEach(PendingAnswer::onFleetChanged);
         }
     }
@@ -308,6 +318,10 @@ final class SharedPlan {
             return;
         }
         long deadline = now.elapsed() + stragglerMillis;
+        if (panes.isPresent()) {
+            onNewsOfPanes(news, deadline);
+            return;
+        }
         for (Span window : news.named()) {
             if (window.start() < news.grownFrom() && pendingAnswers.get(window) instanceof PendingAnswer pending) {
                 pending.onReports(news.sites(), news.unfinished(), deadline);
@@ -322,8 +336,43 @@ final class SharedPlan {
         }
     }
 
+    private void onNewsOfPanes(WindowStore.News news, long deadline) {
+        panes.orElseThrow().onNews(news);
+        for (PendingAnswer pending : pendingAnswers.values()) {
+            if (pending.window().end() > news.grownFrom()
+                    || news.named().stream().anyMatch(named -> encloses(pending.window(), named))) {
+                pending.onReports(news.sites(), false, deadline);
+            }
+        }
+    }
+
+    /** Present if the sites report its windows by panes. */
+    Optional<PaneCache> panes() {
+        return panes;
+    }
+
+    
+
+    /** Whether that is a pane of a window that is not final. */
+    boolean needsPane(Span pane) {
+        return panes.filter(cache -> cache.paneMillis() == pane.length()).isPresent()
+                && pendingAnswers.keySet().stream().anyMatch(window -> encloses(window, pane));
+    }
+
+    void onPaneUnattainable(Span pane) {
+        if (needsPane(pane) && !panes.orElseThrow().isUnattainable(pane)) {
+            panes.orElseThrow().onUnattainable(pane);
+            pendingAnswers.values().forEach(PendingAnswer::touch);
+        }
+    }
+
+    private static boolean encloses(Span window, Span part) {
+        return window.start() <= part.start() && part.end() <= window.end();
+    }
+
     /** It says nothing of other windows: the site's roll-up may answer an older one that begins and ends on a minute. */
     void onGone(String site, Span window) {
+        onPaneUnattainable(window);
         if (restsOn(site, window) && pendingAnswers.get(window) instanceof PendingAnswer pending) {
             pending.inquiry().onExpiredAt(site);
             wake();

@@ -26,6 +26,7 @@ import skycube.cube.View;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.KnownViews;
 import skycube.hub.model.Lookup;
+import skycube.hub.model.Panes;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
@@ -48,7 +49,7 @@ public final class SharedPlans implements KnownViews {
     private final SortedMap<Long, Query> queries = new ConcurrentSkipListMap<>();
 
     private final SortedMap<Long, SharedPlan> byPlan = new TreeMap<>();
-    private final Map<Long, List<SharedPlan>> byView = new HashMap<>();
+private final Map<Long, List<SharedPlan>> byView = new HashMap<>();
     private final Map<Long, Long> savedProgress = new HashMap<>();
     private final Set<SharedPlan> progressed = new LinkedHashSet<>();
     /** A query can arrive before the fleet that has its columns, so these are tried again with each new schema. */
@@ -97,8 +98,8 @@ public final class SharedPlans implements KnownViews {
     }
 
     Optional<SharedPlan> ofPlan(long fingerprint) {
-        return Optional.ofNullable(byPlan.get(fingerprint));
-    }
+return Optional.ofNullable(byPlan.get(fingerprint));
+}
 
     List<SharedPlan> ofView(long view) {
         return byView.getOrDefault(view, List.of());
@@ -212,6 +213,7 @@ public final class SharedPlans implements KnownViews {
     boolean needs(WindowId windowId) {
         return ofWindow(windowId)
                 .anyMatch(sharedPlan -> sharedPlan.pendingAnswers().containsKey(windowId.window())
+                        || sharedPlan.needsPane(windowId.window())
                         || sharedPlan.queries().stream().anyMatch(query -> query.hasUnopened(windowId.window())));
     }
 
@@ -219,7 +221,11 @@ public final class SharedPlans implements KnownViews {
     List<Series> unfinished(long view) {
         return ofView(view).stream()
                 .flatMap(sharedPlan -> sharedPlan.queries().stream())
-                .map(query -> query.windows().startingFrom(query.neededFrom()))
+                .<Series>mapMulti((query, series) -> {
+                    Series windows = query.windows().startingFrom(query.neededFrom());
+                    series.accept(windows);
+                    query.sharedPlan().panes().ifPresent(_ -> series.accept(Panes.under(windows)));
+                })
                 .toList();
     }
 
@@ -262,7 +268,7 @@ public final class SharedPlans implements KnownViews {
     private void add(Definition definition) {
         Plan plan;
         try {
-            plan = Plan.compileStored(fleet.schema(), definition.sql());
+            plan = Panes.planFor(definition, Plan.compileStored(fleet.schema(), definition.sql()));
         } catch (RuntimeException | StackOverflowError e) {
             // Compiling changes nothing, so even a bug in it need cost only this query, and not every start of the hub.
             LOG.warn(
@@ -272,10 +278,13 @@ public final class SharedPlans implements KnownViews {
             unfit.put(definition.id(), definition);
             return;
         }
-        SharedPlan sharedPlan =
-                byPlan.computeIfAbsent(plan.fingerprint(), _ -> new SharedPlan(plan, fleet, selections, agenda));
+        Optional<Series> panes = Panes.of(definition, plan);
+        SharedPlan sharedPlan = byPlan.computeIfAbsent(
+                plan.fingerprint(),
+                _ -> new SharedPlan(plan, panes, fleet, selections, agenda));
         if (sharedPlan.queries().isEmpty()) {
             index(sharedPlan);
+            
         }
         byte[] progress = store.get(key(definition));
         Query query = progress == null
@@ -323,7 +332,8 @@ public final class SharedPlans implements KnownViews {
             }
         }
         if (sharedPlan.queries().isEmpty()) {
-            byPlan.remove(sharedPlan.plan().fingerprint());
+            byPlan.remove(sharedPlan.plan().fingerprint()
+                    );
             sharedPlan
                     .views()
                     .forEach(view -> byView.computeIfPresent(

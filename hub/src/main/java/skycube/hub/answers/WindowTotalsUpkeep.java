@@ -53,6 +53,7 @@ final class WindowTotalsUpkeep {
     }
 
     void discardUnneeded(long time, Now now) {
+        trimPanes(now);
         long horizon = links.sites().latestTime(now) + MAX_AHEAD_MILLIS;
         windowStore.tidy(
                 windowId -> isWorthKeeping(windowId, time, horizon),
@@ -82,5 +83,19 @@ final class WindowTotalsUpkeep {
         boolean isCurrent = window.end() > time - WindowStore.LINGER_MILLIS
                 && window.end() <= horizon + Definition.MAX_WINDOW_MILLIS;
         return window.start() <= horizon && (isCurrent || sharedPlans.needs(windowId));
+    }
+
+    /** The merged panes of all plans together may take as much as one evaluation. */
+    private void trimPanes(Now now) {
+        long bytes = 0;
+        for (SharedPlan plan : sharedPlans.all()) {
+            if (plan.panes().orElse(null) instanceof PaneCache cache) {
+                cache.retain(plan::needsPane);
+                if (budget.isTooLarge(bytes + cache.memoryBytes())) {
+                    cache.onOverflow(now);
+                }
+                bytes += cache.memoryBytes();
+            }
+        }
     }
 }

@@ -30,7 +30,7 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
      */
     private static final double WATCHED_SHARE = LISTED_SHARE / 2;
 
-    static final float WITHHELD_SHARE = (float) (0.9 * WATCHED_SHARE);
+    public static final float WITHHELD_SHARE = (float) (0.9 * WATCHED_SHARE);
     static final double PROMISED_WIDTH = 0.02;
 
     /**

@@ -11,7 +11,7 @@ public final class Watch {
     private final List<Name> names;
     private final Map<List<Name>, List<Name>> newsSince = new IdentityHashMap<>();
 
-    Watch(List<Name> names) {
+    public Watch(List<Name> names) {
         this.names = names;
     }
 

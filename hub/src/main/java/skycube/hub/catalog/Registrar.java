@@ -28,6 +28,7 @@ import skycube.hub.model.LookupChange;
 import skycube.hub.model.LookupIndex;
 import skycube.hub.model.LookupUpload;
 import skycube.hub.model.MissingReason;
+import skycube.hub.model.Panes;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Registration;
 import skycube.hub.model.Registration.NameTaken;
@@ -382,7 +383,8 @@ public final class Registrar {
                 Definition.NEVER,
                 request.alert(),
                 request.cut(),
-                Optional.empty());
+                Optional.empty(),
+                request.windowMillis() / slide >= Panes.FEWEST);
     }
 
     /** Adds a definition that has the next id, or says why there is no room for it. */

@@ -100,6 +100,27 @@ class HubCapacityTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aSlidingListingWhosePanesAreFullBecomesFinalFromWholeWindows() {
+        var sliding = new StandingQuery(
+                LISTING,
+                75_000,
+                5_000,
+                5_000,
+                false,
+                Timeline.EPOCH,
+                OptionalLong.empty(),
+                OptionalLong.empty(),
+                false);
+        Scenario scenario =
+                Scenario.calm(new Load(20, 300, 1.1, false, 45), sliding).with(FLOOD, 0, 25, 5, 3_000);
+
+        assertThat(Recording.of(scenario, SMALL_BOARDS).seen())
+                .anyMatch(
+                        seen -> seen.answer().isFinal() && seen.answer().rows().count() > 2 * BOARD_KEYS);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aRankingsRowsDoNotKeepTheGroupsThatTheyWereChosenFrom() {
         var run = Recording.of(
                 flooded(StandingQuery.of(LISTING, 60), StandingQuery.of(LISTING.first(100, Question.Order.DESC), 60)));

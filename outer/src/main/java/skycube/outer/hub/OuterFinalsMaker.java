@@ -1,5 +1,7 @@
 package skycube.outer.hub;
 
+import skycube.hub.model.Panes;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -78,7 +80,7 @@ public final class OuterFinalsMaker {
     private void make(CompiledQuery query, Span window) throws InterruptedException {
         try {
             List<Answer> parts = query.plans().stream()
-                    .flatMap(plan -> finals.finalOf(plan, window).stream())
+                    .flatMap(plan -> finals.finalOf(Panes.planFor(query.definition(), plan), window).stream())
                     .toList();
             if (query.definition().windows().has(window)
                     && parts.size() == query.plans().size()) {
@@ -102,7 +104,7 @@ public final class OuterFinalsMaker {
                     .filter(Definition::hasOuterSql)
                     .map(standing::compile)
                     .forEach(query -> query.plans()
-                            .forEach(plan -> byPlan.computeIfAbsent(plan.fingerprint(), _ -> new ArrayList<>())
+                            .forEach(plan -> byPlan.computeIfAbsent(Panes.planFor(query.definition(), plan).fingerprint(), _ -> new ArrayList<>())
                                     .add(query)));
         }
     }

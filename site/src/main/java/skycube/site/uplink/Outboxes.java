@@ -149,11 +149,11 @@ final class Outboxes {
         }
     }
 
-    /** All load at once, so each that overlaps gets a share of the room. It is doubled, since the newer ones are smaller. */
-    void loadOpen(List<Span> windows) {
+    /** All load at once, so each pane, or window that overlaps, gets a share of the room. It is doubled, since the newer ones are smaller. */
+    void loadOpen(List<Span> windows, boolean arePanes) {
         for (Span window : windows) {
             long undivided = isDiskShort ? overlapBytes : WindowLoad.ANY_SIZE;
-            load(window, overlaps(window) ? overlapBytes / Math.ceilDiv(windows.size(), 2) : undivided);
+            load(window, arePanes || overlaps(window) ? overlapBytes / Math.ceilDiv(windows.size(), 2) : undivided);
         }
     }
 

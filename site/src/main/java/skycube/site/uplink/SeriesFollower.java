@@ -85,21 +85,24 @@ final class SeriesFollower {
     /** The demands that still have a window which is not sealed. */
     private List<Demand> unsealed(long sealedBefore) {
         return demanded.stream()
-                .filter(demand -> demand.windows().endingAfter(sealedBefore).first() < demand.until())
+                .filter(demand -> demand.windows()
+                                .endingAfter(sealedBefore - demand.reachMillis())
+                                .first()
+                        < demand.until())
                 .toList();
     }
 
     /** Of each demand, the first window that is not sealed. */
     Stream<Span> firstUnsealed(long sealedBefore) {
         return unsealed(sealedBefore).stream()
-                .map(demand -> demand.windows().endingAfter(sealedBefore))
+                .map(demand -> demand.windows().endingAfter(sealedBefore - demand.reachMillis()))
                 .map(rest -> rest.window(rest.first()));
     }
 
     /** Whether some demand is not followed yet. */
     boolean lacksSeries(long sealedBefore) {
         return unsealed(sealedBefore).stream()
-                .anyMatch(demand -> isNew(demand.windows().endingAfter(sealedBefore)));
+                .anyMatch(demand -> isNew(demand.windows().endingAfter(sealedBefore - demand.reachMillis())));
     }
 
     /** Starts to follow what is demanded. All increments up to the cube's latest cut must have been handed out. */
@@ -113,10 +116,10 @@ final class SeriesFollower {
             stopLoadingHeldWindows();
         }
         for (Demand demand : unsealed(sealedBefore)) {
-            Series series = demand.windows().endingAfter(sealedBefore);
+            Series series = demand.windows().endingAfter(sealedBefore - demand.reachMillis());
             Series part = isHeld ? nextPartOf(series, demand.until(), present) : series;
             if (isNew(part)) {
-                loadOpen(part, sealedBefore);
+                loadOpen(part, sealedBefore, demand.reachMillis() > 0);
                 followed.add(new FollowedSeries(part, !part.equals(series)));
             }
         }
@@ -159,14 +162,21 @@ final class SeriesFollower {
                 .forEach(outboxes::forget);
     }
 
-    private void loadOpen(Series series, long sealedBefore) {
-        List<Span> lacking = LongStream.concat(LongStream.of(sealedBefore - 1), Arrays.stream(cube.openSlices()))
+    private void loadOpen(Series series, long sealedBefore, boolean arePanes) {
+        // The series speaks for these too, and a hub may have dropped what it was sent of them. So they start over.
+        List.copyOf(outboxes.all()).stream()
+                .filter(outbox -> series.has(outbox.window()) && outbox.isSealed() && !outbox.isChanged())
+                .forEach(outboxes::forget);
+        List<Span> lacking = LongStream.concat(
+                        LongStream.iterate(
+                                sealedBefore - 1, time -> time >= series.first(), time -> time - series.length()),
+                        Arrays.stream(cube.openSlices()))
                 .boxed()
                 .flatMap(series::containing)
                 .distinct()
                 .filter(window -> !isFollowed(window) && outboxes.find(window) == null)
                 .toList();
-        outboxes.loadOpen(lacking);
+        outboxes.loadOpen(lacking, arePanes);
     }
 
     /**

@@ -3,6 +3,7 @@ package skycube.site.uplink;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -141,9 +142,8 @@ final class Windows {
         while (mayLoadAnother(room)) {
             List<Ask> asks = waiting.takeNext();
             Span window = asks.getFirst().window();
-            Outbox outbox = outboxes.load(window, room == Room.FOR_BOUNDS ? 0 : WindowLoad.ANY_SIZE);
-            outbox.annotate(cube.late(window), cube.silence().markOf(window));
-            outbox.seal(cube.sealPosition(window.end()));
+            // A series of panes may have loaded it meanwhile, and a second load would count its records twice.
+            Outbox outbox = Objects.requireNonNullElseGet(outboxes.find(window), () -> loadSealed(window, room));
             asks.forEach(ask -> serve(ask, outbox, now));
         }
         return follower.markReady();
@@ -172,6 +172,7 @@ final class Windows {
         outboxes.all()
                 .removeIf(outbox -> outbox.isSealed()
                         && outbox.backlog() == 0
+                        && !follower.awaits(outbox.window())
                         && outbox.usedAt() < since
                         && outbox.memoryBytes() >= leastBytes
                         && splittings.stream().noneMatch(one -> one.outbox() == outbox));
@@ -185,6 +186,13 @@ final class Windows {
     private boolean mayLoadAnother(Room room) {
         boolean hasTurn = room == Room.FOR_ANY ? hasWaitingAsks() : room != Room.FOR_NONE && waiting.hasUncovered();
         return hasTurn && outboxes.loading().size() < (outboxes.isDiskShort() ? 1 : PAST_LOADS_AT_ONCE);
+    }
+
+    private Outbox loadSealed(Span window, Room room) {
+        Outbox outbox = outboxes.load(window, room == Room.FOR_BOUNDS ? 0 : WindowLoad.ANY_SIZE);
+        outbox.annotate(cube.late(window), cube.silence().markOf(window));
+        outbox.seal(cube.sealPosition(window.end()));
+        return outbox;
     }
 
     private void finishLoad(Span window, Consumer<Span> onGone, Now now) {

@@ -1,0 +1,76 @@
+package skycube.hub.answers;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import skycube.cube.Keys;
+import skycube.cube.Span;
+import skycube.hub.evidence.PaneMerger;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Store;
+import skycube.sql.Groups;
+import skycube.sql.Plan;
+import skycube.sql.Result;
+
+/** Evaluates one window that is made of panes. Its constructor reads the hub's state, and {@link #conclude} works on that copy. */
+final class PaneEvaluation {
+    private final Plan plan;
+    private final Span window;
+    private final Roll roll;
+    private final List<Pane> panes;
+    private final PaneMerger merger;
+    private final List<Answer.Coverage> coverage = new ArrayList<>();
+    private final Revision revision;
+
+    PaneEvaluation(PendingAnswer pending, Roll roll, List<PanedSite> sites, List<Pane> panes, Keys keys) {
+        SharedPlan shared = pending.sharedPlan();
+        this.roll = roll;
+        this.panes = panes;
+        plan = shared.plan();
+        window = pending.window();
+        merger = new PaneMerger(
+                plan, keys.snapshot(), panes.stream().map(Pane::groups).toList());
+        revision = new Revision(window.start(), false, new LinkedHashMap<>());
+        for (PanedSite site : sites) {
+            boolean hasLoss = shared.hasLoss(site.site(), window)
+                    || (!site.isComplete() && shared.startsOver(site.site(), window));
+            coverage.add(site.coverage(hasLoss, roll.open().silentProducersOf(site.site())));
+            revision.sites().put(site.site(), site.knowledge(shared.newestLossAt(site.site())));
+        }
+    }
+
+    /** @param encoded what to store as the final answer. It is empty if that is not due, or too large to encode at once */
+    record Outcome(AnswerVersion open, boolean isLast, List<Store.Change> encoded, PaneSteering steering) {}
+
+    /** Any thread may call it. */
+    Outcome conclude(boolean mayBeFinal) {
+        Groups groups = merger.merge();
+        Result result = plan.evaluate(groups);
+        var answer = new Answer(
+                window,
+                revision.text(),
+                false,
+                result.exact(),
+                List.copyOf(coverage),
+                roll.missing(),
+                roll.writtenOff(),
+                plan.outputs(),
+                result,
+                result.unlisted(),
+                List.of(),
+                List.of());
+        boolean isLast = mayBeFinal && result.exact();
+        boolean isEncoded =
+                isLast && result.listing().orElseThrow().listedKeyBytes() <= Evaluation.MAX_KEY_BYTES_AT_ONCE;
+        return new Outcome(
+                new AnswerVersion(
+                        answer,
+                        revision,
+                        false,
+                        roll.open().staleSince(plan),
+                        roll.open().freshness()),
+                isLast,
+                isEncoded ? Finals.encode(plan, answer, roll.fleetVersion()) : List.of(),
+                new PaneSteering(plan, groups, result, panes));
+    }
+}

@@ -1,0 +1,128 @@
+package skycube.hub.answers;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import skycube.cube.Now;
+import skycube.hub.ledger.Source;
+import skycube.hub.model.Answer;
+import skycube.wire.Chain;
+
+/**
+ * One site's part in a window that is made of panes. It is covered up to the furthest position of any pane. A pane that is not
+ * complete, and was not reported at that position, is a <em>gap</em>: no answer can be made until the site has filled it.
+ */
+final class PanedSite {
+    /** In a revision, a pane's frames go by a chain of their own, which this tells from those of the window's other panes. */
+    private static final long PANES_PER_CHAIN = 64;
+
+    private final String site;
+    private final List<Pane> panes;
+    private int heardPanes;
+private long through;
+private long leastOpenThrough = Long.MAX_VALUE;
+private long cutAt = Now.LONG_AGO;
+private long late;
+private int silentProducers;
+private boolean withholds;
+private boolean isSlowed;
+
+    /** @param panes none, for a site that is at the start of its log */
+    PanedSite(String site, List<Pane> panes) {
+        this.site = site;
+        this.panes = panes;
+        for (Pane pane : panes) {
+if (pane.parts().get(site) instanceof Pane.Part part) { add(part); }
+}
+}
+
+private void add(Pane.Part part) {
+heardPanes++;
+through = Math.max(through, part.through());
+leastOpenThrough = part.isComplete() ? leastOpenThrough : Math.min(leastOpenThrough, part.through());
+cutAt = Math.max(cutAt, part.cutAt());
+late += part.late();
+silentProducers = Math.max(silentProducers, part.silentProducers());
+withholds |= part.withholds();
+isSlowed |= part.isSlowed();
+}
+
+    String site() {
+        return site;
+    }
+
+    long through() {
+        return through;
+    }
+
+    boolean isHeard() {
+        return heardPanes > 0 && heardPanes == panes.size();
+    }
+
+    boolean isComplete() {
+        return isHeard() && leastOpenThrough == Long.MAX_VALUE;
+    }
+
+    boolean hasGap() {
+        return leastOpenThrough < through;
+    }
+
+    boolean isWhole() {
+        return !hasGap() && !withholds;
+    }
+
+    /** The elapsed time until which all the site's batches are covered. Once the last pane is sealed, no batch can be lacking. */
+    long cutAt(Now now) {
+        return isHeard() && panes.getLast().parts().get(site) instanceof Pane.Part last && last.isComplete()
+                ? now.elapsed()
+                : cutAt;
+    }
+
+    /** @param silentNow how many of its producers are silent at present */
+    Answer.Coverage coverage(boolean hasDataLoss, int silentNow) {
+        var degradedBy = EnumSet.noneOf(Answer.Degradation.class);
+        if (isSlowed) {
+            degradedBy.add(Answer.Degradation.TIME);
+        }
+        if (!isWhole()) {
+            degradedBy.add(Answer.Degradation.SKETCH);
+        }
+        return new Answer.Coverage(
+                site,
+                through,
+                isComplete(),
+                late,
+                degradedBy,
+                hasDataLoss,
+                Math.max(silentNow, silentProducers));
+    }
+
+    /** A run of panes that are complete and exact is written as one source of no chain, since any frames that give that are as good. */
+    Revision.Knowledge knowledge(long lossAt) {
+        var unwritten = new ArrayList<Source>();
+        var written = new ArrayList<Source>();
+        var runs = new ArrayList<Source>();
+        for (int place = 0; place < panes.size(); place++) {
+            if (panes.get(place).parts().get(site) instanceof Pane.Part part) {
+                boolean isSettled = part.isComplete() && !part.withholds();
+                for (Source source : part.sources()) {
+                    (isSettled ? unwritten : written).add(inPane(place, source));
+                }
+                if (isSettled) {
+                    boolean goesOn = !runs.isEmpty() && runs.getLast().lastFrame() == place - 1;
+                    runs.add(new Source(Chain.NONE, goesOn ? runs.removeLast().firstFrame() : place, place));
+                }
+            }
+        }
+        List<Source> sources =
+                Stream.of(unwritten, written, runs).flatMap(List::stream).toList();
+        return new Revision.Knowledge(lossAt, through, isWhole() ? through : -1, sources, unwritten.size());
+    }
+
+    private static Source inPane(int place, Source source) {
+        var chain = new Chain(source.chain().term(), source.chain().serial() * PANES_PER_CHAIN + place);
+        return new Source(chain, source.firstFrame(), source.lastFrame());
+    }
+}

@@ -1,0 +1,72 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.hub.model.Panes;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.world.Timeline;
+
+/** The simulator's random faults and operators, with listings that the sites report by panes. */
+@Execution(CONCURRENT)
+class SlidingPanesTest {
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, 4);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void everyPromiseHoldsThroughFaults(long seed) {
+        assertThat(Simulation.run(SlidingListings.in(Scenario.of(seed))).report()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void andWhileAnOperatorChangesTheFleet(long seed) {
+        assertThat(Simulation.run(SlidingListings.in(Scenario.operated(seed))).report()).isEmpty();
+    }
+
+    
+
+    @Test
+    void aQueryThatIsAddedLaterGetsTheWindowsOfItsPast() {
+        var late = new StandingQuery(
+                Question.by("domain", Value.HITS),
+                75_000,
+                5_000,
+                5_000,
+                false,
+                Timeline.EPOCH + 300_000,
+                OptionalLong.of(Timeline.EPOCH),
+                OptionalLong.empty(),
+                true);
+
+        assertThat(Recording.of(Scenario.calm(new Load(5, 300, 1.1, false, 45), late)
+                                .with(Fault.Kind.KILL_LEADER, 0, 320, 5, 0))
+                        .seen())
+                .anyMatch(seen ->
+                        seen.answer().isFinal() && seen.answer().window().start() == Timeline.EPOCH + 20_000);
+    }
+
+    @ParameterizedTest(name = "back for {0} s")
+    @ValueSource(ints = {2, 5})
+    void andWhenASiteLeavesAgainBeforeItHasSentThePanesOfALongOutage(int seconds) {
+        Scenario scenario = SlidingListings.in(Scenario.calm(new Load(5, 300, 1.1, false, 45)))
+                .with(Fault.Kind.OUTAGE, 0, 30, 250, 0)
+                .with(Fault.Kind.OUTAGE, 0, 280 + seconds, 60, 0)
+                .with(Fault.Kind.KILL_HUB, 0, 300, 3, 0);
+
+        assertThat(Simulation.run(scenario).report()).isEmpty();
+    }
+
+    
+}
