@@ -1,5 +1,7 @@
 package skycube.hub;
 
+import skycube.wire.FreshnessBudget;
+
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,8 +18,7 @@ import skycube.hub.model.HubParts;
  * pause. Only the hub's thread changes it.
  */
 final class Readiness {
-    /** A longer gap between turns means that the hub did not run. */
-    private static final long PAUSE_MILLIS = 5_000;
+    
 
     /** The two clocks are not read at quite the same moment. */
     private static final long CLOCK_JITTER_MILLIS = 500;
@@ -136,7 +137,7 @@ final class Readiness {
 
     /** Whether the hub's thread has stood still for so long that its answers may be stale. Any thread may ask. */
     boolean isStalled(Now time) {
-        return millisSinceRun(time) > PAUSE_MILLIS;
+        return millisSinceRun(time) > FreshnessBudget.HUB_PAUSE_MILLIS;
     }
 
     /** Elapsed time stands still while a machine is suspended. A clock that is set forward looks the same, and costs a catch-up. */

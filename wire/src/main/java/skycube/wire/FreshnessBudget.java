@@ -13,6 +13,7 @@ package skycube.wire;
  *
  * detour
  * the site finds that its hub is silent                 4 s     HUB_SILENCE
+ * the same, if that hub is busy computing               5 s     HUB_PAUSE
  * the site finds that the relay lags                    3 s     RELAY_LAG
  * </pre>
  */
@@ -34,6 +35,9 @@ public final class FreshnessBudget {
 
     /** A site turns to the other hub when its own has been silent for this long. */
     public static final long HUB_SILENCE_MILLIS = 4_000;
+
+    /** A hub whose turns are further apart than this has not run, and catches up before it answers again. */
+    public static final long HUB_PAUSE_MILLIS = 5_000;
 
     /** A site sends to both hubs when the relay between them is this far behind. */
     public static final long RELAY_LAG_MILLIS = 3_000;

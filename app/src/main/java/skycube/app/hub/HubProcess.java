@@ -1,5 +1,7 @@
 package skycube.app.hub;
 
+import skycube.app.link.LongTurnPulse;
+
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -61,6 +63,7 @@ record HubProcess(HttpServer http) {
                 hub, node::asHub, peer -> hub.fleet().site(peer).isEmpty());
         loop.start(directory);
         FormatWatch.start(node.data(), () -> hub.fleet().format());
+LongTurnPulse.start(loop);
         alerts.start(loop);
         var pages = AnswerPages.start(
                 hub::schema,

@@ -1,5 +1,8 @@
 package skycube.app.link;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +39,8 @@ public final class LinkLoop implements AutoCloseable {
     private final LinkCounters counters = new LinkCounters();
     private final Consumer<Throwable> onFailure;
     private volatile boolean closed;
+private volatile long turnBeganAt = Now.LONG_AGO;
+private @Nullable Thread thread;
 
     /** An exception on this loop stops the process, unless {@link GuardedEndpoint} confines it. */
     public LinkLoop() {
@@ -49,7 +54,7 @@ public final class LinkLoop implements AutoCloseable {
     /** From here on, only the loop's thread may touch the endpoint. */
     public void start(Endpoint endpoint) {
         var guarded = new GuardedEndpoint(endpoint, counters::survived);
-        Thread.ofPlatform().name("link-loop").daemon().start(() -> {
+        thread = Thread.ofPlatform().name("link-loop").daemon().start(() -> {
             try {
                 while (!closed) {
                     turn(guarded);
@@ -90,7 +95,16 @@ public final class LinkLoop implements AutoCloseable {
         return open;
     }
 
-    LinkCounters counters() {
+    Thread thread() {
+return requireNonNull(thread);
+}
+
+/** When the newest turn began, as an elapsed time. */
+long turnBeganAt() {
+return turnBeganAt;
+}
+
+LinkCounters counters() {
         return counters;
     }
 
@@ -98,6 +112,7 @@ public final class LinkLoop implements AutoCloseable {
         Event event = events.poll(endpoint.hasWork() ? 0 : POLL_MILLIS);
         Now began = Clock.now();
         Now now = began;
+turnBeganAt = began.elapsed();
         while (event != null) {
             long startNanos = System.nanoTime();
             event.happen(endpoint, now);

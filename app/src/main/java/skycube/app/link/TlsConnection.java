@@ -44,6 +44,7 @@ final class TlsConnection implements Connection {
     private volatile long heardAt = Now.LONG_AGO;
     private volatile boolean aborted;
     private volatile boolean evicted;
+private volatile boolean hasFlushed;
     private volatile LongConsumer onHolding = _ -> {};
 
     // The loop's thread alone touches these.
@@ -113,8 +114,19 @@ final class TlsConnection implements Connection {
     }
 
     void flush() {
-        byte[] bytes = thisTurn.toArray();
-        thisTurn = new ByteWriter();
+enqueue(thisTurn.toArray());
+thisTurn = new ByteWriter();
+hasFlushed = true;
+}
+
+/** Sends a message ahead of the present turn's, unless it would be the link's first. Any thread may call it. */
+void sendBetweenTurns(byte[] message) {
+if (hasFlushed) {
+enqueue(new ByteWriter().bytes(message).toArray());
+}
+}
+
+private void enqueue(byte[] bytes) {
         if (unsentBytes.addAndGet(bytes.length) > MAX_UNSENT_BYTES) {
             fail(new IOException("it has stopped reading"));
         } else if (!aborted) {
