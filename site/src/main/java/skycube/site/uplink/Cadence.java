@@ -56,7 +56,7 @@ final class Cadence {
     }
 
     boolean isAwaited(Now now) {
-        return awaitedAt.values().stream().anyMatch(at -> now.since(at) < Steer.AWAITED_MILLIS);
+        return !awaitedAt.isEmpty() && awaitedAt.values().stream().anyMatch(at -> now.since(at) < Steer.AWAITED_MILLIS);
     }
 
     /** Each report brings newcomers that the hub must ask about, so it waits a little while replies are awaited. */
@@ -64,7 +64,12 @@ final class Cadence {
         return dueAt == Now.LONG_AGO || !canWait(0, now) || (now.elapsed() >= dueAt && !isAwaited(now));
     }
 
-    /** Whether a cut that is so much later would still do. */
+    /** The elapsed time from which it {@link #isDue}, unless replies are awaited. */
+long dueAt() {
+return Math.min(dueAt, cutAt + LONGEST_MILLIS);
+}
+
+/** Whether a cut that is so much later would still do. */
     boolean canWait(long millis, Now now) {
         return now.since(cutAt) + millis < LONGEST_MILLIS;
     }

@@ -66,7 +66,20 @@ final class Channel {
         shape = view.shape();
     }
 
-    boolean reports(View wanted) {
+    long id() {
+return idOnLink;
+}
+
+/** Whether it needs no poll and has nothing to send until its {@link #dueAt}, unless a hub or the catalog wants something of it. */
+boolean isIdle(Now now) {
+return isInCut() && !hasNewSeries && !cadence.isDue(now) && !cadence.isAwaited(now) && windows.isIdle();
+}
+
+long dueAt() {
+return cadence.dueAt();
+}
+
+boolean reports(View wanted) {
         return view.equals(wanted);
     }
 

@@ -1,5 +1,7 @@
 package skycube.site.uplink;
 
+import java.util.Set;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,7 +75,7 @@ final class FrameScheduler {
     private final Supplier<Schema> presentSchema;
     private final FrameCodec.Encoder encoder;
     private final WorkTimer timer;
-    private final SortedMap<Long, Channel> channels = new TreeMap<>();
+    private final Channels channels = new Channels();
     private final Deque<Channel> due = new ArrayDeque<>();
     private final List<Early> earlyOrders = new ArrayList<>();
     private final LoadAdmission admission;
@@ -124,23 +126,16 @@ final class FrameScheduler {
     }
 
     void demand(SortedMap<Long, List<Demand>> byView, Now now) {
-        var before = new TreeMap<>(channels);
-        channels.clear();
-        Cube cube = parts.cube();
-        Schema schema = presentSchema.get();
-        byView.forEach((id, demands) -> {
-            View view = demands.getFirst().view();
-            Channel channel = before.get(id) instanceof Channel kept && kept.reports(view)
-                    ? kept
-                    : new Channel(cube, id, view, schema);
-            before.remove(id, channel);
-            channels.put(id, channel);
-            if (!demands.equals(demanded.get(id))) {
-                channel.demand(demands, cut.sealedBefore());
-            }
-        });
-        before.values().forEach(channel -> channel.windows().close());
-        due.removeAll(before.values());
+        var next = new ArrayList<Channel>();
+byView.forEach((id, demands) -> next.add(channelFor(id, demands.getFirst().view())));
+Set<Channel> gone = channels.replace(next);
+gone.forEach(channel -> channel.windows().close());
+due.removeAll(gone);
+byView.forEach((id, demands) -> {
+if (!demands.equals(demanded.get(id))) {
+channels.change(id, channel -> channel.demand(demands, cut.sealedBefore()));
+}
+});
         demanded = byView;
         List<Early> waiting = earlyOrders.stream()
                 .filter(early -> now.since(early.at) < EARLY_MILLIS)
@@ -149,17 +144,19 @@ final class FrameScheduler {
         waiting.forEach(early -> onOrders(early.orders, new Now(early.at, now.wall())));
     }
 
-    void onOrders(Orders orders, Now now) {
+    private Channel channelFor(long id, View view) {
+return channels.find(id) instanceof Channel kept && kept.reports(view) ? kept : new Channel(parts.cube(), id, view, presentSchema.get());
+}
+
+void onOrders(Orders orders, Now now) {
         List<Ask> early = orders.asks().stream()
-                .filter(ask -> !channels.containsKey(ask.view()))
+                .filter(ask -> channels.find(ask.view()) == null)
                 .toList();
         if (!early.isEmpty() && earlyOrders.size() < MOST_EARLY_ORDERS) {
             earlyOrders.add(new Early(new Orders(orders.chain(), orders.seen(), List.of(), early), now.elapsed()));
         }
         for (Steer steer : orders.steers()) {
-            if (channels.get(steer.view()) instanceof Channel channel) {
-                channel.onSteer(steer, now);
-            }
+            channels.change(steer.view(), channel -> channel.onSteer(steer, now));
         }
         orders.details().forEach(detail -> withView(detail.view(), windows -> windows.onDetail(detail, now)));
         orders.asks()
@@ -170,12 +167,14 @@ final class FrameScheduler {
     /** Keeps loads going, and memory within its budget. */
     void poll(Consumer<Message> toHubs, Now now) {
         noteLogPosition(parts.cube().logPosition(), now);
-        admission.tidy(channels.values(), now);
-        channels.forEach((view, channel) -> {
+        admission.poll(channels, now);
+for (Channel channel : channels.active()) {
+long view = channel.id();
             channel.poll(admission.roomOf(channel.windows()), window -> toHubs.accept(new Gone(view, window)), now);
             channel.windows().takeTooCostly(window -> toHubs.accept(new TooCostly(view, window)));
             channel.windows().declineLongAsks(view, toHubs);
-        });
+}
+channels.dropIdle(now);
     }
 
     /** Both hubs read every frame, so the one with less room decides. */
@@ -214,7 +213,7 @@ final class FrameScheduler {
         }
         long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
         var draft = new Draft(encoder, timer, number, maxBytes, bytesPerSecond);
-        List<FirstReport> owed = firstReportsOf(channels.values().stream());
+        List<FirstReport> owed = firstReportsOf(channels.active().stream());
         owed.stream().filter(FirstReport::isCheap).forEach(report -> send(report, draft, maxBytes, now));
         if (resumes && !ranOutOfTime) {
             // The hubs have seen the cheap refreshes by now, and what they ask about those does not wait for the
@@ -247,8 +246,8 @@ final class FrameScheduler {
     }
 
     void close() {
-        channels.values().forEach(channel -> channel.windows().close());
-        parts.cube().stopCutting();
+        channels.all().forEach(channel -> channel.windows().close());
+parts.cube().stopCutting();
     }
 
     /** Returns whether it refreshed any. A costly refresh does not share a frame with the cheap ones, which would wait for it. */
@@ -259,7 +258,9 @@ final class FrameScheduler {
                 && (!hasRefreshed || due.element().wantedBytes() < draft.room())) {
             hasRefreshed = true;
             long bytes = Math.min(Math.min(fairBytes, openPace.frameBytes()), Math.max(draft.room(), maxBytes / 2));
-            due.remove().refresh(cut, cutAt, withinCredit(bytes), draft, now);
+            Channel channel = due.remove();
+channel.refresh(cut, cutAt, withinCredit(bytes), draft, now);
+channels.onRefreshed(channel, now);
         }
         return hasRefreshed;
     }
@@ -276,18 +277,17 @@ final class FrameScheduler {
     private boolean isCutWanted(Now now) {
         return now.since(cutAt) >= LONGEST_SILENCE_MILLIS
                 || (now.since(cutAt) >= CUT_GAP_MILLIS
-                        && channels.values().stream().anyMatch(channel -> channel.isDue(now)));
+                        && channels.isAnyDue(now));
     }
 
     private void beginRound(long bytesPerSecond, Now now) {
         cut = parts.cube().cut();
         cutAt = now.elapsed();
         timer.beginRound(cutAgeMillis(now));
-        channels.values().forEach(channel -> channel.onCut(cut));
-        parts.outboxes().enforce(channels.values());
+        channels.onCut(cut);
+        parts.outboxes().enforce(channels.mayHoldMuch());
         // Sorting by magnitude alone keeps the order much the same from frame to frame, which the codec can predict.
-        channels.values().stream()
-                .filter(channel -> channel.isInCut() && channel.isDueWithin(timer.millisBetweenRounds(), now))
+        channels.all().stream().filter(channel -> channel.isInCut() && channel.isDueWithin(timer.millisBetweenRounds(), now))
                 .sorted(Comparator.comparingInt(channel -> 64 - Long.numberOfLeadingZeros(channel.effort() >> 12)))
                 .forEach(due::add);
         fairBytes = fairShare(2 * bytesPerSecond);
@@ -326,7 +326,7 @@ final class FrameScheduler {
         List<Errand> errands = errands();
         backlogBytes = errands.stream().mapToLong(Errand::bytes).sum();
         // Replies that a hub awaits, and the next round of them, would queue behind a long tail.
-        boolean makesWay = channels.values().stream().anyMatch(channel -> channel.isAwaited(now));
+        boolean makesWay = channels.active().stream().anyMatch(channel -> channel.isAwaited(now));
         for (Errand errand : errands) {
             boolean isOpen = !errand.outbox().isSealed();
             boolean hasRoom = pace.hasRoom() && (!isOpen || openPace.hasRoom());
@@ -360,7 +360,7 @@ final class FrameScheduler {
 
     private List<Errand> errands() {
         var errands = new ArrayList<Errand>();
-        for (Channel channel : channels.values()) {
+        for (Channel channel : channels.active()) {
             for (Outbox outbox : channel.windows().outboxes().all()) {
                 long bytes = channel.backlogBytes(outbox);
                 if (bytes > 0) {
@@ -378,9 +378,6 @@ final class FrameScheduler {
     }
 
     private void withView(long view, Consumer<Windows> action) {
-        Channel channel = channels.get(view);
-        if (channel != null) {
-            action.accept(channel.windows());
-        }
+        channels.change(view, channel -> action.accept(channel.windows()));
     }
 }

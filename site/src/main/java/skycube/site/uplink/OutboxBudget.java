@@ -55,7 +55,7 @@ public final class OutboxBudget {
         shed(channels, Channel::openBytes, room, outboxes -> outboxes.summarize(outboxes.open()));
     }
 
-    private static boolean holdsAnything(Channel channel) {
+    static boolean holdsAnything(Channel channel) {
         for (Outbox outbox : channel.windows().outboxes().all()) {
             if (outbox.withheldGroups() > 0 || outbox.memoryBytes() > EMPTY_OUTBOX_BYTES) {
                 return true;

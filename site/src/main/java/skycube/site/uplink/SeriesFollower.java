@@ -62,7 +62,11 @@ final class SeriesFollower {
         return becameReady;
     }
 
-    /** Whether a series waits for that window to load. */
+    boolean areAllReady() {
+return followed.stream().allMatch(one -> one.ready);
+}
+
+/** Whether a series waits for that window to load. */
     boolean awaits(Span window) {
         return followed.stream().anyMatch(one -> !one.ready && one.series.has(window));
     }
