@@ -46,7 +46,8 @@ public final class MemoryStore implements Store {
         for (Change change : changes) {
             switch (change) {
                 case Put(byte[] key, byte[] value) -> entries.put(key, value);
-                case Delete(byte[] prefix) -> keysUnder(prefix).forEach(entries::remove);
+                case Remove(byte[] key) -> entries.remove(key);
+case Delete(byte[] prefix) -> keysUnder(prefix).forEach(entries::remove);
             }
         }
     }

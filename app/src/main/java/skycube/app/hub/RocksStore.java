@@ -149,7 +149,8 @@ public final class RocksStore implements Store, AutoCloseable {
                             written.add(stored(key));
                         }
                     }
-                    case Delete(byte[] prefix) -> delete(stored(prefix), written, batch);
+                    case Remove(byte[] key) -> batch.delete(stored(key));
+case Delete(byte[] prefix) -> delete(stored(prefix), written, batch);
                 }
             }
             chain.extend(batch);

@@ -45,6 +45,7 @@ final class SharedPlan {
     private final String viewText;
     private final Set<String> fieldNames;
     private final Shape shape;
+private final boolean groupsByLocation;
     private final Optional<PaneCache> panes;
     private final Agenda<SharedPlan> agenda;
     private final SiteSelection.Pool selections;
@@ -56,6 +57,10 @@ final class SharedPlan {
     private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
 
     private SiteSelection selection;
+
+/** See {@link #panelsIn}. It holds for all windows unless a site has changed its region. */
+private int usualPanels;
+
 
     private long finalsMillis;
     
@@ -87,7 +92,9 @@ final class SharedPlan {
         finalsMillis = fleet.finalsMillis();
         selection = selections.of(plan, fleet);
         views = viewsUnder(fleet);
-    }
+groupsByLocation = !plan.groupBy().equals(plan.view().keys());
+usualPanels = groupsByLocation ? countPanels(selection.sites(), 0) : 1;
+}
 
     Set<String> fieldNames() {
         return fieldNames;
@@ -99,6 +106,7 @@ final class SharedPlan {
         NavigableMap<Long, Long> ids = viewsUnder(fleet);
         boolean hasChanged = !covered.sites().equals(selection.sites()) || !ids.equals(views);
         selection = covered;
+usualPanels = groupsByLocation ? countPanels(covered.sites(), 0) : 1;
         views = ids;
         if (hasChanged) {
             panes.ifPresent(PaneCache::clear);
@@ -188,16 +196,18 @@ final class SharedPlan {
 
     /** Into how many sets GROUP BY divides that window's sites. An evaluation has the totals once for each. */
     int panelsIn(Span window) {
-        return groupsByLocation()
-                ? (int) sitesIn(window).stream()
-                        .map(site -> BoundsMerger.locationOf(plan, site.placeAt(window.start())))
-                        .distinct()
-                        .count()
-                : 1;
-    }
+        if (!groupsByLocation) {
+return 1;
+}
+return selection.hasRegionChanges() ? countPanels(sitesIn(window), window.start()) : usualPanels;
+}
+
+private int countPanels(List<FleetSite> sites, long time) {
+return (int) sites.stream().map(site -> site.placeAt(time)).map(BoundsMerger.locatorOf(plan)).distinct().count();
+}
 
     boolean groupsByLocation() {
-        return !plan.groupBy().equals(plan.view().keys());
+        return groupsByLocation;
     }
 
     /** The sites that WHERE does not rule out of that window. */

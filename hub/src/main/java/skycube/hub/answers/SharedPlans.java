@@ -1,5 +1,7 @@
 package skycube.hub.answers;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -49,12 +51,13 @@ public final class SharedPlans implements KnownViews {
     private final SortedMap<Long, Query> queries = new ConcurrentSkipListMap<>();
 
     private final SortedMap<Long, SharedPlan> byPlan = new TreeMap<>();
-private final Map<Long, List<SharedPlan>> byView = new HashMap<>();
+private final Long2ObjectOpenHashMap<List<SharedPlan>> byView = new Long2ObjectOpenHashMap<>();
     private final Map<Long, Long> savedProgress = new HashMap<>();
     private final Set<SharedPlan> progressed = new LinkedHashSet<>();
     /** A query can arrive before the fleet that has its columns, so these are tried again with each new schema. */
     private final SortedMap<Long, Definition> unfit = new TreeMap<>();
 
+private final Set<Long> shrunkViews = new HashSet<>();
     private final SiteNumbers siteNumbers;
     private final SiteSelection.Pool selections;
     private final Agenda<SharedPlan> agenda = new Agenda<>();
@@ -111,7 +114,8 @@ return Optional.ofNullable(byPlan.get(fingerprint));
 
     @Override
     public Optional<Shape> shapeOf(long view) {
-        return ofView(view).stream().findFirst().map(sharedPlan -> sharedPlan.shapeOf(view));
+        List<SharedPlan> plans = ofView(view);
+return plans.isEmpty() ? Optional.empty() : Optional.of(plans.getFirst().shapeOf(view));
     }
 
     @Override
@@ -229,7 +233,14 @@ return Optional.ofNullable(byPlan.get(fingerprint));
                 .toList();
     }
 
-    /** Whether some query has windows of that view and length. */
+    /** The views that have lost a query since the last call. */
+Set<Long> takeShrunkViews() {
+Set<Long> taken = Set.copyOf(shrunkViews);
+shrunkViews.clear();
+return taken;
+}
+
+/** Whether some query has windows of that view and length. */
     boolean uses(long view, long length) {
         return ofView(view).stream()
                 .flatMap(sharedPlan -> sharedPlan.queries().stream())
@@ -323,7 +334,8 @@ return Optional.ofNullable(byPlan.get(fingerprint));
         queries.remove(query.definition().id());
         savedProgress.remove(query.definition().id());
         store.write(List.of(new Store.Delete(key(query.definition()))));
-        query.end();
+        shrunkViews.addAll(sharedPlan.views());
+query.end();
         sharedPlan.queries().remove(query);
         for (PendingAnswer pending : List.copyOf(sharedPlan.pendingAnswers().values())) {
             if (sharedPlan.queries().stream().noneMatch(other -> other.windows().has(pending.window()))) {

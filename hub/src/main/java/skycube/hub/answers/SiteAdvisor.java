@@ -30,6 +30,8 @@ final class SiteAdvisor {
     /** When a site that takes this hub's orders was last found to have none, as in a new chain. */
     private long newestChainAt = Now.LONG_AGO;
 
+private List<String> withBacklog = List.of();
+
     SiteAdvisor(WindowStore windowStore, LinkState links, WorkerPool workerPool) {
         this.windowStore = windowStore;
         this.links = links;
@@ -37,7 +39,8 @@ final class SiteAdvisor {
     }
 
     /** Comes before each round of advice. */
-    void noteNewChains(Now now) {
+    void noteSites(Now now) {
+withBacklog = links.sites().all().stream().filter(site -> site.progress().backlogKilobytes() > 0).map(site -> site.site().name()).toList();
         for (SiteReceiver receiver : links.sites().active()) {
             newestChainAt = receiver.leads() && receiver.orders().takeIsNew() ? now.elapsed() : newestChainAt;
         }
@@ -97,9 +100,7 @@ final class SiteAdvisor {
     }
 
     boolean hasBacklog(PendingAnswer pending) {
-        return pending.sharedPlan().sitesIn(pending.window()).stream()
-                .filter(site -> site.countsIn(pending.window()))
-                .anyMatch(site -> links.sites().get(site.name()).progress().backlogKilobytes() > 0);
+        return withBacklog.stream().anyMatch(site -> pending.sharedPlan().restsOn(site, pending.window()));
     }
 
     /** The other hub may have no reader, and then does not see that a band was missed. */

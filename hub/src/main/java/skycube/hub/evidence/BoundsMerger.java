@@ -1,5 +1,8 @@
 package skycube.hub.evidence;
 
+import java.util.ArrayList;
+import java.util.function.Function;
+
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -96,23 +99,26 @@ public final class BoundsMerger {
     }
 
     public static List<List<SiteContribution>> panels(Plan plan, List<SiteContribution> contributions) {
-        return List.copyOf(contributions.stream()
-                .collect(Collectors.groupingBy(
-                        contribution -> locationOf(plan, contribution.place()),
-                        LinkedHashMap::new,
-                        Collectors.toList()))
-                .values());
-    }
+        if (plan.groupBy().stream().noneMatch(Column.Location.class::isInstance)) {
+return contributions.isEmpty() ? List.of() : List.of(contributions);
+}
+Function<Place, String> locationOf = locatorOf(plan);
+var panels = new LinkedHashMap<String, List<SiteContribution>>();
+for (SiteContribution site : contributions) {
+panels.computeIfAbsent(locationOf.apply(site.place()), _ -> new ArrayList<>(1)).add(site);
+}
+return List.copyOf(panels.values());
+}
 
-    /** What GROUP BY says of where a site is. Sites with equal locations make one panel. */
-    public static List<String> locationOf(Plan plan, Place place) {
-        return plan.groupBy().stream()
-                .flatMap(
-                        column -> column instanceof Column.Location where ? Stream.of(where.of(place)) : Stream.empty())
-                .toList();
-    }
+/** Gives the finest that GROUP BY says of where a site is. Sites with equal locations make one panel. */
+public static Function<Place, String> locatorOf(Plan plan) {
+if (plan.groupBy().contains(Column.Location.site)) {
+return Place::site;
+}
+return plan.groupBy().contains(Column.Location.region) ? Place::region : _ -> "";
+}
 
-    /** A group's key as GROUP BY has it, from its key in the view and a site of its panel. */
+/** A group's key as GROUP BY has it, from its key in the view and a site of its panel. */
     public static byte[] keyOf(Plan plan, byte[] viewKey, Place place) {
         return Joined.keyOf(plan.groupBy(), plan.view().keys(), viewKey, place);
     }
@@ -160,7 +166,7 @@ public final class BoundsMerger {
         MergedTotals.addUp(allSiteTotals, known);
         long[][] furthest = allSiteTotals.stream().allMatch(siteTotals -> siteTotals.caps() == null)
                 ? known
-                : furthest(allSiteTotals, shape, known.length);
+                : furthest(allSiteTotals, shape, known);
         Intervals intervals =
                 Intervals.between(place, shape, known, furthest, largeSums(allSiteTotals, shape, furthest));
         Percentiles.bound(plan, allSiteTotals, windowKeys, intervals);
@@ -187,13 +193,13 @@ public final class BoundsMerger {
         return large;
     }
 
-    private long[][] furthest(List<SiteTotals> allSiteTotals, Shape shape, int slots) {
-        long[][] furthest = Intervals.empty(shape, slots, windowKeys.size());
+    private long[][] furthest(List<SiteTotals> allSiteTotals, Shape shape, long[][] known) {
+long[][] furthest = Intervals.empty(shape, known.length, windowKeys.size());
         for (int measure = 0; measure < shape.width(); measure++) {
             int which = measure;
             Fold fold = shape.folds().get(measure);
             if (fold.isAdditive() && allSiteTotals.stream().allMatch(siteTotals -> isSafeToAdd(siteTotals, which))) {
-                addUp(allSiteTotals, measure, furthest[measure]);
+                addUp(allSiteTotals, measure, known[measure], furthest[measure]);
             } else {
                 allSiteTotals.forEach(siteTotals -> mergeIn(siteTotals, which, fold, furthest[which]));
             }
@@ -206,18 +212,19 @@ public final class BoundsMerger {
                 && !(siteTotals.caps() instanceof long[] caps && caps[measure] >= SAFE_TOTAL);
     }
 
-    /** Gives every row all the caps, less those of the sites that have sent it: one pass, however many sites withhold. */
-    private static void addUp(List<SiteTotals> allSiteTotals, int measure, long[] column) {
-        ToLongFunction<SiteTotals> capOf = siteTotals -> siteTotals.caps() instanceof long[] caps ? caps[measure] : 0;
-        Arrays.fill(column, allSiteTotals.stream().mapToLong(capOf).sum());
-        for (SiteTotals siteTotals : allSiteTotals) {
-            long cap = capOf.applyAsLong(siteTotals);
-            Tally groups = siteTotals.groups();
-            for (int row = 0; row < groups.size(); row++) {
-                column[(int) groups.number(row)] += siteTotals.furthest(row, measure) - cap;
-            }
-        }
-    }
+    /** Gives every row what is known and all the caps, less those of the sites that have sent it. */
+private static void addUp(List<SiteTotals> allSiteTotals, int measure, long[] known, long[] column) {
+long allCaps = 0;
+for (SiteTotals siteTotals : allSiteTotals) {
+if (siteTotals.caps() instanceof long[] caps) {
+allCaps += caps[measure];
+siteTotals.addSlackLessCap(measure, column);
+}
+}
+for (int row = 0; row < column.length; row++) {
+column[row] += known[row] + allCaps;
+}
+}
 
     private static void mergeIn(SiteTotals siteTotals, int measure, Fold fold, long[] column) {
         var named = new BitSet();

@@ -14,7 +14,7 @@ import skycube.hub.model.StoreTable;
  * only one may be under way on a store.
  *
  * <pre>
- * 'x', a serial number   a staged piece: for each change whether it is a put, its key, and its value if so
+ * 'x', a serial number   a staged piece: for each change its kind, its key, and a put's value
  * 'X'                    the number of pieces, from when all are staged until all have taken effect
  * </pre>
  */
@@ -22,6 +22,10 @@ final class AtomicWrite implements Consumer<Store.Change> {
     private static final StoreTable PIECES = StoreTable.STAGED_PIECES;
     private static final byte[] COUNT_KEY = StoreTable.STAGED_COUNT.prefix();
     private static final int PIECE_BYTES = 1 << 20;
+
+private static final int DELETE = 0;
+private static final int PUT = 1;
+private static final int REMOVE = 2;
 
     /** For a change's objects, and its place in the store's own batch. */
     private static final int CHANGE_BYTES = 100;
@@ -74,8 +78,9 @@ final class AtomicWrite implements Consumer<Store.Change> {
             while (left.hasNext() && piece.size() < PIECE_BYTES) {
                 switch (left.next()) {
                     case Store.Put(byte[] key, byte[] value) ->
-                        piece.flag(true).bytes(key).bytes(value);
-                    case Store.Delete(byte[] prefix) -> piece.flag(false).bytes(prefix);
+                        piece.oneByte(PUT).bytes(key).bytes(value);
+                    case Store.Delete(byte[] prefix) -> piece.oneByte(DELETE).bytes(prefix);
+case Store.Remove(byte[] key) -> piece.oneByte(REMOVE).bytes(key);
                 }
             }
             store.write(List.of(new Store.Put(keyOf(pieces), piece.toArray())));
@@ -90,7 +95,11 @@ final class AtomicWrite implements Consumer<Store.Change> {
             if (store.get(keyOf(serial)) instanceof byte[] piece) {
                 var changes = new ArrayList<Store.Change>();
                 for (var in = new ByteReader(piece); in.remaining() > 0; ) {
-                    changes.add(in.flag() ? new Store.Put(in.bytes(), in.bytes()) : new Store.Delete(in.bytes()));
+                    changes.add(switch (in.below(REMOVE + 1)) {
+case PUT -> new Store.Put(in.bytes(), in.bytes());
+case REMOVE -> new Store.Remove(in.bytes());
+default -> new Store.Delete(in.bytes());
+});
                 }
                 changes.add(new Store.Delete(keyOf(serial)));
                 store.write(changes);

@@ -76,7 +76,18 @@ final class Entries {
         return new Store.Delete(id.key(TABLE).toArray());
     }
 
-    private int endOfNextKeys() {
+    /** Takes them off the disk key by key, which spares the store reading them. */
+void remove(Consumer<Store.Change> changes) {
+for (long value = 0; value < values; value++) {
+changes.accept(new Store.Remove(keyOf(value)));
+}
+}
+
+private byte[] keyOf(long value) {
+return id.key(TABLE).fixed(value).toArray();
+}
+
+private int endOfNextKeys() {
         int end = writtenKeys;
         for (long keyBytes = 0; end < keys.size() && keyBytes < MAX_KEY_BYTES; end++) {
             keyBytes += 1 + keys.length(end);
@@ -98,7 +109,7 @@ final class Entries {
             out.raw(entry.body, 0, entry.body.length);
         }
         bytes += out.size();
-        return new Store.Put(id.key(TABLE).fixed(values++).toArray(), out.toArray());
+        return new Store.Put(keyOf(values++), out.toArray());
     }
 
     private void read(ByteReader in, BiConsumer<String, ByteReader> visitor) {

@@ -2,7 +2,7 @@ package skycube.hub.ledger;
 
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.HashMap;
 import java.util.function.Consumer;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -15,10 +15,10 @@ final class KnownLogs {
     /** A known log's position is also stored alone, with its seal, so that a frame does not write all the log's epochs again. */
     private static final StoreTable POSITIONS = StoreTable.KNOWN_POSITIONS;
 
-    private final Map<String, KnownLog> logs = new TreeMap<>();
-    private final Map<String, Long> seals = new TreeMap<>();
+    private final Map<String, KnownLog> logs = new HashMap<>();
+    private final Map<String, Long> seals = new HashMap<>();
     /** Those that were on disk at the start. An earlier release stored none. */
-    private final Map<String, Long> storedSeals = new TreeMap<>();
+    private final Map<String, Long> storedSeals = new HashMap<>();
 
     KnownLogs(Store store) {
         store.scan(KNOWN_LOGS.prefix(), (_, value) -> {

@@ -32,6 +32,7 @@ final class Posting {
     private final Shape shape;
     private final SiteTotals siteTotals;
     private final boolean voidsCaps;
+private boolean onlyAdds;
     private final List<PostedTable> tables = new ArrayList<>(2);
 
     /** It only reads the window's keys, so many sites' postings can be made at once. */
@@ -54,9 +55,10 @@ final class Posting {
         }
         voidsCaps = update.advances() && !isRepeat();
         siteTotals.begin(update.chain(), update.frame(), voidsCaps, update.status());
-        for (PostedTable table : tables) {
-            table.findRows(keys);
-        }
+        onlyAdds = update.status() == null;
+for (PostedTable table : tables) {
+onlyAdds &= table.findRows(keys);
+}
     }
 
     static void replay(ByteReader in, SiteTotals siteTotals, Shape shape, Keys keys) {
@@ -73,9 +75,14 @@ final class Posting {
         }
     }
 
-    SiteTotals siteTotals() {
-        return siteTotals;
-    }
+    String site() {
+return update.site();
+}
+
+/** Whether it only adds to cells that the site's totals had, so that their state and size stay as they were. */
+boolean onlyAdds() {
+return onlyAdds;
+}
 
     /** Only one of a window's postings may do this at a time. */
     void addToWindow(Keys keys, MergedTotals merged) {

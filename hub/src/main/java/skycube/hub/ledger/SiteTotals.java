@@ -1,5 +1,7 @@
 package skycube.hub.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +51,7 @@ public final class SiteTotals {
     private final BitSet current = new BitSet();
 
     private final Map<Range, Split> splits = new LinkedHashMap<>();
-    private final List<Source> sources = new ArrayList<>();
+    private final Sources sources = new Sources();
     private long splitBytes;
     private long[] delivered;
     private long @Nullable [] caps;
@@ -125,7 +127,25 @@ public final class SiteTotals {
         return ceilings == null || row >= ceilings.size() ? bound : nearer(measure, bound, ceilings.get(row, measure));
     }
 
-    /** What is known of a group's sum, in full. The group need not be among these totals. */
+    /**
+     * For each of its groups, adds to the column how far {@link #furthest} is beyond what is known, less the cap. That is 0 for most
+     * rows, so it usually visits only the current ones. It must have {@link #caps}, and the measure must add up without overflow.
+     */
+public void addSlackLessCap(int measure, long[] byGroup) {
+long cap = requireNonNull(caps)[measure];
+if (ceilings == null && !groups.hasInherited() && withheld() instanceof Withheld withheld
+ && withheld.caps()[measure] == cap && withheld.capOf(measure, 0) == cap) {
+for (int row = current.nextSetBit(0); row >= 0; row = current.nextSetBit(row + 1)) {
+byGroup[(int) groups.number(row)] -= cap;
+}
+return;
+}
+for (int row = 0; row < groups.size(); row++) {
+byGroup[(int) groups.number(row)] += furthest(row, measure) - groups.known(row, measure) - cap;
+}
+}
+
+/** What is known of a group's sum, in full. The group need not be among these totals. */
     public BigInteger leastSum(int group, int measure) {
         int row = groups.find(group);
         return row == Keys.ABSENT ? BigInteger.ZERO : groups.knownSum(row, measure);
@@ -176,7 +196,7 @@ public final class SiteTotals {
     }
 
     public List<Source> sources() {
-        return List.copyOf(sources);
+        return sources.toList();
     }
 
     /** How many of the first {@link #sources} add nothing to the last. A hub that missed those can know as much. */
@@ -191,15 +211,15 @@ public final class SiteTotals {
 
     /** Whether it has all that this chain has said of the window. */
     public boolean follows(Chain chain) {
-        return !sources.isEmpty() && sources.getLast().chain().equals(chain);
+        return sources.endWith(chain);
     }
 
     /** Whether it has learned from those frames, or is sure to as the chain that is speaking goes on. */
     public boolean getsTo(Source source, Chain speaking) {
-        return sources.stream().anyMatch(mine -> mine.includes(source))
+        return sources().stream().anyMatch(mine -> mine.includes(source))
                 || (source.chain().equals(speaking)
                         && follows(speaking)
-                        && sources.getLast().firstFrame() <= source.firstFrame());
+                        && sources().getLast().firstFrame() <= source.firstFrame());
     }
 
     public long cells() {
@@ -238,11 +258,11 @@ public final class SiteTotals {
 
     /** Comes before the update's cells. */
     void begin(Chain chain, long frame, boolean advances, @Nullable Status news) {
-        boolean replacesCaps = (advances && !isComplete()) || sources.isEmpty();
-        var source = new Source(chain, frame, frame);
-
-        sources.add(follows(chain) ? sources.removeLast().joinedWith(source) : source);
-        keptExcesses = replacesCaps ? Map.of() : keptExcesses;
+        boolean replacesCaps = (advances && !isComplete()) || sources.size() == 0;
+sources.onFrame(chain, frame);
+        if (replacesCaps && !keptExcesses.isEmpty()) {
+keptExcesses = Map.of();
+}
         if (news == null) {
             return;
         }
@@ -343,7 +363,7 @@ public final class SiteTotals {
             narrowTo(other, rows, bounds);
         }
         ceilings = bounds;
-        other.sources.forEach(this::addSource);
+        other.sources().forEach(sources::learn);
     }
 
     void write(ByteWriter out) {
@@ -357,7 +377,7 @@ public final class SiteTotals {
                         withheld(),
                         List.copyOf(splits.values())),
                 out);
-        out.list(sources, source -> source.write(out))
+        out.list(sources(), source -> source.write(out))
                 .bytes(current.toByteArray())
                 .flag(caps != null);
         LongStream.concat(Arrays.stream(delivered), caps == null ? LongStream.empty() : Arrays.stream(caps))
@@ -374,7 +394,7 @@ public final class SiteTotals {
     void read(ByteReader in) {
         status = Plain.readStatus(shape, in);
         status.splits().forEach(this::addSplit);
-        sources.addAll(in.list(() -> Source.read(in)));
+        sources.set(in.list(() -> Source.read(in)));
         current.or(BitSet.valueOf(in.bytes()));
         boolean capped = in.flag();
         Arrays.setAll(delivered, _ -> in.varint());
@@ -429,13 +449,7 @@ public final class SiteTotals {
         splitBytes += split.bytes() - (splits.put(split.range(), split) instanceof Split old ? old.bytes() : 0);
     }
 
-    /** The last source stays that of the chain which these totals follow. */
-    private void addSource(Source source) {
-        if (sources.stream().noneMatch(source::overlaps)) {
-            sources.addFirst(source);
-        }
-        sources.replaceAll(mine -> mine.overlaps(source) ? mine.joinedWith(source) : mine);
-    }
+    
 
     /** At equal coverage both are true, since what is known has only grown. */
     private long @Nullable [] tighter(long @Nullable [] a, long @Nullable [] b) {

@@ -224,8 +224,10 @@ final class WindowCache {
     /** @param coveredBy a site whose coverage mark still covers the window, so that the loss of its totals must be remembered */
     void discard(WindowId id, Optional<String> coveredBy, Consumer<Store.Change> changes) {
         Slot old = slots.remove(id);
-        if (old != null && old.shape != null) {
-            deleteTotals(id, changes);
+        if (old != null && old.windowTotals instanceof WindowTotals inMemory) {
+inMemory.removeFromDisk(changes);
+} else if (old != null && old.shape != null) {
+deleteTotals(id, changes);
         }
         if (coveredBy.isEmpty()) {
             changes.accept(new Store.Delete(id.key(INDEX).toArray()));

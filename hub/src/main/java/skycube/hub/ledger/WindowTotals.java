@@ -1,5 +1,7 @@
 package skycube.hub.ledger;
 
+import skycube.hub.ledger.WindowAccounts.Account;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -55,18 +57,11 @@ public final class WindowTotals {
     private final Shape shape;
     private final Keys keys = new Keys();
     private final Entries entries;
-    private final Map<String, SiteTotals> totalsBySite = new LinkedHashMap<>();
+    private final Map<String, Account> bySite = new LinkedHashMap<>();
     private final MergedTotals merged;
 
-    /** These are kept as the sites' totals change: thousands of windows are asked for them again and again. */
-    private int pressed;
-
-    private int withholding;
-    private int open;
-    private long siteTotalsBytes;
-    private long objectBytes;
-    private long bytesWhenLastGrown;
-    private long siteTotalsHeapBytes;
+    private final WindowAccounts sums = new WindowAccounts();
+private long bytesWhenLastGrown;
 
     WindowTotals(WindowId id, Shape shape) {
         this.id = id;
@@ -88,27 +83,25 @@ public final class WindowTotals {
     }
 
     public @Nullable SiteTotals siteTotals(String site) {
-        return totalsBySite.get(site);
-    }
+        return bySite.get(site) instanceof Account account ? account.totals : null;
+}
 
     /** Each group counts once for each site that has it. */
     public long groupsOfAllSites() {
-        return totalsBySite.values().stream()
-                .mapToLong(siteTotals -> siteTotals.groups().size())
-                .sum();
+        return sums.groups;
     }
 
     boolean isPressed() {
-        return pressed > 0;
+        return sums.pressed > 0;
     }
 
     boolean withholds() {
-        return withholding > 0;
+        return sums.withholding > 0;
     }
 
     /** Whether some site that has reported the window has yet to seal it. */
     public boolean isOpen() {
-        return open > 0;
+        return sums.open > 0;
     }
 
     /**
@@ -124,7 +117,7 @@ public final class WindowTotals {
     }
 
     long memoryBytes() {
-        return keys.memoryBytes() + siteTotalsBytes;
+        return keys.memoryBytes() + sums.memoryBytes;
     }
 
     /** Whether its memory has grown by an eighth since this last said so. */
@@ -136,12 +129,12 @@ public final class WindowTotals {
 
     /** About what it takes of the heap at present. Its larger tables may have spilled. */
     long heapBytes() {
-        return EMPTY_BYTES + keys.heapBytes() + merged.heapBytes(keys.size()) + siteTotalsHeapBytes;
+        return EMPTY_BYTES + keys.heapBytes() + merged.heapBytes(keys.size()) + sums.heapBytes;
     }
 
     /** The part of that which can never spill. */
     long objectBytes() {
-        return objectBytes;
+        return sums.objectBytes;
     }
 
     /** What it has stored, before the store compresses that, and without its tails. */
@@ -150,14 +143,18 @@ public final class WindowTotals {
     }
 
     boolean hasSiteTotals() {
-        return !totalsBySite.isEmpty();
+        return !bySite.isEmpty();
     }
 
     void load(Store store) {
         entries.load(store, this::replay);
     }
 
-    /**
+    void removeFromDisk(Consumer<Store.Change> changes) {
+entries.remove(changes);
+}
+
+/**
      * Applies the updates.
      *
      * @param changes takes what must be written for them to last
@@ -171,17 +168,17 @@ public final class WindowTotals {
     /** Without the window's beginning in the update's chain, its increments would mean nothing. */
     private boolean hasBeginningOf(Update update) {
         return (update.status() instanceof Status status && status.fresh())
-                || (totalsBySite.get(update.site()) instanceof SiteTotals known && known.follows(update.chain()));
+                || (siteTotals(update.site()) instanceof SiteTotals known && known.follows(update.chain()));
     }
 
     /** Whether its entries are far longer than the totals that they give. */
     boolean isLong() {
-        return entries.bytes() > 2 * (memoryBytes() + objectBytes) + 100_000L * totalsBySite.size();
+        return entries.bytes() > 2 * (memoryBytes() + sums.objectBytes) + 100_000L * bySite.size();
     }
 
     /** Replaces the entries by the sites' totals, unless one site's are too large to write in one piece. */
     void rewriteIfLong(long maxSiteTotalsBytes, Consumer<Store.Change> changes) {
-        if (isLong() && totalsBySite.values().stream().allMatch(siteTotals -> siteTotals.fitsIn(maxSiteTotalsBytes))) {
+        if (isLong() && bySite.values().stream().allMatch(site -> site.totals.fitsIn(maxSiteTotalsBytes))) {
             rewrite(changes);
         }
     }
@@ -195,15 +192,15 @@ public final class WindowTotals {
     }
 
     private List<Withheld> withheld() {
-        return totalsBySite.values().stream()
-                .map(SiteTotals::withheld)
+        return bySite.values().stream()
+                .map(site -> site.totals.withheld())
                 .filter(Objects::nonNull)
                 .toList();
     }
 
     /** Empty if the site has no totals here, or if they do not fit in that many bytes without their keys. */
     Optional<OutgoingSiteTotals> copyOf(String site, long mostBytes) {
-        return Optional.ofNullable(totalsBySite.get(site))
+        return Optional.ofNullable(siteTotals(site))
                 .filter(siteTotals -> siteTotals.fitsIn(mostBytes))
                 .map(siteTotals -> new OutgoingSiteTotals(siteTotals, shape, keys));
     }
@@ -211,7 +208,7 @@ public final class WindowTotals {
     /** Returns false if the copy is about records that have yet to come here. */
     boolean learnFrom(String site, IncomingSiteTotals copy, Consumer<Store.Change> changes) {
         ByteWriter body = Kind.LESSON.body();
-        boolean learns = totalsBySite.get(site) instanceof SiteTotals siteTotals
+        boolean learns = siteTotals(site) instanceof SiteTotals siteTotals
                 && copy.writeLesson(siteTotals, shape, keys, body);
         if (learns) {
             enter(site, body, changes);
@@ -221,9 +218,9 @@ public final class WindowTotals {
 
     /** Drops the site's totals. */
     void remove(String site, Consumer<Store.Change> changes) {
-        if (totalsBySite.remove(site) instanceof SiteTotals siteTotals) {
-            count(siteTotals, -1);
-            merged.onSitesChanged(totalsBySite.size());
+        if (bySite.remove(site) instanceof Account account) {
+sums.remove(account);
+            merged.onSitesChanged(bySite.size());
             rewrite(changes);
         }
     }
@@ -249,16 +246,20 @@ public final class WindowTotals {
         }
         long cells = 0;
         for (Update update : wave) {
-            takeOut(update.site());
+            accountOf(update.site());
             cells += update.cells();
         }
         WorkerPool hands = cells > FEW_CELLS ? workerPool : WorkerPool.NONE;
         List<Posting> postings = hands.map(
-                wave, update -> new Posting(update, shape, requireNonNull(totalsBySite.get(update.site())), keys));
+                wave, update -> new Posting(update, shape, requireNonNull(siteTotals(update.site())), keys));
         postings.forEach(posting -> posting.addToWindow(keys, merged));
         hands.forEach(postings, Posting::addToSite);
         write(postings, hands, changes);
-        postings.forEach(posting -> count(posting.siteTotals(), 1));
+        for (Posting posting : postings) {
+if (!posting.onlyAdds()) {
+sums.update(accountOf(posting.site()));
+}
+}
     }
 
     private void write(List<Posting> postings, WorkerPool hands, Consumer<Store.Change> changes) {
@@ -272,9 +273,9 @@ public final class WindowTotals {
 
     private void rewrite(Consumer<Store.Change> changes) {
         changes.accept(entries.clear());
-        totalsBySite.forEach((site, siteTotals) -> {
+        bySite.forEach((site, account) -> {
             ByteWriter body = Kind.SITE_TOTALS.body();
-            siteTotals.write(body);
+            account.totals.write(body);
             entries.add(List.of(new Entry(site, body.toArray())), changes);
         });
     }
@@ -287,9 +288,9 @@ public final class WindowTotals {
 
     private void replay(String site, ByteReader body) {
         merged.forget();
-        SiteTotals siteTotals = takeOut(site);
-        replayOn(siteTotals, body);
-        count(siteTotals, 1);
+        Account account = accountOf(site);
+replayOn(account.totals, body);
+sums.update(account);
     }
 
     private void replayOn(SiteTotals siteTotals, ByteReader body) {
@@ -301,25 +302,13 @@ public final class WindowTotals {
         }
     }
 
-    /** A site's totals leave the window's accounts while they change, and are then counted in again. */
-    private SiteTotals takeOut(String site) {
-        if (totalsBySite.get(site) instanceof SiteTotals old) {
-            count(old, -1);
-            return old;
-        }
-        var added = new SiteTotals(shape, id.window(), merged);
-        totalsBySite.put(site, added);
-        merged.onSitesChanged(totalsBySite.size());
-        return added;
-    }
-
-    private void count(SiteTotals siteTotals, int times) {
-        boolean isPressed = siteTotals.withheld() instanceof Withheld withheld && withheld.pressed();
-        pressed += isPressed ? times : 0;
-        withholding += siteTotals.caps() != null ? times : 0;
-        open += siteTotals.isComplete() ? 0 : times;
-        siteTotalsBytes += times * siteTotals.memoryBytes();
-        objectBytes += times * siteTotals.objectBytes();
-        siteTotalsHeapBytes += times * siteTotals.heapBytes();
-    }
+    private Account accountOf(String site) {
+if (bySite.get(site) instanceof Account known) {
+return known;
+}
+var added = new Account(new SiteTotals(shape, id.window(), merged));
+bySite.put(site, added);
+merged.onSitesChanged(bySite.size());
+return added;
+}
 }

@@ -84,7 +84,8 @@ public final class Disk implements Store {
         for (Change change : changes) {
             switch (change) {
                 case Put(byte[] key, byte[] value) -> entries.put(key, value);
-                case Delete(byte[] prefix) -> under(prefix, entries).clear();
+                case Remove(byte[] key) -> entries.remove(key);
+case Delete(byte[] prefix) -> under(prefix, entries).clear();
             }
         }
     }
