@@ -143,9 +143,7 @@ public final class Session {
         return now.since(Math.max(openedAt, connection.heardAt()));
     }
 
-    public void send(Message message, Now now) {
-        transmit(message, now);
-    }
+    public void send(Message message, Now now) { transmit(Messages.encode(message), now); }
 
     /** Returns whether the message was the session's own business. */
     public boolean handle(Message message) {
@@ -200,10 +198,15 @@ public final class Session {
      * @param addsNews false to hold back the catalog's latest changes, which the peer may be about to send itself
      */
     public void offer(Catalog durable, boolean addsNews, Now now) {
+offer(durable, addsNews, new PieceEncoder(), now);
+}
+
+/** The same, with an encoder that other sessions share. */
+public void offer(Catalog durable, boolean addsNews, PieceEncoder encoder, Now now) {
         // While the peer's catalog is arriving, most changes are entries that the peer has too.
         keptUpAt = unstored.isEmpty() ? now.elapsed() : keptUpAt;
         boolean isArriving = !hasTheirCatalogArrived && now.since(keptUpAt) < HELD_UP_MILLIS;
-        sender.poll(durable, (addsNews || peersRequest != null) && !isArriving, message -> transmit(message, now));
+        sender.poll(durable, (addsNews || peersRequest != null) && !isArriving, message -> transmit(encoder.encode(message), now));
         if (peersRequest != null && sender.hasSentAll(durable)) {
             send(new ChangesSent(peersRequest.request()), now);
             peersRequest = null;
@@ -248,8 +251,7 @@ public final class Session {
         }
     }
 
-    private int transmit(Message message, Now now) {
-        byte[] bytes = Messages.encode(message);
+    private int transmit(byte[] bytes, Now now) {
         connection.send(bytes);
         sentAt = now.elapsed();
         return bytes.length;

@@ -22,7 +22,11 @@ final class CoverageSteps {
         this.arrival = arrival;
     }
 
-    Coverage.Step take(Coverage before, Report report) {
+    WindowStore.Arrival arrival() {
+return arrival;
+}
+
+Coverage.Step take(Coverage before, Report report) {
         if (latest.get(before) instanceof Taken taken && moveAlike(taken.report, report)) {
             return taken.step;
         }

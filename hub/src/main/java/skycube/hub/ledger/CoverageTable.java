@@ -48,9 +48,8 @@ final class CoverageTable {
     private final List<@Nullable ViewCoverage> byNumber = new ArrayList<>();
     private final BitSet usedNumbers = new BitSet();
     private final List<Site> sites = new ArrayList<>();
-    private long marks;
-
-    CoverageTable(Store store, SiteNumbers siteNumbers, Consumer<Store.Change> migration) {
+    
+CoverageTable(Store store, SiteNumbers siteNumbers, Consumer<Store.Change> migration) {
         this.siteNumbers = siteNumbers;
         store.scan(PAGES.prefix(), this::readPage);
         sites.forEach(site -> site.unsavedPages.clear());
@@ -58,7 +57,9 @@ final class CoverageTable {
         store.scan(StoreTable.COVERAGE.prefix(), (key, value) -> {
             var in = new ByteReader(key);
             in.oneByte();
-            set(findOrAdd(in.fixed()), siteNumbers.of(in.text()), Coverage.read(new ByteReader(value)));
+            long view = in.fixed();
+int site = siteNumbers.of(in.text());
+set(rowFor(view, site), site, Coverage.read(new ByteReader(value)));
         });
         if (sites.stream().anyMatch(site -> !site.unsavedPages.isEmpty())) {
             migration.accept(new Store.Delete(StoreTable.COVERAGE.prefix()));
@@ -71,18 +72,20 @@ final class CoverageTable {
         return byView.getOrDefault(view, UNREPORTED);
     }
 
-    ViewCoverage findOrAdd(long view) {
-        return byView.get(view) instanceof ViewCoverage row ? row : add(view, usedNumbers.nextClearBit(0));
-    }
+    /** The view's row, made ready for that site. */
+ViewCoverage rowFor(long view, int site) {
+return prepare(byView.get(view) instanceof ViewCoverage row ? row : add(view, usedNumbers.nextClearBit(0)), site);
+}
+
+/** Once their rows are ready, different sites may be set and saved at the same time. */
 
     @SuppressWarnings("ReferenceEquality")
     void set(ViewCoverage row, int siteNumber, @Nullable Coverage next) {
         Coverage old = row.of(siteNumber);
         if (old != next) {
-            Site site = site(siteNumber);
+            Site site = sites.get(siteNumber);
             int moreMarks = (next == null ? 0 : next.marks().size())
                     - (old == null ? 0 : old.marks().size());
-            marks += moreMarks;
             site.marks += moreMarks;
             site.views += (next == null ? 0 : 1) - (old == null ? 0 : 1);
             site.unsavedPages.set(row.number / PAGE_VIEWS);
@@ -96,7 +99,7 @@ final class CoverageTable {
 
     /** At most what the table takes, if no views were in step. */
     long heapBytes() {
-        return VIEW_BYTES * byView.size() + MARK_BYTES * marks;
+        return VIEW_BYTES * byView.size() + MARK_BYTES * sites.stream().mapToLong(site -> site.marks).sum();
     }
 
     /** At most what it would take for that site alone. */
@@ -125,13 +128,17 @@ final class CoverageTable {
     /** Hands over the pages that have changed. */
     void save(Consumer<Store.Change> changes) {
         for (int site = 0; site < sites.size(); site++) {
-            BitSet unsaved = sites.get(site).unsavedPages;
-            for (int page = unsaved.nextSetBit(0); page >= 0; page = unsaved.nextSetBit(page + 1)) {
-                changes.accept(writePage(site, page));
-            }
-            unsaved.clear();
-        }
-    }
+            save(site, changes);
+}
+}
+
+void save(int site, Consumer<Store.Change> changes) {
+BitSet unsaved = site < sites.size() ? sites.get(site).unsavedPages : new BitSet();
+for (int page = unsaved.nextSetBit(0); page >= 0; page = unsaved.nextSetBit(page + 1)) {
+changes.accept(writePage(site, page));
+}
+unsaved.clear();
+}
 
     private void tidy(ViewCoverage row, List<Series> needed, KnownLogs logs) {
         row.hasUnreportedMarks = false;
@@ -149,12 +156,13 @@ final class CoverageTable {
         return usedNumbers.stream().mapToObj(number -> requireNonNull(byNumber.get(number)));
     }
 
-    private Site site(int number) {
-        while (sites.size() <= number) {
-            sites.add(new Site());
-        }
-        return sites.get(number);
-    }
+    private ViewCoverage prepare(ViewCoverage row, int site) {
+while (sites.size() <= site) {
+sites.add(new Site());
+}
+row.makeRoomFor(site);
+return row;
+}
 
     private ViewCoverage add(long view, int number) {
         var row = new ViewCoverage(view, number);
@@ -170,7 +178,7 @@ final class CoverageTable {
     private Store.Change writePage(int site, int page) {
         var indexes = new IdentityHashMap<Coverage, Integer>();
         var distinct = new ArrayList<Coverage>();
-        var places = new ByteWriter();
+        var places = new ByteWriter(10 * PAGE_VIEWS);
         for (ViewCoverage row :
                 byNumber.subList(page * PAGE_VIEWS, Math.min(byNumber.size(), (page + 1) * PAGE_VIEWS))) {
             if (row != null && row.of(site) instanceof Coverage coverage) {
@@ -199,8 +207,7 @@ final class CoverageTable {
             int index = in.below(distinct.size() + 1);
             if (index > 0) {
                 long view = in.fixed();
-                set(
-                        byView.get(view) instanceof ViewCoverage row ? row : add(view, number),
+                set(prepare(byView.get(view) instanceof ViewCoverage row ? row : add(view, number), site),
                         site,
                         distinct.get(index - 1));
             }

@@ -50,7 +50,7 @@ public final class SiteTotals {
     /** By row of {@link #groups}: those that were named since the coverage last advanced. */
     private final BitSet current = new BitSet();
 
-    private final Map<Range, Split> splits = new LinkedHashMap<>();
+    private Map<Range, Split> splits = Map.of();
     private final Sources sources = new Sources();
     private long splitBytes;
     private long[] delivered;
@@ -446,6 +446,7 @@ keptExcesses = Map.of();
     }
 
     private void addSplit(Split split) {
+splits = splits.isEmpty() ? new LinkedHashMap<>() : splits;
         splitBytes += split.bytes() - (splits.put(split.range(), split) instanceof Split old ? old.bytes() : 0);
     }
 

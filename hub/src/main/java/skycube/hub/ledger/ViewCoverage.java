@@ -1,5 +1,7 @@
 package skycube.hub.ledger;
 
+import java.util.Objects;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,7 @@ final class ViewCoverage {
     boolean hasUnreportedMarks;
 
     private @Nullable Coverage[] bySite = {};
-    private int sites;
+    
 
     ViewCoverage(long view, int number) {
         this.view = view;
@@ -31,15 +33,20 @@ final class ViewCoverage {
     }
 
     boolean isEmpty() {
-        return sites == 0;
+        return Arrays.stream(bySite).allMatch(Objects::isNull);
     }
 
-    void set(int site, @Nullable Coverage coverage) {
-        if (site >= bySite.length) {
+    void makeRoomFor(int site) {
+if (site >= bySite.length) {
             bySite = Arrays.copyOf(bySite, site + site / 4 + 4);
         }
-        sites += (coverage == null ? 0 : 1) - (bySite[site] == null ? 0 : 1);
+        }
+
+/** It must have room for the site. Different sites may be set at the same time. */
+void set(int site, @Nullable Coverage coverage) {
         bySite[site] = coverage;
-        hasUnreportedMarks |= coverage != null && coverage.hasUnreportedMarks();
+        if (coverage != null && coverage.hasUnreportedMarks()) {
+hasUnreportedMarks = true;
+}
     }
 }

@@ -40,17 +40,16 @@ final class ViewReportApplier {
             long heapBytes,
             Consumer<Store.Change> changes) {}
 
-    private record Filed(int index, Arrival arrival, int site, Report report, Coverage.Step step) {}
+    
 
-    /** @param report the index of the report that it comes from */
-    private record Pending(int report, Update update, Shape shape) {}
+    private record Pending(FiledReport report, Update update, Shape shape) {}
 
     /** What the {@link News} of several sites can have in common. */
     private record Gist(List<Span> named, boolean unfinished, long grownFrom) {}
 
     private final long view;
     private final Shared shared;
-    private final List<Filed> reports = new ArrayList<>();
+    private final List<FiledReport> reports = new ArrayList<>();
     private final Map<Span, List<Pending>> byWindow = new LinkedHashMap<>();
     private final Set<Span> pressed = new HashSet<>();
 
@@ -61,14 +60,13 @@ final class ViewReportApplier {
         this.shared = shared;
     }
 
-    /** @param step what the report has done to the site's coverage */
-    void add(Arrival arrival, int site, Report report, Coverage.Step step) {
-        reports.add(new Filed(reports.size(), arrival, site, report, step));
-    }
+    void add(FiledReport report) {
+reports.add(report);
+}
 
     List<News> apply() {
         var sitesByGist = new LinkedHashMap<Gist, BitSet>();
-        for (Filed filed : reports) {
+        for (FiledReport filed : reports) {
             sitesByGist.computeIfAbsent(sortByWindow(filed), _ -> new BitSet()).set(filed.site);
         }
         byWindow.forEach((window, pending) -> apply(new WindowId(view, window), pending));
@@ -82,7 +80,7 @@ final class ViewReportApplier {
         return grown;
     }
 
-    private Gist sortByWindow(Filed filed) {
+    private Gist sortByWindow(FiledReport filed) {
         Report report = filed.report;
         var named = new ArrayList<Span>(2);
         boolean isAllPressed = !report.statuses().isEmpty();
@@ -95,20 +93,20 @@ final class ViewReportApplier {
                 updateOf(filed, window, null, named).blocks().add(block.content());
             }
         }
-        return new Gist(named, isAllPressed && named.size() == report.statuses().size(), filed.step.grownFrom());
+        return new Gist(named, isAllPressed && named.size() == report.statuses().size(), filed.step().grownFrom());
     }
 
     /** The report's update of that window. If it is the first that the report says of the window, the window is added to those named. */
-    private Update updateOf(Filed filed, Span window, @Nullable Status status, List<Span> named) {
+    private Update updateOf(FiledReport filed, Span window, @Nullable Status status, List<Span> named) {
         List<Pending> pending = byWindow.computeIfAbsent(window, _ -> new ArrayList<>(1));
-        if (pending.isEmpty() || pending.getLast().report != filed.index) {
+        if (pending.isEmpty() || pending.getLast().report != filed) {
             long through =
                     status != null && status.sealedAt() != Status.OPEN ? status.sealedAt() : filed.report.position();
-            boolean advances = through > filed.step.before().through(window);
+            boolean advances = through > filed.step().before().through(window);
             Arrival arrival = filed.arrival;
             var update =
                     new Update(arrival.site(), arrival.chain(), arrival.number(), advances, status, new ArrayList<>(1));
-            pending.add(new Pending(filed.index, update, filed.report.shape()));
+            pending.add(new Pending(filed, update, filed.report.shape()));
             named.add(window);
         }
         return pending.getLast().update;

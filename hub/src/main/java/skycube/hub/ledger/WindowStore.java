@@ -1,5 +1,8 @@
 package skycube.hub.ledger;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
@@ -226,7 +229,6 @@ public final class WindowStore {
         AtomicWrite changes = newWrite();
         var shared = new ViewReportApplier.Shared(windowCache, budget, quota, workerPool, heapBytes, changes);
         List<ViewReportApplier> views = sortByView(arrivals, shared);
-        coverage.save(changes);
         arrivals.forEach(arrival -> logs.onArrival(arrival).forEach(changes));
         windowCache.leaveRoomFor(coverage.heapBytes()
                 + arrivals.stream().mapToLong(one -> one.frame().heapBytes()).sum());
@@ -285,17 +287,20 @@ public final class WindowStore {
     /** Moves each view's coverage, and hands its reports to the view's applier. */
     private List<ViewReportApplier> sortByView(List<Arrival> arrivals, ViewReportApplier.Shared shared) {
         var appliers = new Int2ObjectLinkedOpenHashMap<ViewReportApplier>();
+var bySite = new LinkedHashMap<Integer, List<FiledReport>>();
         for (Arrival arrival : arrivals) {
             int site = siteNumbers.of(arrival.site());
-            var steps = new CoverageSteps(arrival);
-            for (Report report : arrival.frame().reports()) {
-                ViewCoverage row = coverage.findOrAdd(report.view());
-                Coverage.Step step = steps.take(Objects.requireNonNullElse(row.of(site), Coverage.NONE), report);
-                coverage.set(row, site, step.after());
-                appliers.computeIfAbsent(row.number, _ -> new ViewReportApplier(row.view, shared))
-                        .add(arrival, site, report, step);
-            }
-        }
+            List<FiledReport> ofSite = bySite.computeIfAbsent(site, _ -> new ArrayList<>());
+for (Report report : arrival.frame().reports()) {
+var filed = new FiledReport(arrival, site, report, coverage.rowFor(report.view(), site));
+ofSite.add(filed);
+appliers.computeIfAbsent(filed.row.number, _ -> new ViewReportApplier(report.view(), shared)).add(filed);
+}
+}
+workerPool.forEach(List.copyOf(bySite.entrySet()), site -> {
+FiledReport.moveCoverage(site.getValue(), coverage);
+coverage.save(site.getKey(), shared.changes());
+});
         return List.copyOf(appliers.values());
     }
 

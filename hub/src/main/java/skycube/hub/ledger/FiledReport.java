@@ -1,0 +1,39 @@
+package skycube.hub.ledger;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import skycube.wire.Report;
+import static java.util.Objects.requireNonNull;
+
+/** A report within a commit. It is first filed by site, to move the coverage, and then applied by view. */
+final class FiledReport {
+    final WindowStore.Arrival arrival;
+    final int site;
+    final Report report;
+    final ViewCoverage row;
+    private Coverage.@Nullable Step step;
+
+    FiledReport(WindowStore.Arrival arrival, int site, Report report, ViewCoverage row) {
+        this.arrival = arrival;
+        this.site = site;
+        this.report = report;
+        this.row = row;
+    }
+
+    /** Takes one site's reports in order. Different sites may do so at the same time. */
+    @SuppressWarnings("ReferenceEquality")
+    static void moveCoverage(List<FiledReport> reports, CoverageTable table) {
+        CoverageSteps steps = null;
+        for (FiledReport filed : reports) {
+            steps = steps != null && steps.arrival() == filed.arrival ? steps : new CoverageSteps(filed.arrival);
+            filed.step = steps.take(Objects.requireNonNullElse(filed.row.of(filed.site), Coverage.NONE), filed.report);
+            table.set(filed.row, filed.site, filed.step.after());
+        }
+    }
+
+    /** What it has done to the site's coverage. */
+    Coverage.Step step() {
+        return requireNonNull(step);
+    }
+}
