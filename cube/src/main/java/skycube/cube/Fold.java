@@ -28,11 +28,8 @@ public enum Fold {
     }
 
     public long merge(long a, long b) {
-        return switch (this) {
-            case COUNT, SUM, NULLS -> add(a, b);
-            case MIN -> Math.min(a, b);
-            case MAX -> Math.max(a, b);
-        };
+        // A switch would look its case up in an array, in every step of the hottest loops.
+return this == MIN ? Math.min(a, b) : this == MAX ? Math.max(a, b) : add(a, b);
     }
 
     /** Of two totals, the one that has moved further from the identity. */

@@ -9,11 +9,12 @@ public final class Numbering {
     /** Up to so many values are searched one by one, and have no slots. */
     private static final int FEW = 8;
 
-    private static final Slab EMPTY = new Slab(0);
+    /** It stays empty for as long as each value is its own row, as is usual among a few. */
+private Slab values = Slab.EMPTY;
 
-    private Slab values = EMPTY;
+private boolean isIdentity = true;
     /** Open addressing, two slots to a word. A used slot holds the row plus one. */
-    private Slab slots = EMPTY;
+    private Slab slots = Slab.EMPTY;
 
     private int slotBits;
     private int size;
@@ -32,7 +33,7 @@ public final class Numbering {
     }
 
     public long get(int row) {
-        return values.word(row);
+        return isIdentity ? row : values.word(row);
     }
 
     /** The value's row, or {@link Keys#ABSENT}. */
@@ -53,8 +54,11 @@ public final class Numbering {
         if (row != Keys.ABSENT) {
             return row;
         }
-        reserve(size + 1);
-        values.setWord(size, value);
+        if (isIdentity && value == size && size < FEW) {
+return size++;
+}
+grow(size + 1);
+values.setWord(size, value);
         if (slotBits > 0) {
             occupy(slotOf(value), size);
         }
@@ -63,7 +67,17 @@ public final class Numbering {
 
     /** Makes room for so many values in all, which spares it growing step by step. */
     public void reserve(int count) {
-        values = values.atLeast(8L * count);
+if (count > FEW) {
+grow(count);
+}
+}
+
+private void grow(int count) {
+values = values.atLeast(8L * count);
+for (int row = 0; isIdentity && row < size; row++) {
+values.setWord(row, row);
+}
+isIdentity = false;
         if (count > FEW && 2L * count > 1L << slotBits) {
             slotBits = 33 - Integer.numberOfLeadingZeros(count - 1);
             slots = new Slab(4L << slotBits);

@@ -16,7 +16,9 @@ public final class Slab {
     private static final long OBJECT_BYTES = 48;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
-    private final byte @Nullable [] heap;
+    static final Slab EMPTY = new Slab(0);
+
+private final byte @Nullable [] heap;
     /** It is empty for a slab on the heap. */
     private final MemorySegment segment;
 
@@ -106,7 +108,11 @@ public final class Slab {
             return this;
         }
         var larger = new Slab(Math.max(bytes, 2 * size()));
-        MemorySegment.copy(whole(), 0, larger.whole(), 0, size());
+        if (heap != null) {
+larger.write(0, heap, 0, heap.length);
+} else {
+MemorySegment.copy(segment, 0, larger.whole(), 0, size());
+}
         return larger;
     }
 

@@ -24,7 +24,7 @@ public sealed class Totals permits Cells {
     private static final int MAX_LARGE_SUMS = 1 << 15;
 
     private final Fold[] folds;
-    private Slab words = new Slab(64);
+    private Slab words;
     /** By the index of their words. Null until there is one. */
     private @Nullable Long2ObjectOpenHashMap<BigInteger> largeSums;
 
@@ -32,7 +32,14 @@ public sealed class Totals permits Cells {
 
     public Totals(List<Fold> folds) {
         this.folds = folds.toArray(Fold[]::new);
-    }
+words = new Slab(64);
+}
+
+/** Makes an empty table with the folds of the other. It takes the least memory, for those who keep a million. */
+public Totals(Totals like) {
+folds = like.folds;
+words = Slab.EMPTY;
+}
 
     public final int size() {
         return rows;

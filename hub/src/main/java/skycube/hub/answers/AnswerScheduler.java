@@ -83,7 +83,7 @@ final class AnswerScheduler {
                 .filter(plan -> !plan.queries().isEmpty())
                 .toList();
         long confirmedTime = links.sites().time().confirmed(now);
-        plans.forEach(plan -> plan.queries().forEach(query -> visit(query, confirmedTime, now)));
+        plans.forEach(plan -> visitQueries(plan, confirmedTime, now));
         clock.reviewDoubt(now);
         if (expiry.giveUpLost(plans)) {
             recovery.onFinalsMissing();
@@ -112,17 +112,25 @@ final class AnswerScheduler {
         }
     }
 
-    private void visit(Query query, long confirmedTime, Now now) {
-        query.openWindows(clock.time(), confirmedTime, expiry.keptFrom(query));
-        if (clock.wasInDoubt()) {
-            query.extendReplays(clock.time());
-        }
-        if (query.serveFollowers(now) || query.nextStart() <= clock.time()) {
-            agenda.poll(query.sharedPlan());
-        } else {
-            wakeAtTime(query.sharedPlan(), query.nextStart(), now);
-        }
-    }
+    /** Hundreds of queries may share the plan, and most have only a window to open now and then. */
+private void visitQueries(SharedPlan plan, long confirmedTime, Now now) {
+if (plan.nextOpening() <= clock.time()) {
+plan.queries().forEach(query -> query.openWindows(clock.time(), confirmedTime, expiry.keptFrom(query)));
+plan.onWindowsOpened();
+}
+boolean isUnfinished = plan.nextStart() <= clock.time();
+for (Query query : plan.followedQueries()) {
+if (clock.wasInDoubt()) {
+query.extendReplays(clock.time());
+}
+isUnfinished |= query.serveFollowers(now);
+}
+if (isUnfinished) {
+agenda.poll(plan);
+} else {
+wakeAtTime(plan, plan.nextStart(), now);
+}
+}
 
     private void visit(SharedPlan plan, Now now) {
         sharedPlans.noteProgress(plan);

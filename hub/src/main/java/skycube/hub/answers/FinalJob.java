@@ -131,16 +131,16 @@ final class FinalJob {
     }
 
     private Coverage coverageOf(SiteContribution site, Roll roll) {
-        SiteTotals totals = requireNonNull(site.siteTotals());
+        
         boolean hasLoss = pending.sharedPlan().hasLoss(site.site(), pending.window());
         return new Coverage(
                 site.site(),
                 site.through(),
                 true,
-                totals.late(),
+                site.late(),
                 Set.of(),
                 hasLoss,
-                totals.silentProducers(),
+                site.silentProducers(),
                 roll.keptFrom(site.site()));
     }
 }

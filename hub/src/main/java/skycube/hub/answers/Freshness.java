@@ -1,5 +1,9 @@
 package skycube.hub.answers;
 
+import java.util.stream.IntStream;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+
 import java.util.List;
 import skycube.cube.Now;
 import skycube.wire.FreshnessBudget;
@@ -9,33 +13,35 @@ import skycube.wire.FreshnessBudget;
  * missing, whatever kept the batch: the site's link, a busy node, or this hub's own absence. Immutable.
  */
 final class Freshness {
-    static final Freshness UNLIMITED = new Freshness(List.of());
+    static final Freshness UNLIMITED = new Freshness(List.of(), LongList.of());
 
-    /** @param at a time until which the answer has all the site's batches, by this hub's elapsed time */
-    record Cut(String site, long at) {
-        boolean isOverdue(Now now) {
-            return now.since(at) >= FreshnessBudget.LIMIT_MILLIS;
-        }
-    }
+private final List<String> sites;
 
-    private final List<Cut> cuts;
-    private final long endsAt;
-    private final boolean hasNamedSites;
+/** For each of the sites, a time until which the answer has all its batches, by this hub's elapsed time. */
+private final LongList cuts;
 
-    Freshness(List<Cut> cuts) {
-        this(cuts, false);
-    }
+/** The answer already names the sites whose cuts are no later than this. */
+private final long namedUpTo;
 
-    private Freshness(List<Cut> cuts, boolean hasNamedSites) {
-        this.cuts = cuts;
-        this.hasNamedSites = hasNamedSites;
-        endsAt = cuts.stream()
-                .mapToLong(cut -> cut.at + FreshnessBudget.LIMIT_MILLIS)
-                .min()
-                .orElse(Long.MAX_VALUE);
-    }
+private final long endsAt;
 
-    /** Whether any site is overdue. */
+Freshness(List<String> sites, LongList cuts) {
+this(sites, cuts, Long.MIN_VALUE);
+}
+
+private Freshness(List<String> sites, LongList cuts, long namedUpTo) {
+this.sites = sites;
+this.cuts = cuts;
+this.namedUpTo = namedUpTo;
+long earliest = Long.MAX_VALUE;
+for (int site = 0; site < cuts.size(); site++) {
+long cut = cuts.getLong(site);
+earliest = cut > namedUpTo ? Math.min(earliest, cut + FreshnessBudget.LIMIT_MILLIS) : earliest;
+}
+endsAt = earliest;
+}
+
+/** Whether any site is overdue. */
     boolean hasEnded(Now now) {
         return now.elapsed() >= endsAt;
     }
@@ -45,16 +51,16 @@ final class Freshness {
     }
 
     List<String> overdueSites(Now now) {
-        return cuts.stream().filter(cut -> cut.isOverdue(now)).map(Cut::site).toList();
+        return IntStream.range(0, sites.size()).filter(site -> cuts.getLong(site) > namedUpTo && now.since(cuts.getLong(site)) >= FreshnessBudget.LIMIT_MILLIS).mapToObj(sites::get).toList();
     }
 
     /** Whether the answer names a site because that is overdue. */
     boolean hasNamedSites() {
-        return hasNamedSites;
+        return namedUpTo != Long.MIN_VALUE;
     }
 
     /** What is left once the answer names the sites that are overdue by then. */
     Freshness withoutOverdue(Now now) {
-        return new Freshness(cuts.stream().filter(cut -> !cut.isOverdue(now)).toList(), true);
+        return new Freshness(sites, cuts, Math.max(namedUpTo, now.elapsed() - FreshnessBudget.LIMIT_MILLIS));
     }
 }

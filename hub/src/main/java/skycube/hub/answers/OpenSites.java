@@ -1,5 +1,9 @@
 package skycube.hub.answers;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -14,7 +18,8 @@ import skycube.sql.Plan;
 final class OpenSites {
     private final BitSet numbers = new BitSet();
     private final Set<String> unfollowed = new HashSet<>();
-    private final List<Freshness.Cut> cuts = new ArrayList<>();
+    private final List<String> sitesWithCuts = new ArrayList<>();
+private final LongList cuts = new LongArrayList();
     private final Map<String, Integer> silentProducers = new HashMap<>();
     private long oldestCut = Long.MAX_VALUE;
     private long owedSince = Long.MAX_VALUE;
@@ -32,7 +37,8 @@ final class OpenSites {
 
     /** The site becomes overdue 15 s after that elapsed time. */
     void addCut(String site, long at) {
-        cuts.add(new Freshness.Cut(site, at));
+        sitesWithCuts.add(site);
+cuts.add(at);
     }
 
     /** The site may have saved batches since its cut, and owes them since its return from an outage. Both are elapsed times. */
@@ -55,7 +61,7 @@ final class OpenSites {
     }
 
     Freshness freshness() {
-        return new Freshness(cuts);
+        return new Freshness(sitesWithCuts, cuts);
     }
 
     /**

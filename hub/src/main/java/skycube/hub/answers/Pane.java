@@ -31,9 +31,9 @@ record Pane(WindowId id, Map<String, Part> parts, PaneGroups groups) {
                     site.cutAt(),
                     site.isComplete(),
                     site.slowed(),
-                    site.caps() != null,
-                    totals == null ? 0 : totals.late(),
-                    totals == null ? 0 : totals.silentProducers(),
+                    site.withholds(),
+                    site.late(),
+                    site.silentProducers(),
                     totals == null ? List.of() : totals.sources());
         }
     }

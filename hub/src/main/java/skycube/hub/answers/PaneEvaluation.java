@@ -19,7 +19,7 @@ final class PaneEvaluation {
     private final Roll roll;
     private final List<Pane> panes;
     private final PaneMerger merger;
-    private final List<Answer.Coverage> coverage = new ArrayList<>();
+    private final CoverageList coverage;
     private final Revision revision;
 
     PaneEvaluation(PendingAnswer pending, Roll roll, List<PanedSite> sites, List<Pane> panes, Keys keys) {
@@ -30,13 +30,9 @@ final class PaneEvaluation {
         window = pending.window();
         merger = new PaneMerger(
                 plan, keys.snapshot(), panes.stream().map(Pane::groups).toList());
-        revision = new Revision(window.start(), false, new LinkedHashMap<>());
-        for (PanedSite site : sites) {
-            boolean hasLoss = shared.hasLoss(site.site(), window)
-                    || (!site.isComplete() && shared.startsOver(site.site(), window));
-            coverage.add(site.coverage(hasLoss, roll.open().silentProducersOf(site.site())));
-            revision.sites().put(site.site(), site.knowledge(shared.newestLossAt(site.site())));
-        }
+        coverage = new CoverageList(pending, roll, false);
+revision = new Revision(window.start(), false, new KnowledgeTable(sites.size()));
+sites.forEach(site -> revision.sites().append(site.site(), site.knowledge(shared.newestLossAt(site.site()))));
     }
 
     /** @param encoded what to store as the final answer. It is empty if that is not due, or too large to encode at once */
@@ -51,7 +47,7 @@ final class PaneEvaluation {
                 revision.text(),
                 false,
                 result.exact(),
-                List.copyOf(coverage),
+                coverage.ofAnswer(result.exact()),
                 roll.missing(),
                 roll.writtenOff(),
                 plan.outputs(),

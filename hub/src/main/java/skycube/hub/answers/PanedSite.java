@@ -1,5 +1,8 @@
 package skycube.hub.answers;
 
+import skycube.cube.Place;
+import skycube.hub.ledger.SiteContribution;
+
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -53,15 +56,13 @@ isSlowed |= part.isSlowed();
         return site;
     }
 
-    long through() {
-        return through;
-    }
+    
 
     boolean isHeard() {
         return heardPanes > 0 && heardPanes == panes.size();
     }
 
-    boolean isComplete() {
+    private boolean isComplete() {
         return isHeard() && leastOpenThrough == Long.MAX_VALUE;
     }
 
@@ -74,30 +75,15 @@ isSlowed |= part.isSlowed();
     }
 
     /** The elapsed time until which all the site's batches are covered. Once the last pane is sealed, no batch can be lacking. */
-    long cutAt(Now now) {
+    private long cutAt(Now now) {
         return isHeard() && panes.getLast().parts().get(site) instanceof Pane.Part last && last.isComplete()
                 ? now.elapsed()
                 : cutAt;
     }
 
-    /** @param silentNow how many of its producers are silent at present */
-    Answer.Coverage coverage(boolean hasDataLoss, int silentNow) {
-        var degradedBy = EnumSet.noneOf(Answer.Degradation.class);
-        if (isSlowed) {
-            degradedBy.add(Answer.Degradation.TIME);
-        }
-        if (!isWhole()) {
-            degradedBy.add(Answer.Degradation.SKETCH);
-        }
-        return new Answer.Coverage(
-                site,
-                through,
-                isComplete(),
-                late,
-                degradedBy,
-                hasDataLoss,
-                Math.max(silentNow, silentProducers));
-    }
+    SiteContribution contribution(Place place, Now now) {
+return new SiteContribution(place, through, cutAt(now), isSlowed, null, isComplete(), !isWhole(), false, 0, late, silentProducers);
+}
 
     /** A run of panes that are complete and exact is written as one source of no chain, since any frames that give that are as good. */
     Revision.Knowledge knowledge(long lossAt) {

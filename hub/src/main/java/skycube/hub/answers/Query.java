@@ -201,7 +201,11 @@ final class Query {
         }
     }
 
-    /** The start of the next window to begin, once {@link #openWindows} has run. */
+    boolean hasOldWindowsToOpen() {
+return old.first() < recentFrom;
+}
+
+/** The start of the next window to begin, once {@link #openWindows} has run. */
     long nextStart() {
         return requireNonNull(coming).first();
     }

@@ -22,7 +22,7 @@ import skycube.hub.ledger.Source;
  *
  * @param sites in the order of their names; empty for a final answer, which only the final answer can follow
  */
-record Revision(long start, boolean isFinal, Map<String, Knowledge> sites) {
+record Revision(long start, boolean isFinal, KnowledgeTable sites) {
     /**
      * @param lossAt names the history of the site's log: when its newest loss of data was agreed, or 0
      * @param wholeAt the last position at which the site is known to have withheld nothing, or -1; not written, since
@@ -35,20 +35,23 @@ record Revision(long start, boolean isFinal, Map<String, Knowledge> sites) {
         }
 
         List<Source> essential() {
-            return sources.subList(outdone, sources.size());
+            return outdone == 0 ? sources : sources.subList(outdone, sources.size());
         }
     }
 
-    static Revision of(Span window, List<SiteContribution> contributions, ToLongFunction<String> lossAt) {
-        var sites = LinkedHashMap.<String, Knowledge>newLinkedHashMap(contributions.size());
+    Revision(long start, boolean isFinal, Map<String, Knowledge> sites) {
+this(start, isFinal, KnowledgeTable.copyOf(sites));
+}
+
+static Revision of(Span window, List<SiteContribution> contributions, ToLongFunction<String> lossAt) {
+        var sites = new KnowledgeTable(contributions.size());
         for (SiteContribution contribution : contributions) {
             SiteTotals siteTotals = contribution.siteTotals();
-            sites.put(
-                    contribution.site(),
+            sites.append(contribution.site(),
                     new Knowledge(
                             lossAt.applyAsLong(contribution.site()),
                             contribution.through(),
-                            contribution.caps() == null ? contribution.through() : -1,
+                            contribution.withholds() ? -1 : contribution.through(),
                             siteTotals == null ? List.of() : siteTotals.sources(),
                             siteTotals == null ? 0 : siteTotals.outdoneSources()));
         }
@@ -66,15 +69,17 @@ record Revision(long start, boolean isFinal, Map<String, Knowledge> sites) {
                 return ShortRevision.unpack(Base64.getUrlDecoder().decode(text.substring(ShortRevision.MARK.length())));
             }
             var in = new ByteReader(Base64.getUrlDecoder().decode(text));
-            var revision = new Revision(in.signed() * Span.SLICE_MILLIS, in.flag(), new TreeMap<>());
+            long start = in.signed() * Span.SLICE_MILLIS;
+boolean isFinal = in.flag();
+var sites = new TreeMap<String, Knowledge>();
             for (int left = in.count(); left > 0; left--) {
-                revision.sites.put(
+                sites.put(
                         in.text(), new Knowledge(in.varint(), in.varint(), -1, in.list(() -> Source.read(in)), 0));
             }
             if (in.remaining() > 0) {
                 throw new CorruptException("it goes on after its end");
             }
-            return revision;
+            return new Revision(start, isFinal, sites);
         } catch (CorruptException | IllegalArgumentException e) {
             throw new IllegalArgumentException("that is not the revision of an answer", e);
         }
@@ -84,12 +89,8 @@ record Revision(long start, boolean isFinal, Map<String, Knowledge> sites) {
         var out = new ByteWriter(24 * (1 + sites.size()))
                 .signed(start / Span.SLICE_MILLIS)
                 .flag(isFinal);
-        out.list(
-                sites.entrySet(),
-                site -> out.text(site.getKey())
-                        .varint(site.getValue().lossAt)
-                        .varint(site.getValue().through)
-                        .list(site.getValue().essential(), source -> source.write(out)));
+        out.varint(sites.size());
+sites.forEach((site, known) -> out.text(site).varint(known.lossAt).varint(known.through).list(known.essential(), source -> source.write(out)));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
     }
 
@@ -104,22 +105,13 @@ record Revision(long start, boolean isFinal, Map<String, Knowledge> sites) {
 
     /** Lower bounds never fall at one hub, so a site that was once whole there need not be whole still. */
     Revision remembering(Revision earlier) {
-        if (sites.values().stream().allMatch(site -> site.wholeAt >= 0)
-                || earlier.sites.values().stream().allMatch(site -> site.wholeAt < 0)) {
-            return this;
-        }
-        var merged = new LinkedHashMap<>(sites);
-        earlier.sites.forEach((site, old) -> merged.computeIfPresent(
-                site,
-                (_, mine) -> mine.lossAt != old.lossAt
-                        ? mine
-                        : new Knowledge(
-                                mine.lossAt,
-                                mine.through,
-                                Math.max(mine.wholeAt, old.wholeAt),
-                                mine.sources,
-                                mine.outdone)));
-        return new Revision(start, isFinal, merged);
+        if (sites.wholeSites() == sites.size() || earlier.sites.wholeSites() == 0) {
+return this;
+}
+var merged = new KnowledgeTable(sites.size());
+sites.forEach((site, mine) -> merged.append(site, earlier.sites.get(site) instanceof Knowledge old && mine.lossAt == old.lossAt
+? new Knowledge(mine.lossAt, mine.through, Math.max(mine.wholeAt, old.wholeAt), mine.sources, mine.outdone) : mine));
+return new Revision(start, isFinal, merged);
     }
 
     boolean covers(Revision other) {

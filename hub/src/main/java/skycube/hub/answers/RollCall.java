@@ -89,10 +89,7 @@ final class RollCall {
                     var site = new PanedSite(member.name(), panes);
                     if (site.isHeard()) {
                         listener.accept(site);
-                        return site.isComplete()
-                                ? reader.contribution(place)
-                                : Optional.of(
-                                        new SiteContribution(place, site.through(), site.cutAt(now), false, null));
+                        return Optional.of(site.contribution(place, now));
                     }
                     Optional<SiteContribution> atStart = Optional.of(SiteContribution.atStartOfLog(place))
                             .filter(_ -> leftOut.contains(member)
@@ -125,10 +122,8 @@ final class RollCall {
             }
             Optional<SiteContribution> part = partOf.apply(site);
             part.ifPresentOrElse(roll.contributions()::add, () -> roll.unheard().add(site.name()));
-            KeptFrom kept = links.sites()
-                    .keptFields()
-                    .of(site.name())
-                    .only(pending.sharedPlan().fieldNames());
+            KeptFrom added = links.sites().keptFields().of(site.name());
+KeptFrom kept = added.isEmpty() ? added : added.only(pending.sharedPlan().fieldNames());
             if (!kept.isEmpty()) {
                 roll.keptFrom().put(site.name(), kept);
             }

@@ -63,6 +63,8 @@ private int usualPanels;
 
 
     private long finalsMillis;
+private long nextStart = Long.MIN_VALUE;
+private boolean hasOldWindowsToOpen;
     
 
     /** How long an evaluation waits for the slower sites. It is at most half a refresh, so no two rounds run together. */
@@ -297,7 +299,28 @@ return (int) sites.stream().map(site -> site.placeAt(time)).map(BoundsMerger.loc
         return queries;
     }
 
-    void add(Query query) {
+    List<Query> followedQueries() {
+return List.copyOf(followed);
+}
+
+/** The time from which some query may have a window to open. */
+long nextOpening() {
+return hasOldWindowsToOpen ? Long.MIN_VALUE : nextStart;
+}
+
+/** The earliest {@link Query#nextStart}. */
+long nextStart() {
+return nextStart;
+}
+
+/** Call it when all its queries have opened their windows. */
+void onWindowsOpened() {
+nextStart = queries.stream().mapToLong(Query::nextStart).min().orElse(Long.MIN_VALUE);
+hasOldWindowsToOpen = queries.stream().anyMatch(Query::hasOldWindowsToOpen);
+}
+
+void add(Query query) {
+nextStart = Long.MIN_VALUE;
         queries.add(query);
         stragglerMillis = Math.min(stragglerMillis, query.definition().refreshMillis() / 2);
         wake();
@@ -398,6 +421,7 @@ return (int) sites.stream().map(site -> site.placeAt(time)).map(BoundsMerger.loc
     void onTimeCorrected(long time) {
         // This time may be the wrong one, so the queries note which windows are unfinished before any is closed.
         queries.forEach(Query::onTimeCorrected);
+nextStart = Long.MIN_VALUE;
         for (PendingAnswer pending : List.copyOf(pendingAnswers.values())) {
             if (pending.window().start() > time) {
                 pendingAnswers.remove(pending.window());

@@ -1,5 +1,7 @@
 package skycube.hub.answers;
 
+import java.util.HashSet;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 import java.util.ArrayList;

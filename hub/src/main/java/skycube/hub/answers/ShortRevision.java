@@ -43,7 +43,7 @@ public final class ShortRevision {
     }
 
     private static byte[] pack(Revision revision) {
-        Collection<Revision.Knowledge> sites = revision.sites().values();
+        List<Revision.Knowledge> sites = List.copyOf(revision.sites().values());
         List<Source> sources =
                 sites.stream().flatMap(site -> site.essential().stream()).toList();
         var out = new ByteWriter().signed(revision.start());
@@ -60,7 +60,8 @@ public final class ShortRevision {
     /** @throws CorruptException if the bytes are no revision */
     static Revision unpack(byte[] packed) {
         var in = new ByteReader(Plain.decompress(packed, MAX_BYTES));
-        var revision = new Revision(in.signed(), false, new TreeMap<>());
+        long start = in.signed();
+var sites = new TreeMap<String, Revision.Knowledge>();
         List<String> names = in.list(in::text);
         List<Long> lossAt = column(names.size(), in::varint);
         List<Long> through = column(names.size(), in::varint);
@@ -69,8 +70,7 @@ public final class ShortRevision {
                         counts.stream().mapToLong(Integer::longValue).sum(), in)
                 .iterator();
         for (int site = 0; site < names.size(); site++) {
-            revision.sites()
-                    .put(
+            sites.put(
                             names.get(site),
                             new Revision.Knowledge(
                                     lossAt.get(site),
@@ -79,8 +79,8 @@ public final class ShortRevision {
                                     column(counts.get(site), sources::next),
                                     0));
         }
-        return revision;
-    }
+        return new Revision(start, false, sites);
+}
 
     private static List<Source> readSources(long count, ByteReader in) {
         Iterator<Chain> chains = column(count, () -> Chain.read(in)).iterator();

@@ -1,5 +1,9 @@
 package skycube.hub.answers;
 
+import skycube.hub.model.Answer.Coverage;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +22,8 @@ import skycube.wire.FleetSite;
 final class SiteSelection {
     /** Windows that are in step have equal coverage, so only a few are in use at a time. */
     private static final int COVERAGES = 64;
+
+private static final int ENTRIES_PER_SITE = 32;
 
     /** Makes the selections of the newest fleet. Only the hub's thread uses it. */
     static final class Pool {
@@ -59,7 +65,10 @@ final class SiteSelection {
     private final boolean hasRegionChanges;
     private final AtomicReferenceArray<List<Answer.Coverage>> coverages = new AtomicReferenceArray<>(COVERAGES);
 
-    private SiteSelection(List<FleetSite> sites, BitSet numbers) {
+    private final Answer.@Nullable Coverage[] entries;
+
+private SiteSelection(List<FleetSite> sites, BitSet numbers) {
+entries = new Answer.Coverage[ENTRIES_PER_SITE * sites.size() + 1];
         this.sites = sites;
         this.numbers = numbers;
         byName = byName(sites.stream());
@@ -107,8 +116,19 @@ final class SiteSelection {
             positions = 31 * positions + site.through() + 7L * site.degradedBy().size();
         }
         return coverages.updateAndGet(
-                Math.floorMod(positions, COVERAGES), known -> coverage.equals(known) ? known : coverage);
-    }
+Math.floorMod(HashCommon.mix(positions), COVERAGES), known -> coverage.equals(known) ? known : coverage.stream().map(this::share).toList());
+}
+
+/** Lists that differ in a few sites still share the others' entries. A race only costs a copy. */
+private Answer.Coverage share(Answer.Coverage entry) {
+long hash = (entry.site().hashCode() * 1_000_003L + entry.through()) * 4 + entry.degradedBy().size();
+int slot = Math.floorMod(HashCommon.mix(hash), entries.length);
+if (entries[slot] instanceof Answer.Coverage known && known.equals(entry)) {
+return known;
+}
+entries[slot] = entry;
+return entry;
+}
 
     private static Map<String, FleetSite> byName(Stream<FleetSite> sites) {
         return sites.collect(Collectors.toMap(FleetSite::name, site -> site));

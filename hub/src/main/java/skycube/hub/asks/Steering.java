@@ -82,7 +82,7 @@ public final class Steering {
                     plan.fingerprint(),
                     id,
                     sieves,
-                    panel.stream().mapToLong(site -> totalOf(site, 0)).sum(),
+                    panel.stream().mapToLong(SiteContribution::records).sum(),
                     new Watch(names.getOrDefault(panel.getFirst().site(), List.of())),
                     List.of(),
                     withholdingIn(panel) > 0,
@@ -111,7 +111,7 @@ public final class Steering {
     }
 
     private static long withholdingIn(List<SiteContribution> panel) {
-        return panel.stream().filter(site -> site.caps() != null).count();
+        return panel.stream().filter(SiteContribution::withholds).count();
     }
 
     private static List<SendThreshold> aheadFor(
@@ -129,12 +129,14 @@ public final class Steering {
 
     /** Returns, by measure, the totals of all the sites' records, sent or not. */
     public static long[] totalsOf(Plan plan, List<SiteContribution> contributions) {
-        return IntStream.range(0, plan.view().measures().size())
-                .mapToLong(measure -> contributions.stream()
-                        .mapToLong(one -> totalOf(one, measure))
-                        .reduce(0, Fold::add))
-                .toArray();
-    }
+        long[] totals = new long[plan.view().measures().size()];
+for (SiteContribution site : contributions) {
+for (int measure = 0; measure < totals.length; measure++) {
+totals[measure] = Fold.add(totals[measure], totalOf(site, measure));
+}
+}
+return totals;
+}
 
     public static long totalOf(SiteContribution contribution, int measure) {
         return contribution.siteTotals() == null

@@ -1,5 +1,8 @@
 package skycube.hub.ledger;
 
+import skycube.cube.Fold;
+import skycube.cube.Totals;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,13 +19,20 @@ public final class MergedTotals {
     private static final long MAX_KEPT_TOTALS = 1 << 19;
 
     private final Shape shape;
-    private int sites;
+    private final Totals blank;
+private int sites;
     /** By measure, then by the window's row. */
     private long @Nullable [][] kept;
 
     MergedTotals(Shape shape) {
         this.shape = shape;
-    }
+blank = new Totals(shape.folds());
+}
+
+/** A table without rows, after which those of the window's sites are made. */
+Totals blank() {
+return blank;
+}
 
     /**
      * Sets the columns to what those sites have delivered. Several threads may do so at once.
@@ -50,21 +60,28 @@ public final class MergedTotals {
         return Long.BYTES * Math.min(MAX_KEPT_TOTALS, (long) keys * shape.width());
     }
 
-    /** @param rows by cell, its row in the site's groups */
-    void onPosted(Tally groups, NumberedCells cells, int[] rows) {
+    /**
+ * @param rows by cell, its row in the site's groups
+ * @param keys how many the window has
+ */
+    void onPosted(Tally groups, NumberedCells cells, int[] rows, int keys) {
         // What a new chain delivers does not add to what it has inherited.
-        kept = groups.hasInherited() ? null : kept;
-        for (int cell = 0; cell < rows.length && kept instanceof long[][] columns; cell++) {
-            int group = (int) groups.number(rows[cell]);
-            if (group >= columns[0].length) {
-                grow(columns, group + group / 8 + 8);
-            }
-            for (int measure = 0; measure < columns.length; measure++) {
-                columns[measure][group] =
-                        groups.fold(measure).merge(columns[measure][group], cells.columns()[measure][cell]);
-            }
-        }
-    }
+        if (groups.hasInherited()) {
+kept = null;
+}
+if (kept != null && kept[0].length < keys) {
+grow(kept, keys + keys / 8 + 8);
+}
+for (int measure = 0; kept != null && measure < kept.length; measure++) {
+Fold fold = groups.fold(measure);
+long[] column = kept[measure];
+long[] added = cells.columns()[measure];
+for (int cell = 0; cell < rows.length; cell++) {
+int group = (int) groups.number(rows[cell]);
+column[group] = fold.merge(column[group], added[cell]);
+}
+}
+}
 
     private void grow(long[][] columns, int length) {
         for (int measure = 0; measure < columns.length; measure++) {

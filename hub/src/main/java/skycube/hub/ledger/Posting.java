@@ -89,12 +89,12 @@ return onlyAdds;
         for (PostedTable table : tables) {
             table.addNewGroups(keys);
             if (!table.isHistogram) {
-                merged.onPosted(siteTotals.groups(), table.cells, table.rows);
-            }
-        }
-    }
+                merged.onPosted(siteTotals.groups(), table.cells, table.rows, keys.size());
+}
+}
+}
 
-    /** Comes after {@link #addToWindow}. */
+/** Comes after {@link #addToWindow}. */
     void addToSite() {
         for (PostedTable table : tables) {
             if (table.isHistogram) {

@@ -42,13 +42,17 @@ public final class SiteTotals {
     private static final int BUCKET_BITS = BucketRun.BUCKET_BITS;
 
     private static final long OBJECT_BYTES = 40;
+private static final Totals NO_COUNTS = new Totals(List.of(Fold.COUNT));
+
+/** Nobody changes it. */
+private static final BitSet NO_ROWS = new BitSet();
 
     private final Shape shape;
     private final MergedTotals merged;
     private final Tally groups;
     private final List<Tally> histograms;
-    /** By row of {@link #groups}: those that were named since the coverage last advanced. */
-    private final BitSet current = new BitSet();
+    /** By row of {@link #groups}: those that were named since the coverage last advanced. It is kept only while there are caps. */
+private BitSet current = NO_ROWS;
 
     private Map<Range, Split> splits = Map.of();
     private final Sources sources = new Sources();
@@ -61,7 +65,14 @@ public final class SiteTotals {
     /** See {@link RatioCeilings#kept}. */
     private Map<Ratio, Excesses> keptExcesses = Map.of();
 
-    private Status status;
+    private final Span window;
+
+/** These four are as the last {@link Status} had them. */
+private long sealedAt = Status.OPEN;
+
+private long late;
+private int silentProducers;
+private @Nullable Withheld lastWithheld;
 
     /** Makes totals that are part of no window. */
     SiteTotals(Shape shape, Span window) {
@@ -71,14 +82,14 @@ public final class SiteTotals {
     SiteTotals(Shape shape, Span window, MergedTotals merged) {
         this.merged = merged;
         this.shape = shape;
-        groups = new Tally(shape.folds());
+        groups = new Tally(merged.blank());
         histograms = shape.distributions() == 0
                 ? List.of()
-                : Stream.generate(() -> new Tally(List.of(Fold.COUNT)))
+                : Stream.generate(() -> new Tally(NO_COUNTS))
                         .limit(shape.distributions())
                         .toList();
         delivered = shape.identities();
-        status = new Status(window, true, Status.OPEN, 0, null, List.of());
+        this.window = window;
     }
 
     public Tally groups() {
@@ -163,7 +174,7 @@ byGroup[(int) groups.number(row)] += furthest(row, measure) - groups.known(row, 
 
     /** What the present chain last said that it withholds. */
     public @Nullable Withheld withheld() {
-        return status.withheld();
+        return lastWithheld;
     }
 
     /** Over all the window's records, sent or not. */
@@ -175,20 +186,20 @@ byGroup[(int) groups.number(row)] += furthest(row, measure) - groups.known(row, 
     }
 
     public boolean isComplete() {
-        return status.sealedAt() != Status.OPEN;
+        return sealedAt != Status.OPEN;
     }
 
     public long sealedAt() {
-        return status.sealedAt();
+        return sealedAt;
     }
 
     public long late() {
-        return status.late();
+        return late;
     }
 
     /** See {@link Status#silentProducers}. */
     public int silentProducers() {
-        return status.silentProducers();
+        return silentProducers;
     }
 
     public @Nullable Split split(Range range) {
@@ -270,9 +281,8 @@ keptExcesses = Map.of();
         if (!replacesCaps && withheld() != null && (news.fresh() || news.withheld() == null)) {
             keptExcesses = ratioCeilings().detached();
         }
-        if (news.fresh()) {
-
-            groups.startOver();
+        if (news.fresh() && cells() > 0) {
+groups.startOver();
             histograms.forEach(Tally::startOver);
             delivered = shape.identities();
         }
@@ -282,13 +292,19 @@ keptExcesses = Map.of();
                         : news.withheld();
         long[] newCaps = withheld == null ? null : withheld.capsOfUnnamed();
         if (replacesCaps) {
-            current.clear();
+            current = newCaps == null ? NO_ROWS : new BitSet(groups.size());
         }
         caps = replacesCaps ? newCaps : tighter(caps, newCaps);
-        news.splits().forEach(this::addSplit);
-        status = new Status(
-                news.window(), false, news.sealedAt(), news.late(), news.silentProducers(), withheld, List.of());
-    }
+        take(news, withheld);
+}
+
+private void take(Status status, @Nullable Withheld withheld) {
+status.splits().forEach(this::addSplit);
+sealedAt = status.sealedAt();
+late = status.late();
+silentProducers = status.silentProducers();
+lastWithheld = withheld;
+}
 
     /** At equal coverage the earlier caps still hold, and an answer that they have made exact must stay so. */
     private static List<RelativeCap> relativeCapsAfter(Withheld earlier, Withheld news) {
@@ -304,10 +320,10 @@ keptExcesses = Map.of();
             long total = groups.add(row, measure, totals);
             delivered[measure] = shape.folds().get(measure).merge(delivered[measure], total);
         }
-        current.set(row);
-    }
+        markCurrent(row);
+}
 
-    /** @param rows by cell, its row in the {@link #groups} */
+/** @param rows by cell, its row in the {@link #groups} */
     void addGroups(NumberedCells cells, int[] rows) {
         groups.addAll(cells, rows);
         for (int measure = 0; measure < delivered.length; measure++) {
@@ -319,10 +335,14 @@ keptExcesses = Map.of();
             }
             delivered[measure] = total;
         }
-        for (int row : rows) {
-            current.set(row);
-        }
-    }
+        markCurrent(rows);
+}
+
+private void markCurrent(int... rows) {
+for (int index = 0; caps != null && index < rows.length; index++) {
+current.set(rows[index]);
+}
+}
 
     MergedTotals merged() {
         return merged;
@@ -369,7 +389,7 @@ keptExcesses = Map.of();
     void write(ByteWriter out) {
         Plain.write(
                 new Status(
-                        status.window(),
+                        window,
                         false,
                         sealedAt(),
                         late(),
@@ -392,10 +412,10 @@ keptExcesses = Map.of();
     }
 
     void read(ByteReader in) {
-        status = Plain.readStatus(shape, in);
-        status.splits().forEach(this::addSplit);
+        Status status = Plain.readStatus(shape, in);
+take(status, status.withheld());
         sources.set(in.list(() -> Source.read(in)));
-        current.or(BitSet.valueOf(in.bytes()));
+        current = BitSet.valueOf(in.bytes());
         boolean capped = in.flag();
         Arrays.setAll(delivered, _ -> in.varint());
         caps = capped ? LongStream.generate(in::varint).limit(shape.width()).toArray() : null;
@@ -415,7 +435,9 @@ keptExcesses = Map.of();
         for (int theirs = 0; theirs < rows.length; theirs++) {
             int row = rows[theirs];
             shared.set(row);
-            current.set(row, current.get(row) || other.current.get(theirs));
+            if (other.current.get(theirs)) {
+markCurrent(row);
+}
             bounds.keepNearest(row, theirBounds, theirs);
         }
         for (int row = shared.nextClearBit(0);

@@ -22,7 +22,6 @@ public final class Tally {
     /** Rows are not remembered for a table that has less than this fraction of its chain's keys. */
     private static final int SPARSE_DIVISOR = 32;
 
-    private final List<Fold> folds;
     private final Numbering numbers = new Numbering();
     private Totals own;
     private @Nullable Totals inherited;
@@ -31,9 +30,9 @@ public final class Tally {
 
     private int[] rowsByKeyNumber = NO_ROWS;
 
-    Tally(List<Fold> folds) {
-        this.folds = folds;
-        this.own = new Totals(folds);
+    /** It has the folds of that table. */
+Tally(Totals like) {
+own = new Totals(like);
     }
 
     public int size() {
@@ -54,7 +53,7 @@ public final class Tally {
         long total = own.get(row, measure);
         return inherited == null || row >= inherited.size()
                 ? total
-                : folds.get(measure).furthest(total, inherited.get(row, measure));
+                : own.fold(measure).furthest(total, inherited.get(row, measure));
     }
 
     /** Returns the part of what is {@link #known} that the present chain has delivered. */
@@ -73,7 +72,7 @@ public final class Tally {
         if (inherited == null) {
             return own;
         }
-        var known = new Totals(folds);
+        var known = new Totals(own);
         for (int row = 0; row < size(); row++) {
             raise(known, known.ensure(row), row);
         }
@@ -88,7 +87,7 @@ public final class Tally {
     /** Whether an earlier chain delivered something that the present one has yet to match. */
     boolean owesToInheritance() {
         for (int row = 0; inherited != null && row < inherited.size(); row++) {
-            for (int measure = 0; measure < folds.size(); measure++) {
+            for (int measure = 0; measure < own.width(); measure++) {
                 if (own.isLargeSum(row, measure)
                         ? !knownSum(row, measure).equals(own.sum(row, measure))
                         : known(row, measure) != own.get(row, measure)) {
@@ -142,7 +141,7 @@ public final class Tally {
     void reserve(int cells) {
         if (size() == 0) {
             numbers.reserve(cells + cells / 4);
-            own.reserve(cells + cells / 4);
+own.reserve(cells + cells / 4);
         }
     }
 
@@ -163,8 +162,8 @@ public final class Tally {
 
     /** Merges what is known into columns, each for one measure, that are indexed by this tally's numbers. */
     void addKnownTo(long[][] columns) {
-        for (int measure = 0; measure < folds.size(); measure++) {
-            Fold fold = folds.get(measure);
+        for (int measure = 0; measure < own.width(); measure++) {
+            Fold fold = own.fold(measure);
             long[] column = columns[measure];
             for (int row = 0; row < size(); row++) {
                 int number = (int) number(row);
@@ -188,7 +187,7 @@ public final class Tally {
 
     /** Takes what a row of another hub's tally knows as a lower bound. */
     void inherit(int row, Tally other, int otherRow) {
-        inherited = inherited == null ? new Totals(folds) : inherited;
+        inherited = inherited == null ? new Totals(own) : inherited;
         while (inherited.size() <= row) {
             inherited.ensure(inherited.size());
         }
@@ -198,7 +197,7 @@ public final class Tally {
 
     void startOver() {
         inherited = size() == 0 ? null : known();
-        own = new Totals(folds);
+        own = new Totals(own);
         while (own.size() < size()) {
             own.ensure(own.size());
         }
@@ -209,7 +208,7 @@ public final class Tally {
         Totals known = known();
         for (int row = 0; row < size(); row++) {
             out.varint(number(row));
-            for (int measure = 0; measure < folds.size(); measure++) {
+            for (int measure = 0; measure < own.width(); measure++) {
                 own.write(row, measure, out);
                 if (inherited != null) {
                     known.write(row, measure, out);
@@ -220,10 +219,10 @@ public final class Tally {
 
     void read(ByteReader in) {
         int size = in.count();
-        inherited = in.flag() ? new Totals(folds) : null;
+        inherited = in.flag() ? new Totals(own) : null;
         while (size() < size) {
             int row = row(in.varint());
-            for (int measure = 0; measure < folds.size(); measure++) {
+            for (int measure = 0; measure < own.width(); measure++) {
                 own.read(row, measure, in);
                 if (inherited != null) {
                     inherited.read(inherited.ensure(row), measure, in);

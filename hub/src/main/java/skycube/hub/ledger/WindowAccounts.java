@@ -1,58 +1,94 @@
 package skycube.hub.ledger;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import skycube.wire.Report.Withheld;
 
-/** Sums over all the sites' totals of one window. They are kept as those change, since thousands of windows are asked for them again and again. */
-final class WindowAccounts {
-    /** One site's totals, and what they last counted for. */
-    static final class Account {
-        final SiteTotals totals;
-        private final WindowAccounts counted = new WindowAccounts();
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 
-        Account(SiteTotals totals) {
-            this.totals = totals;
+/**
+ * The sites' totals of one window, and some sums over them all. Those are kept as the totals change, since thousands of windows are
+ * asked for them again and again. It has no object of its own for each site.
+ */
+final class WindowAccounts {
+    enum Sum {
+        PRESSED_SITES(site -> site.withheld() instanceof Withheld withheld && withheld.pressed() ? 1 : 0),
+        WITHHOLDING_SITES(site -> site.caps() != null ? 1 : 0),
+        OPEN_SITES(site -> site.isComplete() ? 0 : 1),
+        GROUPS(site -> site.groups().size()),
+        MEMORY_BYTES(SiteTotals::memoryBytes),
+        OBJECT_BYTES(SiteTotals::objectBytes),
+        HEAP_BYTES(SiteTotals::heapBytes);
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        private final ToLongFunction<SiteTotals> term;
+
+        Sum(ToLongFunction<SiteTotals> term) {
+            this.term = term;
         }
     }
 
-    /** These three count sites. */
-    int pressed;
+    private static final Sum[] SUMS = Sum.values();
 
-    int withholding;
-    int open;
+    private final Object2IntLinkedOpenHashMap<String> places = new Object2IntLinkedOpenHashMap<>(4);
+    private final List<@Nullable SiteTotals> byPlace = new ArrayList<>();
+    private final long[] sums = new long[SUMS.length];
 
-    long groups;
-    long memoryBytes;
-    long objectBytes;
-    long heapBytes;
+    /** By place and then by sum, what the site last counted for. */
+    private long[] terms = {};
+
+    long get(Sum sum) {
+        return sums[sum.ordinal()];
+    }
+
+    int size() {
+        return places.size();
+    }
+
+    /** In the order of their arrival. */
+    Set<String> sites() {
+        return places.keySet();
+    }
+
+    Stream<SiteTotals> all() {
+        return byPlace.stream().filter(Objects::nonNull);
+    }
+
+    @Nullable
+    SiteTotals find(String site) {
+        int place = places.getOrDefault(site, -1);
+        return place < 0 ? null : byPlace.get(place);
+    }
+
+    /** They count for nothing until the first {@link #update}. */
+    void add(String site, SiteTotals totals) {
+        places.put(site, byPlace.size());
+        byPlace.add(totals);
+        terms = LongArrays.grow(terms, SUMS.length * byPlace.size());
+    }
 
     /** Counts the site's totals as they are now. */
-    void update(Account account) {
-        remove(account);
-        account.counted.measure(account.totals);
-        add(account.counted, 1);
+    void update(String site) {
+        int place = places.getInt(site);
+        SiteTotals totals = byPlace.get(place);
+        for (int sum = 0; sum < SUMS.length; sum++) {
+            long term = totals == null ? 0 : SUMS[sum].term.applyAsLong(totals);
+            sums[sum] += term - terms[SUMS.length * place + sum];
+            terms[SUMS.length * place + sum] = term;
+        }
     }
 
-    void remove(Account account) {
-        add(account.counted, -1);
-    }
-
-    private void measure(SiteTotals site) {
-        pressed = site.withheld() instanceof Withheld withheld && withheld.pressed() ? 1 : 0;
-        withholding = site.caps() != null ? 1 : 0;
-        open = site.isComplete() ? 0 : 1;
-        groups = site.groups().size();
-        memoryBytes = site.memoryBytes();
-        objectBytes = site.objectBytes();
-        heapBytes = site.heapBytes();
-    }
-
-    private void add(WindowAccounts other, int times) {
-        pressed += times * other.pressed;
-        withholding += times * other.withholding;
-        open += times * other.open;
-        groups += times * other.groups;
-        memoryBytes += times * other.memoryBytes;
-        objectBytes += times * other.objectBytes;
-        heapBytes += times * other.heapBytes;
+    /** The site must have totals here. */
+    void remove(String site) {
+        byPlace.set(places.getInt(site), null);
+        update(site);
+        places.removeInt(site);
     }
 }

@@ -1,6 +1,8 @@
 package skycube.hub.ledger;
 
-import skycube.hub.ledger.WindowAccounts.Account;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+
+import skycube.hub.ledger.WindowAccounts.Sum;
 
 import static java.util.Objects.requireNonNull;
 
@@ -57,10 +59,10 @@ public final class WindowTotals {
     private final Shape shape;
     private final Keys keys = new Keys();
     private final Entries entries;
-    private final Map<String, Account> bySite = new LinkedHashMap<>();
+    private final WindowAccounts bySite = new WindowAccounts();
     private final MergedTotals merged;
 
-    private final WindowAccounts sums = new WindowAccounts();
+    
 private long bytesWhenLastGrown;
 
     WindowTotals(WindowId id, Shape shape) {
@@ -83,25 +85,25 @@ private long bytesWhenLastGrown;
     }
 
     public @Nullable SiteTotals siteTotals(String site) {
-        return bySite.get(site) instanceof Account account ? account.totals : null;
+        return bySite.find(site);
 }
 
     /** Each group counts once for each site that has it. */
     public long groupsOfAllSites() {
-        return sums.groups;
+        return bySite.get(Sum.GROUPS);
     }
 
     boolean isPressed() {
-        return sums.pressed > 0;
+        return bySite.get(Sum.PRESSED_SITES) > 0;
     }
 
     boolean withholds() {
-        return sums.withholding > 0;
+        return bySite.get(Sum.WITHHOLDING_SITES) > 0;
     }
 
     /** Whether some site that has reported the window has yet to seal it. */
     public boolean isOpen() {
-        return sums.open > 0;
+        return bySite.get(Sum.OPEN_SITES) > 0;
     }
 
     /**
@@ -117,7 +119,7 @@ private long bytesWhenLastGrown;
     }
 
     long memoryBytes() {
-        return keys.memoryBytes() + sums.memoryBytes;
+        return keys.memoryBytes() + bySite.get(Sum.MEMORY_BYTES);
     }
 
     /** Whether its memory has grown by an eighth since this last said so. */
@@ -129,12 +131,12 @@ private long bytesWhenLastGrown;
 
     /** About what it takes of the heap at present. Its larger tables may have spilled. */
     long heapBytes() {
-        return EMPTY_BYTES + keys.heapBytes() + merged.heapBytes(keys.size()) + sums.heapBytes;
+        return EMPTY_BYTES + keys.heapBytes() + merged.heapBytes(keys.size()) + bySite.get(Sum.HEAP_BYTES);
     }
 
     /** The part of that which can never spill. */
     long objectBytes() {
-        return sums.objectBytes;
+        return bySite.get(Sum.OBJECT_BYTES);
     }
 
     /** What it has stored, before the store compresses that, and without its tails. */
@@ -143,7 +145,7 @@ private long bytesWhenLastGrown;
     }
 
     boolean hasSiteTotals() {
-        return !bySite.isEmpty();
+        return bySite.size() > 0;
     }
 
     void load(Store store) {
@@ -173,12 +175,12 @@ entries.remove(changes);
 
     /** Whether its entries are far longer than the totals that they give. */
     boolean isLong() {
-        return entries.bytes() > 2 * (memoryBytes() + sums.objectBytes) + 100_000L * bySite.size();
+        return entries.bytes() > 2 * (memoryBytes() + bySite.get(Sum.OBJECT_BYTES)) + 100_000L * bySite.size();
     }
 
     /** Replaces the entries by the sites' totals, unless one site's are too large to write in one piece. */
     void rewriteIfLong(long maxSiteTotalsBytes, Consumer<Store.Change> changes) {
-        if (isLong() && bySite.values().stream().allMatch(site -> site.totals.fitsIn(maxSiteTotalsBytes))) {
+        if (isLong() && bySite.all().allMatch(site -> site.fitsIn(maxSiteTotalsBytes))) {
             rewrite(changes);
         }
     }
@@ -192,8 +194,7 @@ entries.remove(changes);
     }
 
     private List<Withheld> withheld() {
-        return bySite.values().stream()
-                .map(site -> site.totals.withheld())
+        return bySite.all().map(SiteTotals::withheld)
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -218,8 +219,8 @@ entries.remove(changes);
 
     /** Drops the site's totals. */
     void remove(String site, Consumer<Store.Change> changes) {
-        if (bySite.remove(site) instanceof Account account) {
-sums.remove(account);
+        if (bySite.find(site) != null) {
+bySite.remove(site);
             merged.onSitesChanged(bySite.size());
             rewrite(changes);
         }
@@ -228,9 +229,9 @@ sums.remove(account);
     /** Each site's first update, then each one's second, and so on. */
     private static List<List<Update>> inWaves(List<Update> updates) {
         var waves = new ArrayList<List<Update>>();
-        var counts = new HashMap<String, Integer>();
+        var counts = new Object2IntOpenHashMap<String>(updates.size());
         for (Update update : updates) {
-            int wave = counts.merge(update.site(), 1, Integer::sum) - 1;
+            int wave = counts.addTo(update.site(), 1);
             if (wave == waves.size()) {
                 waves.add(new ArrayList<>());
             }
@@ -246,7 +247,7 @@ sums.remove(account);
         }
         long cells = 0;
         for (Update update : wave) {
-            accountOf(update.site());
+            findOrAdd(update.site());
             cells += update.cells();
         }
         WorkerPool hands = cells > FEW_CELLS ? workerPool : WorkerPool.NONE;
@@ -257,7 +258,7 @@ sums.remove(account);
         write(postings, hands, changes);
         for (Posting posting : postings) {
 if (!posting.onlyAdds()) {
-sums.update(accountOf(posting.site()));
+bySite.update(posting.site());
 }
 }
     }
@@ -273,9 +274,9 @@ sums.update(accountOf(posting.site()));
 
     private void rewrite(Consumer<Store.Change> changes) {
         changes.accept(entries.clear());
-        bySite.forEach((site, account) -> {
+        bySite.sites().forEach(site -> {
             ByteWriter body = Kind.SITE_TOTALS.body();
-            account.totals.write(body);
+            findOrAdd(site).write(body);
             entries.add(List.of(new Entry(site, body.toArray())), changes);
         });
     }
@@ -288,9 +289,8 @@ sums.update(accountOf(posting.site()));
 
     private void replay(String site, ByteReader body) {
         merged.forget();
-        Account account = accountOf(site);
-replayOn(account.totals, body);
-sums.update(account);
+        replayOn(findOrAdd(site), body);
+bySite.update(site);
     }
 
     private void replayOn(SiteTotals siteTotals, ByteReader body) {
@@ -302,12 +302,12 @@ sums.update(account);
         }
     }
 
-    private Account accountOf(String site) {
-if (bySite.get(site) instanceof Account known) {
+    private SiteTotals findOrAdd(String site) {
+if (bySite.find(site) instanceof SiteTotals known) {
 return known;
 }
-var added = new Account(new SiteTotals(shape, id.window(), merged));
-bySite.put(site, added);
+var added = new SiteTotals(shape, id.window(), merged);
+bySite.add(site, added);
 merged.onSitesChanged(bySite.size());
 return added;
 }

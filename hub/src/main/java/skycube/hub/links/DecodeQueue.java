@@ -15,7 +15,10 @@ final class DecodeQueue {
     /** A turn begins on no more than about this much, so that a burst of frames does not keep the hub from its readers. */
     private static final int BYTES_IN_TURN = 800_000;
 
-    /** It bounds the heap that decoded frames take until they are applied. */
+    /** Small batches are mostly known keys, which are quick, and hundreds of sites send them in the same moment. */
+private static final int SMALL_DIVISOR = 4;
+
+/** It bounds the heap that decoded frames take until they are applied. */
     private static final int BYTES_IN_HAND = 3 * BYTES_IN_TURN;
 
     /** After taking this many reports, it lets decoded frames gather for a millisecond. */
@@ -84,7 +87,7 @@ final class DecodeQueue {
             if (begunBytes < room || hasSmallBatch(receiver)) {
                 receivers.remove();
                 inHand.add(receiver);
-                begunBytes += receiver.nextBatchBytes();
+                begunBytes += receiver.nextBatchBytes() / (hasSmallBatch(receiver) ? SMALL_DIVISOR : 1);
             }
         }
     }

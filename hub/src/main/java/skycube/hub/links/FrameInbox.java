@@ -49,7 +49,8 @@ final class FrameInbox {
         }
     }
 
-    record Decoded(Waiting of, Frame frame) {}
+    /** Its contents have been checked. */
+record Decoded(Waiting of, Frame frame, FrameLimit.Size size) {}
 
     /** It is of no use once its first frame has left the inbox with its chain. */
     private record Decoding(Waiting first, Queue<Waiting> left, CompletableFuture<List<Decoded>> batch) {}
@@ -136,8 +137,10 @@ final class FrameInbox {
         var batch = new ArrayList<Decoded>();
         for (long work = 0; work < BATCH_WORK_BYTES && left.poll() instanceof Waiting next; ) {
             Frame frame = decoder.decode(next.encoded.frame());
-            batch.add(new Decoded(next, frame));
-            work += Math.min(BATCH_WORK_BYTES, FrameLimit.bytesOf(frame)) + frame.heapBytes();
+            FrameValidator.checkContents(frame);
+var size = FrameLimit.Size.of(frame);
+batch.add(new Decoded(next, frame, size));
+            work += Math.min(BATCH_WORK_BYTES, size.bytes()) + frame.heapBytes();
         }
         return batch;
     }

@@ -58,12 +58,18 @@ final class FrameValidator {
         }
     }
 
-    static Frame check(Frame frame, Progress progress, KnownViews views) {
+    /** Checks what depends on the hub's queries. */
+static void checkHeadings(Frame frame, Progress progress, KnownViews views) {
+frame.reports().forEach(report -> checkHeading(report, progress, views));
+}
+
+/** Checks the rest. Any thread may call it. */
+static void checkContents(Frame frame) {
         var begun = new HashSet<WindowId>();
         var buffer = new Key();
         for (Report report : frame.reports()) {
-            checkHeading(report, progress, views);
-            for (Block block : report.blocks()) {
+            require(isPossible(report.shape()), "a shape");
+for (Block block : report.blocks()) {
                 check(block, report.shape(), buffer);
             }
             for (Status status : report.statuses()) {
@@ -73,12 +79,12 @@ final class FrameValidator {
                         "a second start of a window");
             }
         }
-        return frame;
+        
     }
 
     private static void checkHeading(Report report, Progress progress, KnownViews views) {
         Shape known = views.shapeOf(report.view()).orElse(null);
-        require(known == null ? isPossible(report.shape()) : known.equals(report.shape()), "a shape");
+        require(known == null || known.equals(report.shape()), "a shape");
         require(report.position() >= 0 && report.position() <= progress.position(), "a position");
         int extraSeries = report.series().size() - SPARE_SERIES;
         require(extraSeries <= 0 || extraSeries <= SERIES_PER_QUERY * views.queriesOf(report.view()), "a series");
@@ -100,7 +106,11 @@ final class FrameValidator {
     }
 
     private static boolean areInRange(long... numbers) {
-        return Arrays.stream(numbers).allMatch(number -> number >= 0 && number <= MAX_NUMBER);
+        boolean areInRange = true;
+for (long number : numbers) {
+areInRange &= number >= 0 && number <= MAX_NUMBER;
+}
+return areInRange;
     }
 
     private static boolean isPossible(Shape shape) {

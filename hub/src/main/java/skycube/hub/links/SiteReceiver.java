@@ -1,5 +1,7 @@
 package skycube.hub.links;
 
+import skycube.wire.Report;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -294,16 +296,13 @@ public final class SiteReceiver {
     /** Takes the next batch of frames, once its {@link #decoding} is done. Different sites' receivers may do so at the same time. */
     List<WindowStore.Arrival> takeDecoded(KnownViews views, FrameLimit limit, Now now) {
         try {
-            List<Decoded> batch = inbox.takeDecoded().stream()
-                    .map(one -> new Decoded(
-                            one.of(),
-                            FrameValidator.check(one.frame(), one.of().encoded().progress(), views)))
-                    .toList();
-            limit.check(
-                    site.name(),
-                    new Frame(batch.stream()
-                            .flatMap(one -> one.frame().reports().stream())
-                            .toList()));
+            List<Decoded> batch = inbox.takeDecoded();
+var reports = new ArrayList<Report>();
+for (Decoded one : batch) {
+FrameValidator.checkHeadings(one.frame(), one.of().encoded().progress(), views);
+reports.addAll(one.frame().reports());
+}
+limit.check(site.name(), reports, batch.stream().map(Decoded::size).reduce(FrameLimit.Size.NONE, FrameLimit.Size::plus));
             List<WindowStore.Arrival> arrivals =
                     batch.stream().map(one -> take(one.of(), one.frame(), now)).toList();
             unacknowledged = batch.stream().map(Decoded::of).toList();

@@ -40,11 +40,11 @@ class FrameLimitTest {
     @Test
     void aFrameThatCouldFillTheDiskIsRefusedHoweverLargeTheHeapIs() {
         var limit = new FrameLimit(8L << 30, windowStore);
-        limit.check("thief", longNames(100, 600));
+        check(limit, longNames(100, 600));
 
         store.setFreeBytes(1 << 30);
 
-        assertThatThrownBy(() -> limit.check("thief", longNames(100, 600))).isInstanceOf(CorruptException.class);
+        assertThatThrownBy(() -> check(limit, longNames(100, 600))).isInstanceOf(CorruptException.class);
     }
 
     @Test
@@ -52,9 +52,9 @@ class FrameLimitTest {
         var limit = new FrameLimit(8L << 30, windowStore);
 
         store.setFreeBytes(1 << 30);
-        assertThatThrownBy(() -> limit.check("thief", longNames(60, 250))).isInstanceOf(CorruptException.class);
+        assertThatThrownBy(() -> check(limit, longNames(60, 250))).isInstanceOf(CorruptException.class);
         store.setFreeBytes(100 << 20);
-        assertThatThrownBy(() -> limit.check("thief", longNames(60, 50))).isInstanceOf(CorruptException.class);
+        assertThatThrownBy(() -> check(limit, longNames(60, 50))).isInstanceOf(CorruptException.class);
     }
 
     @Test
@@ -85,4 +85,8 @@ class FrameLimitTest {
                 totals);
         return new Frame(List.of(new Report(1, SHAPE, 0, List.of(), false, List.of(block), List.of())));
     }
+
+private static void check(FrameLimit limit, Frame frame) {
+limit.check("thief", frame.reports(), FrameLimit.Size.of(frame));
+}
 }

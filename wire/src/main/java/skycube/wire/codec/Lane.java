@@ -74,7 +74,9 @@ final class Lane {
     /** A bit for each of the last three tables that is set if it had new keys. */
     private int growth = 7;
 
-    private Form lastForm = Form.BITS;
+    /** An ordinal, since each reference that is written into a long-lived object makes work for the collector. */
+private int lastForm = Form.BITS.ordinal();
+
     private float lastExposure;
     private long lastFrame;
 
@@ -210,15 +212,17 @@ final class Lane {
 
     private Form codeForm(Coder coder, CellListing listing, int known, Occasion occasion) {
         Chances chances = memory.laneChances;
+Form form;
         if (known > SPARE_KEYS
-                && chances.bit(coder, 8 + lastForm.ordinal(), known > SPARSE_RATIO * (long) listing.size)) {
-            lastForm = Form.GAPS;
+                && chances.bit(coder, 8 + lastForm, known > SPARSE_RATIO * (long) listing.size)) {
+            form = Form.GAPS;
         } else {
-            lastForm = occasion.isComplete() && chances.bit(coder, 12 + lastForm.ordinal(), listing.hasRecordsInAll())
+            form = occasion.isComplete() && chances.bit(coder, 12 + lastForm, listing.hasRecordsInAll())
                     ? Form.ALL_COUNTS
                     : Form.BITS;
         }
-        return lastForm;
+        lastForm = form.ordinal();
+return form;
     }
 
     private void endTable(CellListing listing) {

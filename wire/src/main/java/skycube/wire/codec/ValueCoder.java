@@ -19,7 +19,7 @@ final class ValueCoder {
     private final Memory memory;
     private final Roster roster;
     private final Kind kind;
-    private Forecast forecast;
+    
     private int leastEcho;
     private int tableCue;
     /** A set bit, and then one for each of the last three echoes that is set if it was right. */
@@ -29,11 +29,9 @@ final class ValueCoder {
         this.memory = memory;
         this.roster = roster;
         this.kind = kind;
-        forecast = memory.forecast(kind, roster);
     }
 
     void beginTable(Occasion occasion) {
-        forecast = memory.forecast(kind, roster);
         leastEcho = kind == Kind.BUCKET || roster.size() == 1 || roster.isLarge() ? LEAST_RARE_ECHO : LEAST_ECHO;
         tableCue = Odds.of(kind.echoes().ordinal(), kind.isAmount() ? 0 : occasion.position());
     }
@@ -44,7 +42,8 @@ final class ValueCoder {
      * @param records those of their cells, from {@code firstCell} on; null if the values are the counts of records themselves
      */
     void code(Coder coder, int size, long @Nullable [] records, int firstCell) {
-        ValueBatch batch = memory.batch;
+        Forecast forecast = memory.forecast(kind, roster);
+ValueBatch batch = memory.batch;
         int loud = findLoud(batch, size, records, firstCell);
         boolean usesEchoes = coder instanceof RangeEncoder && areMostlyEchoes(batch, loud);
         int uncoded = 0;
