@@ -1,5 +1,7 @@
 package skycube.hub.asks;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +30,11 @@ public final class OrderBook {
     private record Asked(long at, Set<Object> items) {}
 
     private final Map<Rhythm, StandingOrders> standing = new LinkedHashMap<>();
-    private final Set<StandingOrders> touched = new LinkedHashSet<>();
+    private final Map<Rhythm, StandingOrders> touched = new LinkedHashMap<>();
+
+/** By the length of the windows, the views for which the site was told that it has no orders. Most never get any. */
+private final Map<Long, LongOpenHashSet> withoutOrders = new HashMap<>();
+
     private final Map<WindowId, Asked> asked = new HashMap<>();
     private final List<Ask> asks = new ArrayList<>();
     private final List<Detail> details = new ArrayList<>();
@@ -46,9 +52,10 @@ public final class OrderBook {
 
     public void steer(Steering.Wish wish, Now now) {
         var rhythm = new Rhythm(wish.windowId().view(), wish.windowId().window().length());
-        StandingOrders orders = standing.computeIfAbsent(rhythm, _ -> new StandingOrders(rhythm.view, rhythm.length));
-        orders.add(wish, now);
-        touched.add(orders);
+        StandingOrders orders = standing.computeIfAbsent(rhythm, _ -> new StandingOrders(rhythm.view, rhythm.length,
+ viewsWithoutOrders(rhythm.length).remove(rhythm.view) ? now.elapsed() : Now.LONG_AGO));
+orders.add(wish, now);
+touched.put(rhythm, orders);
     }
 
     public void add(Detail detail) {
@@ -82,6 +89,8 @@ public final class OrderBook {
     /** Forgets the standing orders of every view and window length that the test does not accept. */
     public void retain(BiPredicate<Long, Long> isInUse) {
         standing.keySet().removeIf(rhythm -> !isInUse.test(rhythm.view, rhythm.length));
+withoutOrders.forEach((length, views) -> views.removeIf((long view) -> !isInUse.test(view, length)));
+withoutOrders.values().removeIf(Set::isEmpty);
     }
 
     /** Forgets what it has ordered, as in a new chain, if the names in that take more. The next evaluations order anew. */
@@ -101,7 +110,12 @@ public final class OrderBook {
 
     public Optional<Orders> take(Chain chain, long seen, Now now) {
         List<Steer> steers =
-                touched.stream().flatMap(orders -> orders.news(now).stream()).toList();
+                touched.values().stream().flatMap(orders -> orders.news(now).stream()).toList();
+touched.forEach((rhythm, orders) -> {
+if (orders.isBlank() && standing.remove(rhythm, orders)) {
+viewsWithoutOrders(rhythm.length).add(rhythm.view);
+}
+});
         touched.clear();
         if (steers.isEmpty() && asks.isEmpty() && details.isEmpty()) {
             return Optional.empty();
@@ -112,4 +126,8 @@ public final class OrderBook {
         asked.values().removeIf(old -> now.since(old.at) > MEMORY_MILLIS);
         return Optional.of(orders);
     }
+
+private LongOpenHashSet viewsWithoutOrders(long length) {
+return withoutOrders.computeIfAbsent(length, _ -> new LongOpenHashSet());
+}
 }

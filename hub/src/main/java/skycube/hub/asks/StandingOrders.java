@@ -53,10 +53,12 @@ final class StandingOrders {
     private List<SendThreshold> toldSieves = List.of();
     private long nameBytes;
     private boolean toldAwaited;
-    private long renewedAt = Now.LONG_AGO;
+    private long renewedAt;
     private long toldAt = Now.LONG_AGO;
 
-    StandingOrders(long view, long length) {
+    /** @param renewedAt when the site is known to have had no orders */
+StandingOrders(long view, long length, long renewedAt) {
+this.renewedAt = renewedAt;
         this.view = view;
         this.length = length;
     }
@@ -87,7 +89,12 @@ final class StandingOrders {
         watch(wish.plan(), wish.watch(), now);
     }
 
-    /** Of the groups that are watched. */
+    /** Whether nothing is wished, and the site has been told nothing. */
+boolean isBlank() {
+return byPlan.isEmpty() && ahead.isEmpty() && wantedAt.isEmpty() && toldSieves.isEmpty() && !toldAwaited;
+}
+
+/** Of the groups that are watched. */
     long nameBytes() {
         return nameBytes;
     }

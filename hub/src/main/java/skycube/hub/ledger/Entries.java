@@ -76,14 +76,18 @@ final class Entries {
         return new Store.Delete(id.key(TABLE).toArray());
     }
 
-    /** Takes them off the disk key by key, which spares the store reading them. */
-void remove(Consumer<Store.Change> changes) {
+    long values() {
+return values;
+}
+
+/** Takes a window's entries off the disk key by key, which spares the store reading them. */
+static void remove(WindowId id, long values, Consumer<Store.Change> changes) {
 for (long value = 0; value < values; value++) {
-changes.accept(new Store.Remove(keyOf(value)));
+changes.accept(new Store.Remove(keyOf(id, value)));
 }
 }
 
-private byte[] keyOf(long value) {
+private static byte[] keyOf(WindowId id, long value) {
 return id.key(TABLE).fixed(value).toArray();
 }
 
@@ -109,7 +113,7 @@ private int endOfNextKeys() {
             out.raw(entry.body, 0, entry.body.length);
         }
         bytes += out.size();
-        return new Store.Put(keyOf(values++), out.toArray());
+        return new Store.Put(keyOf(id, values++), out.toArray());
     }
 
     private void read(ByteReader in, BiConsumer<String, ByteReader> visitor) {

@@ -56,7 +56,10 @@ final class WindowCache {
         /** Whether a failure threw them away, while answers still rested on them. */
         boolean hasLostTotals;
 
-        long usedAt;
+        /** How many values its {@link Entries} have, if it is not in memory and that is known; otherwise -1. */
+long storedValues = -1;
+
+long usedAt;
         final WindowTotalsCharge charge = new WindowTotalsCharge();
     }
 
@@ -123,7 +126,8 @@ final class WindowCache {
             if (slot.windowTotals instanceof WindowTotals inMemory) {
                 return inMemory;
             }
-            windowTotals = load(id, slot.shape);
+            slot.storedValues = -1;
+windowTotals = load(id, slot.shape);
             slot.windowTotals = windowTotals;
             slot.heapBytes = 0;
         }
@@ -224,13 +228,13 @@ final class WindowCache {
     /** @param coveredBy a site whose coverage mark still covers the window, so that the loss of its totals must be remembered */
     void discard(WindowId id, Optional<String> coveredBy, Consumer<Store.Change> changes) {
         Slot old = slots.remove(id);
-        if (old != null && old.windowTotals instanceof WindowTotals inMemory) {
-inMemory.removeFromDisk(changes);
+        if (old != null && old.storedValues >= 0) {
+Entries.remove(id, old.storedValues, changes);
 } else if (old != null && old.shape != null) {
 deleteTotals(id, changes);
         }
         if (coveredBy.isEmpty()) {
-            changes.accept(new Store.Delete(id.key(INDEX).toArray()));
+            changes.accept(new Store.Remove(id.key(INDEX).toArray()));
             return;
         }
         var cleared = new Slot();
@@ -254,15 +258,17 @@ deleteTotals(id, changes);
         changes.accept(index(id, slot));
     }
 
-    /** Lets go of the windows that are idle. All their entries must have been written. */
-    void trim(long memoryBytes, Now time) {
+    /** Lets go of the windows that are idle, and at once of those that only linger. All their entries must have been written. */
+void trim(long memoryBytes, Predicate<WindowId> isNeeded, Now time) {
+long before = now;
         now = time.elapsed();
         long held = 0;
         for (Use use : latestUses()) {
             held += use.windowTotals.memoryBytes();
             // A window that is still being reported to would only be read straight back, and large ones spill anyway.
-            if (now - use.at > (held > memoryBytes ? 10_000 : IDLE_MILLIS)) {
-                use.slot.windowTotals = null;
+            if (now - use.at > (held > memoryBytes ? 10_000 : IDLE_MILLIS) || (use.at < before && !isNeeded.test(use.windowTotals.id()))) {
+use.slot.storedValues = use.windowTotals.storedValues();
+use.slot.windowTotals = null;
             }
         }
     }

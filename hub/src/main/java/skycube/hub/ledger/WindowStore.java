@@ -252,7 +252,7 @@ public final class WindowStore {
             BiPredicate<String, Span> hasLeftBy,
             long memoryBytes,
             Now now) {
-        windowCache.trim(memoryBytes, now);
+        windowCache.trim(memoryBytes, isNeeded, now);
         AtomicWrite changes = newWrite();
         coverage.tidy(unfinished, logs);
         coverage.save(changes);

@@ -152,8 +152,8 @@ private long bytesWhenLastGrown;
         entries.load(store, this::replay);
     }
 
-    void removeFromDisk(Consumer<Store.Change> changes) {
-entries.remove(changes);
+    long storedValues() {
+return entries.values();
 }
 
 /**
