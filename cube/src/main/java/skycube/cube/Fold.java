@@ -29,7 +29,7 @@ public enum Fold {
 
     public long merge(long a, long b) {
         // A switch would look its case up in an array, in every step of the hottest loops.
-return this == MIN ? Math.min(a, b) : this == MAX ? Math.max(a, b) : add(a, b);
+        return this == MIN ? Math.min(a, b) : this == MAX ? Math.max(a, b) : add(a, b);
     }
 
     /** Of two totals, the one that has moved further from the identity. */

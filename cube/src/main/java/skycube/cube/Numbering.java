@@ -10,9 +10,9 @@ public final class Numbering {
     private static final int FEW = 8;
 
     /** It stays empty for as long as each value is its own row, as is usual among a few. */
-private Slab values = Slab.EMPTY;
+    private Slab values = Slab.EMPTY;
 
-private boolean isIdentity = true;
+    private boolean isIdentity = true;
     /** Open addressing, two slots to a word. A used slot holds the row plus one. */
     private Slab slots = Slab.EMPTY;
 
@@ -55,10 +55,10 @@ private boolean isIdentity = true;
             return row;
         }
         if (isIdentity && value == size && size < FEW) {
-return size++;
-}
-grow(size + 1);
-values.setWord(size, value);
+            return size++;
+        }
+        grow(size + 1);
+        values.setWord(size, value);
         if (slotBits > 0) {
             occupy(slotOf(value), size);
         }
@@ -67,17 +67,17 @@ values.setWord(size, value);
 
     /** Makes room for so many values in all, which spares it growing step by step. */
     public void reserve(int count) {
-if (count > FEW) {
-grow(count);
-}
-}
+        if (count > FEW) {
+            grow(count);
+        }
+    }
 
-private void grow(int count) {
-values = values.atLeast(8L * count);
-for (int row = 0; isIdentity && row < size; row++) {
-values.setWord(row, row);
-}
-isIdentity = false;
+    private void grow(int count) {
+        values = values.atLeast(8L * count);
+        for (int row = 0; isIdentity && row < size; row++) {
+            values.setWord(row, row);
+        }
+        isIdentity = false;
         if (count > FEW && 2L * count > 1L << slotBits) {
             slotBits = 33 - Integer.numberOfLeadingZeros(count - 1);
             slots = new Slab(4L << slotBits);

@@ -18,7 +18,7 @@ public final class Slab {
 
     static final Slab EMPTY = new Slab(0);
 
-private final byte @Nullable [] heap;
+    private final byte @Nullable [] heap;
     /** It is empty for a slab on the heap. */
     private final MemorySegment segment;
 
@@ -109,10 +109,10 @@ private final byte @Nullable [] heap;
         }
         var larger = new Slab(Math.max(bytes, 2 * size()));
         if (heap != null) {
-larger.write(0, heap, 0, heap.length);
-} else {
-MemorySegment.copy(segment, 0, larger.whole(), 0, size());
-}
+            larger.write(0, heap, 0, heap.length);
+        } else {
+            MemorySegment.copy(segment, 0, larger.whole(), 0, size());
+        }
         return larger;
     }
 

@@ -32,14 +32,14 @@ public sealed class Totals permits Cells {
 
     public Totals(List<Fold> folds) {
         this.folds = folds.toArray(Fold[]::new);
-words = new Slab(64);
-}
+        words = new Slab(64);
+    }
 
-/** Makes an empty table with the folds of the other. It takes the least memory, for those who keep a million. */
-public Totals(Totals like) {
-folds = like.folds;
-words = Slab.EMPTY;
-}
+    /** Makes an empty table with the folds of the other. It takes the least memory, for those who keep a million. */
+    public Totals(Totals like) {
+        folds = like.folds;
+        words = Slab.EMPTY;
+    }
 
     public final int size() {
         return rows;

@@ -1,7 +1,5 @@
 package skycube.hub;
 
-import skycube.wire.FreshnessBudget;
-
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,13 +10,13 @@ import skycube.hub.fleet.FleetKeeper;
 import skycube.hub.fleet.FleetVoting;
 import skycube.hub.links.Links;
 import skycube.hub.model.HubParts;
+import skycube.wire.FreshnessBudget;
 
 /**
  * Says whether a hub may serve: not before it has caught up after a start, nor while it stands still or catches up after a
  * pause. Only the hub's thread changes it.
  */
 final class Readiness {
-    
 
     /** The two clocks are not read at quite the same moment. */
     private static final long CLOCK_JITTER_MILLIS = 500;

@@ -47,7 +47,7 @@ public final class MemoryStore implements Store {
             switch (change) {
                 case Put(byte[] key, byte[] value) -> entries.put(key, value);
                 case Remove(byte[] key) -> entries.remove(key);
-case Delete(byte[] prefix) -> keysUnder(prefix).forEach(entries::remove);
+                case Delete(byte[] prefix) -> keysUnder(prefix).forEach(entries::remove);
             }
         }
     }

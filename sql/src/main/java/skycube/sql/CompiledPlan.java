@@ -67,7 +67,8 @@ record CompiledPlan(
     @Override
     public Plan withMark(long mark) {
         var plain = new CompiledPlan(sql, view, where, groupBy, percentiles, select, having, orderBy, limit);
-        return new CompiledPlan(sql, view, where, groupBy, percentiles, select, having, orderBy, limit, plain.fingerprint + mark);
+        return new CompiledPlan(
+                sql, view, where, groupBy, percentiles, select, having, orderBy, limit, plain.fingerprint + mark);
     }
 
     static List<Column> viewKeys(List<Column> groupBy) {

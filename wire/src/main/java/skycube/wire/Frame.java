@@ -8,7 +8,7 @@ import java.util.List;
  * @param heapBytes about what it takes of the heap. Its larger tables may have spilled
  */
 public record Frame(List<Report> reports, long heapBytes) {
-public Frame(List<Report> reports) {
-this(reports, reports.stream().mapToLong(Report::heapBytes).sum());
-}
+    public Frame(List<Report> reports) {
+        this(reports, reports.stream().mapToLong(Report::heapBytes).sum());
+    }
 }

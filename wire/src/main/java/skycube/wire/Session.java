@@ -143,7 +143,9 @@ public final class Session {
         return now.since(Math.max(openedAt, connection.heardAt()));
     }
 
-    public void send(Message message, Now now) { transmit(Messages.encode(message), now); }
+    public void send(Message message, Now now) {
+        transmit(Messages.encode(message), now);
+    }
 
     /** Returns whether the message was the session's own business. */
     public boolean handle(Message message) {
@@ -198,15 +200,18 @@ public final class Session {
      * @param addsNews false to hold back the catalog's latest changes, which the peer may be about to send itself
      */
     public void offer(Catalog durable, boolean addsNews, Now now) {
-offer(durable, addsNews, new PieceEncoder(), now);
-}
+        offer(durable, addsNews, new PieceEncoder(), now);
+    }
 
-/** The same, with an encoder that other sessions share. */
-public void offer(Catalog durable, boolean addsNews, PieceEncoder encoder, Now now) {
+    /** The same, with an encoder that other sessions share. */
+    public void offer(Catalog durable, boolean addsNews, PieceEncoder encoder, Now now) {
         // While the peer's catalog is arriving, most changes are entries that the peer has too.
         keptUpAt = unstored.isEmpty() ? now.elapsed() : keptUpAt;
         boolean isArriving = !hasTheirCatalogArrived && now.since(keptUpAt) < HELD_UP_MILLIS;
-        sender.poll(durable, (addsNews || peersRequest != null) && !isArriving, message -> transmit(encoder.encode(message), now));
+        sender.poll(
+                durable,
+                (addsNews || peersRequest != null) && !isArriving,
+                message -> transmit(encoder.encode(message), now));
         if (peersRequest != null && sender.hasSentAll(durable)) {
             send(new ChangesSent(peersRequest.request()), now);
             peersRequest = null;

@@ -1,7 +1,5 @@
 package skycube.app.hub;
 
-import skycube.app.link.LongTurnPulse;
-
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -24,6 +22,7 @@ import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpServer;
 import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
+import skycube.app.link.LongTurnPulse;
 import skycube.cube.CorruptException;
 import skycube.hub.Hub;
 import skycube.hub.model.Capacity;
@@ -63,7 +62,7 @@ record HubProcess(HttpServer http) {
                 hub, node::asHub, peer -> hub.fleet().site(peer).isEmpty());
         loop.start(directory);
         FormatWatch.start(node.data(), () -> hub.fleet().format());
-LongTurnPulse.start(loop);
+        LongTurnPulse.start(loop);
         alerts.start(loop);
         var pages = AnswerPages.start(
                 hub::schema,

@@ -150,7 +150,7 @@ public final class RocksStore implements Store, AutoCloseable {
                         }
                     }
                     case Remove(byte[] key) -> batch.delete(stored(key));
-case Delete(byte[] prefix) -> delete(stored(prefix), written, batch);
+                    case Delete(byte[] prefix) -> delete(stored(prefix), written, batch);
                 }
             }
             chain.extend(batch);

@@ -1,6 +1,5 @@
 package skycube.app.link;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashSet;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
 import skycube.app.Halt;
 import skycube.app.http.Metrics;
@@ -39,8 +39,8 @@ public final class LinkLoop implements AutoCloseable {
     private final LinkCounters counters = new LinkCounters();
     private final Consumer<Throwable> onFailure;
     private volatile boolean closed;
-private volatile long turnBeganAt = Now.LONG_AGO;
-private @Nullable Thread thread;
+    private volatile long turnBeganAt = Now.LONG_AGO;
+    private @Nullable Thread thread;
 
     /** An exception on this loop stops the process, unless {@link GuardedEndpoint} confines it. */
     public LinkLoop() {
@@ -96,15 +96,15 @@ private @Nullable Thread thread;
     }
 
     Thread thread() {
-return requireNonNull(thread);
-}
+        return requireNonNull(thread);
+    }
 
-/** When the newest turn began, as an elapsed time. */
-long turnBeganAt() {
-return turnBeganAt;
-}
+    /** When the newest turn began, as an elapsed time. */
+    long turnBeganAt() {
+        return turnBeganAt;
+    }
 
-LinkCounters counters() {
+    LinkCounters counters() {
         return counters;
     }
 
@@ -112,7 +112,7 @@ LinkCounters counters() {
         Event event = events.poll(endpoint.hasWork() ? 0 : POLL_MILLIS);
         Now began = Clock.now();
         Now now = began;
-turnBeganAt = began.elapsed();
+        turnBeganAt = began.elapsed();
         while (event != null) {
             long startNanos = System.nanoTime();
             event.happen(endpoint, now);

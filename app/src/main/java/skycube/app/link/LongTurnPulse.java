@@ -1,14 +1,14 @@
 package skycube.app.link;
 
-import skycube.app.Clock;
-import java.time.Duration;
-import skycube.wire.FreshnessBudget;
-import java.util.concurrent.locks.LockSupport;
 import java.lang.management.ManagementFactory;
-import skycube.wire.Messages;
-import skycube.cube.Now;
-import skycube.wire.SessionMessage;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import skycube.app.Clock;
+import skycube.cube.Now;
+import skycube.wire.FreshnessBudget;
+import skycube.wire.Messages;
+import skycube.wire.SessionMessage;
 
 /**
  * Sends a pulse on each of a hub's links while its thread is busy with one long turn. Without it, all sites would hang up together

@@ -44,7 +44,7 @@ final class TlsConnection implements Connection {
     private volatile long heardAt = Now.LONG_AGO;
     private volatile boolean aborted;
     private volatile boolean evicted;
-private volatile boolean hasFlushed;
+    private volatile boolean hasFlushed;
     private volatile LongConsumer onHolding = _ -> {};
 
     // The loop's thread alone touches these.
@@ -114,19 +114,19 @@ private volatile boolean hasFlushed;
     }
 
     void flush() {
-enqueue(thisTurn.toArray());
-thisTurn = new ByteWriter();
-hasFlushed = true;
-}
+        enqueue(thisTurn.toArray());
+        thisTurn = new ByteWriter();
+        hasFlushed = true;
+    }
 
-/** Sends a message ahead of the present turn's, unless it would be the link's first. Any thread may call it. */
-void sendBetweenTurns(byte[] message) {
-if (hasFlushed) {
-enqueue(new ByteWriter().bytes(message).toArray());
-}
-}
+    /** Sends a message ahead of the present turn's, unless it would be the link's first. Any thread may call it. */
+    void sendBetweenTurns(byte[] message) {
+        if (hasFlushed) {
+            enqueue(new ByteWriter().bytes(message).toArray());
+        }
+    }
 
-private void enqueue(byte[] bytes) {
+    private void enqueue(byte[] bytes) {
         if (unsentBytes.addAndGet(bytes.length) > MAX_UNSENT_BYTES) {
             fail(new IOException("it has stopped reading"));
         } else if (!aborted) {

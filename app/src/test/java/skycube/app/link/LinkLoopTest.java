@@ -69,24 +69,24 @@ class LinkLoopTest {
     }
 
     @Test
-void aMessageCanLeaveWhileATurnIsUnderWayButNeverAsALinksFirst() throws Exception {
-site.dial("east", HELLO);
-var accepted = (TlsConnection) hub.heard.take().connection();
-accepted.sendBetweenTurns(new byte[] {8});
-hub.send(accepted, HELLO);
-assertThat(site.heard.take().message()).isEqualTo(HELLO);
+    void aMessageCanLeaveWhileATurnIsUnderWayButNeverAsALinksFirst() throws Exception {
+        site.dial("east", HELLO);
+        var accepted = (TlsConnection) hub.heard.take().connection();
+        accepted.sendBetweenTurns(new byte[] {8});
+        hub.send(accepted, HELLO);
+        assertThat(site.heard.take().message()).isEqualTo(HELLO);
 
-var turnBegins = new CompletableFuture<Boolean>();
-var turnEnds = new CompletableFuture<Boolean>();
-var _ = hub.loop.submit(_ -> turnBegins.complete(true) && turnEnds.join());
-turnBegins.join();
-accepted.sendBetweenTurns(new byte[] {9});
-assertThat(site.heard.take().message()).containsExactly(9);
-turnEnds.complete(true);
-}
+        var turnBegins = new CompletableFuture<Boolean>();
+        var turnEnds = new CompletableFuture<Boolean>();
+        var _ = hub.loop.submit(_ -> turnBegins.complete(true) && turnEnds.join());
+        turnBegins.join();
+        accepted.sendBetweenTurns(new byte[] {9});
+        assertThat(site.heard.take().message()).containsExactly(9);
+        turnEnds.complete(true);
+    }
 
-@Test
-void allThatOneTurnSendsIsOneWrite() throws Exception {
+    @Test
+    void allThatOneTurnSendsIsOneWrite() throws Exception {
         site.dial("east", HELLO, HELLO, HELLO);
         for (int i = 0; i < 3; i++) {
             hub.heard.take();

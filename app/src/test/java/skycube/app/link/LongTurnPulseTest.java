@@ -1,9 +1,10 @@
 package skycube.app.link;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LongTurnPulseTest {
     private final List<Long> pulsedAt = new ArrayList<>();

@@ -113,24 +113,24 @@ final class AnswerScheduler {
     }
 
     /** Hundreds of queries may share the plan, and most have only a window to open now and then. */
-private void visitQueries(SharedPlan plan, long confirmedTime, Now now) {
-if (plan.nextOpening() <= clock.time()) {
-plan.queries().forEach(query -> query.openWindows(clock.time(), confirmedTime, expiry.keptFrom(query)));
-plan.onWindowsOpened();
-}
-boolean isUnfinished = plan.nextStart() <= clock.time();
-for (Query query : plan.followedQueries()) {
-if (clock.wasInDoubt()) {
-query.extendReplays(clock.time());
-}
-isUnfinished |= query.serveFollowers(now);
-}
-if (isUnfinished) {
-agenda.poll(plan);
-} else {
-wakeAtTime(plan, plan.nextStart(), now);
-}
-}
+    private void visitQueries(SharedPlan plan, long confirmedTime, Now now) {
+        if (plan.nextOpening() <= clock.time()) {
+            plan.queries().forEach(query -> query.openWindows(clock.time(), confirmedTime, expiry.keptFrom(query)));
+            plan.onWindowsOpened();
+        }
+        boolean isUnfinished = plan.nextStart() <= clock.time();
+        for (Query query : plan.followedQueries()) {
+            if (clock.wasInDoubt()) {
+                query.extendReplays(clock.time());
+            }
+            isUnfinished |= query.serveFollowers(now);
+        }
+        if (isUnfinished) {
+            agenda.poll(plan);
+        } else {
+            wakeAtTime(plan, plan.nextStart(), now);
+        }
+    }
 
     private void visit(SharedPlan plan, Now now) {
         sharedPlans.noteProgress(plan);

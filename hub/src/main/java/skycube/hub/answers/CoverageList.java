@@ -2,14 +2,14 @@ package skycube.hub.answers;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import skycube.hub.evidence.Rollups;
+import skycube.hub.ledger.SiteContribution;
 import skycube.hub.model.Answer.Coverage;
 import skycube.hub.model.Answer.Degradation;
-import java.util.EnumSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import skycube.hub.evidence.Rollups;
-import java.util.Set;
-import skycube.hub.ledger.SiteContribution;
 
 /** Says what an answer covers of each site, and what each has given up. Any thread may use it once it is made. */
 final class CoverageList {
@@ -50,14 +50,19 @@ final class CoverageList {
     }
 
     private static Set<Degradation> degradationsOf(SiteContribution site, boolean hasPercentiles, boolean hasRollups) {
-        boolean isCoarse = site.withholds() && hasRollups && Rollups.coarseOf(site).isPresent();
+        boolean isCoarse =
+                site.withholds() && hasRollups && Rollups.coarseOf(site).isPresent();
         boolean isSketched = site.withholds() || (site.siteTotals() != null && hasPercentiles);
-        return DEGRADATIONS.get(bit(Degradation.TIME, site.slowed()) | bit(Degradation.DIMENSIONS, isCoarse) | bit(Degradation.SKETCH, isSketched));
+        return DEGRADATIONS.get(bit(Degradation.TIME, site.slowed())
+                | bit(Degradation.DIMENSIONS, isCoarse)
+                | bit(Degradation.SKETCH, isSketched));
     }
 
     /** A complete window goes only by what its seal recorded, so that both hubs give it the same mark. */
     private static int silentProducersOf(SiteContribution site, Roll roll) {
-        return site.isComplete() ? site.silentProducers() : Math.max(site.silentProducers(), roll.open().silentProducersOf(site.site()));
+        return site.isComplete()
+                ? site.silentProducers()
+                : Math.max(site.silentProducers(), roll.open().silentProducersOf(site.site()));
     }
 
     /** What a site withheld from an exact answer made no difference to it. Nor did its starting over, once it is complete. */

@@ -1,7 +1,5 @@
 package skycube.hub.answers;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,7 +11,6 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.ledger.SiteContribution;
-import skycube.hub.ledger.SiteTotals;
 import skycube.hub.model.Answer.Coverage;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
@@ -131,7 +128,7 @@ final class FinalJob {
     }
 
     private Coverage coverageOf(SiteContribution site, Roll roll) {
-        
+
         boolean hasLoss = pending.sharedPlan().hasLoss(site.site(), pending.window());
         return new Coverage(
                 site.site(),

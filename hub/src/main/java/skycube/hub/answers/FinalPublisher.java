@@ -1,11 +1,10 @@
 package skycube.hub.answers;
 
-import skycube.cube.Span;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.hub.answers.WaitingFinals.Need;
 import skycube.hub.answers.WaitingFinals.Offer;
 import skycube.hub.claims.ClaimSender;
@@ -69,10 +68,10 @@ final class FinalPublisher {
     }
 
     boolean hasEnded(Span window) {
-return window.end() <= latestTime;
-}
+        return window.end() <= latestTime;
+    }
 
-/**
+    /**
      * Whether an evaluation with that roll may give the final answer. The workers may call it while the hub's thread waits for
      * them. A site's seal shows that a window has ended, and a window without sites has only the time to go by.
      */

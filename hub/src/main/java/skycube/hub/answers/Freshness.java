@@ -1,10 +1,8 @@
 package skycube.hub.answers;
 
-import java.util.stream.IntStream;
-
 import it.unimi.dsi.fastutil.longs.LongList;
-
 import java.util.List;
+import java.util.stream.IntStream;
 import skycube.cube.Now;
 import skycube.wire.FreshnessBudget;
 
@@ -15,33 +13,33 @@ import skycube.wire.FreshnessBudget;
 final class Freshness {
     static final Freshness UNLIMITED = new Freshness(List.of(), LongList.of());
 
-private final List<String> sites;
+    private final List<String> sites;
 
-/** For each of the sites, a time until which the answer has all its batches, by this hub's elapsed time. */
-private final LongList cuts;
+    /** For each of the sites, a time until which the answer has all its batches, by this hub's elapsed time. */
+    private final LongList cuts;
 
-/** The answer already names the sites whose cuts are no later than this. */
-private final long namedUpTo;
+    /** The answer already names the sites whose cuts are no later than this. */
+    private final long namedUpTo;
 
-private final long endsAt;
+    private final long endsAt;
 
-Freshness(List<String> sites, LongList cuts) {
-this(sites, cuts, Long.MIN_VALUE);
-}
+    Freshness(List<String> sites, LongList cuts) {
+        this(sites, cuts, Long.MIN_VALUE);
+    }
 
-private Freshness(List<String> sites, LongList cuts, long namedUpTo) {
-this.sites = sites;
-this.cuts = cuts;
-this.namedUpTo = namedUpTo;
-long earliest = Long.MAX_VALUE;
-for (int site = 0; site < cuts.size(); site++) {
-long cut = cuts.getLong(site);
-earliest = cut > namedUpTo ? Math.min(earliest, cut + FreshnessBudget.LIMIT_MILLIS) : earliest;
-}
-endsAt = earliest;
-}
+    private Freshness(List<String> sites, LongList cuts, long namedUpTo) {
+        this.sites = sites;
+        this.cuts = cuts;
+        this.namedUpTo = namedUpTo;
+        long earliest = Long.MAX_VALUE;
+        for (int site = 0; site < cuts.size(); site++) {
+            long cut = cuts.getLong(site);
+            earliest = cut > namedUpTo ? Math.min(earliest, cut + FreshnessBudget.LIMIT_MILLIS) : earliest;
+        }
+        endsAt = earliest;
+    }
 
-/** Whether any site is overdue. */
+    /** Whether any site is overdue. */
     boolean hasEnded(Now now) {
         return now.elapsed() >= endsAt;
     }
@@ -51,7 +49,11 @@ endsAt = earliest;
     }
 
     List<String> overdueSites(Now now) {
-        return IntStream.range(0, sites.size()).filter(site -> cuts.getLong(site) > namedUpTo && now.since(cuts.getLong(site)) >= FreshnessBudget.LIMIT_MILLIS).mapToObj(sites::get).toList();
+        return IntStream.range(0, sites.size())
+                .filter(site ->
+                        cuts.getLong(site) > namedUpTo && now.since(cuts.getLong(site)) >= FreshnessBudget.LIMIT_MILLIS)
+                .mapToObj(sites::get)
+                .toList();
     }
 
     /** Whether the answer names a site because that is overdue. */

@@ -1,22 +1,21 @@
 package skycube.hub.answers;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import skycube.wire.Chain;
-import java.util.Collections;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.TreeMap;
-
 import java.util.AbstractMap;
 import java.util.AbstractSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import skycube.hub.answers.Revision.Knowledge;
 import skycube.hub.ledger.Source;
+import skycube.wire.Chain;
 
 /**
  * A {@link Revision}'s knowledge by site, in a few arrays. Thousands of revisions are on show and are replaced every second, and as
@@ -102,7 +101,9 @@ final class KnowledgeTable extends AbstractMap<String, Knowledge> {
 
             @Override
             public Iterator<Map.Entry<String, Knowledge>> iterator() {
-                return IntStream.range(0, sites.size()).mapToObj(place -> Map.entry(sites.get(place), at(place))).iterator();
+                return IntStream.range(0, sites.size())
+                        .mapToObj(place -> Map.entry(sites.get(place), at(place)))
+                        .iterator();
             }
         };
     }
@@ -110,15 +111,11 @@ final class KnowledgeTable extends AbstractMap<String, Knowledge> {
     private Knowledge at(int place) {
         int first = place == 0 ? 0 : (int) fact(place - 1, END_OF_SOURCES);
         var sources = new Source[(int) fact(place, END_OF_SOURCES) - first];
-for (int index = 0; index < sources.length; index++) {
-sources[index] = source(first + index);
-}
-        return new Knowledge(
-                fact(place, LOSS_AT),
-                fact(place, THROUGH),
-                fact(place, WHOLE_AT),
-                List.of(sources),
-                (int) fact(place, OUTDONE));
+        for (int index = 0; index < sources.length; index++) {
+            sources[index] = source(first + index);
+        }
+        return new Knowledge(fact(place, LOSS_AT), fact(place, THROUGH), fact(place, WHOLE_AT), List.of(sources), (int)
+                fact(place, OUTDONE));
     }
 
     private Source source(int index) {

@@ -1,9 +1,7 @@
 package skycube.hub.answers;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-
 import it.unimi.dsi.fastutil.longs.LongList;
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,7 +17,7 @@ final class OpenSites {
     private final BitSet numbers = new BitSet();
     private final Set<String> unfollowed = new HashSet<>();
     private final List<String> sitesWithCuts = new ArrayList<>();
-private final LongList cuts = new LongArrayList();
+    private final LongList cuts = new LongArrayList();
     private final Map<String, Integer> silentProducers = new HashMap<>();
     private long oldestCut = Long.MAX_VALUE;
     private long owedSince = Long.MAX_VALUE;
@@ -38,7 +36,7 @@ private final LongList cuts = new LongArrayList();
     /** The site becomes overdue 15 s after that elapsed time. */
     void addCut(String site, long at) {
         sitesWithCuts.add(site);
-cuts.add(at);
+        cuts.add(at);
     }
 
     /** The site may have saved batches since its cut, and owes them since its return from an outage. Both are elapsed times. */

@@ -1,7 +1,5 @@
 package skycube.hub.answers;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import skycube.cube.Keys;
 import skycube.cube.Span;
@@ -31,8 +29,8 @@ final class PaneEvaluation {
         merger = new PaneMerger(
                 plan, keys.snapshot(), panes.stream().map(Pane::groups).toList());
         coverage = new CoverageList(pending, roll, false);
-revision = new Revision(window.start(), false, new KnowledgeTable(sites.size()));
-sites.forEach(site -> revision.sites().append(site.site(), site.knowledge(shared.newestLossAt(site.site()))));
+        revision = new Revision(window.start(), false, new KnowledgeTable(sites.size()));
+        sites.forEach(site -> revision.sites().append(site.site(), site.knowledge(shared.newestLossAt(site.site()))));
     }
 
     /** @param encoded what to store as the final answer. It is empty if that is not due, or too large to encode at once */

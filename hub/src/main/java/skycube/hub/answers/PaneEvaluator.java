@@ -1,15 +1,14 @@
 package skycube.hub.answers;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.Place;
@@ -96,8 +95,11 @@ final class PaneEvaluator {
             pending.onLeftUnmade(now);
         } else {
             // A site that lacks some pane is not in the answer, so its other panes must not be either.
-            Set<String> names = sites.stream().filter(PanedSite::isHeard).map(PanedSite::site).collect(Collectors.toSet());
-List<Place> heard = rollCall.placesIn(pending, leftOut).stream()
+            Set<String> names = sites.stream()
+                    .filter(PanedSite::isHeard)
+                    .map(PanedSite::site)
+                    .collect(Collectors.toSet());
+            List<Place> heard = rollCall.placesIn(pending, leftOut).stream()
                     .filter(place -> names.contains(place.site()))
                     .toList();
             cache.panesIn(pending.window(), heard, windowStore, now)

@@ -1,16 +1,12 @@
 package skycube.hub.answers;
 
-import skycube.cube.Place;
-import skycube.hub.ledger.SiteContribution;
-
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import skycube.cube.Now;
+import skycube.cube.Place;
+import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.Source;
-import skycube.hub.model.Answer;
 import skycube.wire.Chain;
 
 /**
@@ -24,39 +20,39 @@ final class PanedSite {
     private final String site;
     private final List<Pane> panes;
     private int heardPanes;
-private long through;
-private long leastOpenThrough = Long.MAX_VALUE;
-private long cutAt = Now.LONG_AGO;
-private long late;
-private int silentProducers;
-private boolean withholds;
-private boolean isSlowed;
+    private long through;
+    private long leastOpenThrough = Long.MAX_VALUE;
+    private long cutAt = Now.LONG_AGO;
+    private long late;
+    private int silentProducers;
+    private boolean withholds;
+    private boolean isSlowed;
 
     /** @param panes none, for a site that is at the start of its log */
     PanedSite(String site, List<Pane> panes) {
         this.site = site;
         this.panes = panes;
         for (Pane pane : panes) {
-if (pane.parts().get(site) instanceof Pane.Part part) { add(part); }
-}
-}
+            if (pane.parts().get(site) instanceof Pane.Part part) {
+                add(part);
+            }
+        }
+    }
 
-private void add(Pane.Part part) {
-heardPanes++;
-through = Math.max(through, part.through());
-leastOpenThrough = part.isComplete() ? leastOpenThrough : Math.min(leastOpenThrough, part.through());
-cutAt = Math.max(cutAt, part.cutAt());
-late += part.late();
-silentProducers = Math.max(silentProducers, part.silentProducers());
-withholds |= part.withholds();
-isSlowed |= part.isSlowed();
-}
+    private void add(Pane.Part part) {
+        heardPanes++;
+        through = Math.max(through, part.through());
+        leastOpenThrough = part.isComplete() ? leastOpenThrough : Math.min(leastOpenThrough, part.through());
+        cutAt = Math.max(cutAt, part.cutAt());
+        late += part.late();
+        silentProducers = Math.max(silentProducers, part.silentProducers());
+        withholds |= part.withholds();
+        isSlowed |= part.isSlowed();
+    }
 
     String site() {
         return site;
     }
-
-    
 
     boolean isHeard() {
         return heardPanes > 0 && heardPanes == panes.size();
@@ -82,8 +78,9 @@ isSlowed |= part.isSlowed();
     }
 
     SiteContribution contribution(Place place, Now now) {
-return new SiteContribution(place, through, cutAt(now), isSlowed, null, isComplete(), !isWhole(), false, 0, late, silentProducers);
-}
+        return new SiteContribution(
+                place, through, cutAt(now), isSlowed, null, isComplete(), !isWhole(), false, 0, late, silentProducers);
+    }
 
     /** A run of panes that are complete and exact is written as one source of no chain, since any frames that give that are as good. */
     Revision.Knowledge knowledge(long lossAt) {

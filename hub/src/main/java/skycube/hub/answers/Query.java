@@ -202,10 +202,10 @@ final class Query {
     }
 
     boolean hasOldWindowsToOpen() {
-return old.first() < recentFrom;
-}
+        return old.first() < recentFrom;
+    }
 
-/** The start of the next window to begin, once {@link #openWindows} has run. */
+    /** The start of the next window to begin, once {@link #openWindows} has run. */
     long nextStart() {
         return requireNonNull(coming).first();
     }

@@ -3,7 +3,6 @@ package skycube.hub.answers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Base64;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -40,14 +39,15 @@ record Revision(long start, boolean isFinal, KnowledgeTable sites) {
     }
 
     Revision(long start, boolean isFinal, Map<String, Knowledge> sites) {
-this(start, isFinal, KnowledgeTable.copyOf(sites));
-}
+        this(start, isFinal, KnowledgeTable.copyOf(sites));
+    }
 
-static Revision of(Span window, List<SiteContribution> contributions, ToLongFunction<String> lossAt) {
+    static Revision of(Span window, List<SiteContribution> contributions, ToLongFunction<String> lossAt) {
         var sites = new KnowledgeTable(contributions.size());
         for (SiteContribution contribution : contributions) {
             SiteTotals siteTotals = contribution.siteTotals();
-            sites.append(contribution.site(),
+            sites.append(
+                    contribution.site(),
                     new Knowledge(
                             lossAt.applyAsLong(contribution.site()),
                             contribution.through(),
@@ -70,11 +70,10 @@ static Revision of(Span window, List<SiteContribution> contributions, ToLongFunc
             }
             var in = new ByteReader(Base64.getUrlDecoder().decode(text));
             long start = in.signed() * Span.SLICE_MILLIS;
-boolean isFinal = in.flag();
-var sites = new TreeMap<String, Knowledge>();
+            boolean isFinal = in.flag();
+            var sites = new TreeMap<String, Knowledge>();
             for (int left = in.count(); left > 0; left--) {
-                sites.put(
-                        in.text(), new Knowledge(in.varint(), in.varint(), -1, in.list(() -> Source.read(in)), 0));
+                sites.put(in.text(), new Knowledge(in.varint(), in.varint(), -1, in.list(() -> Source.read(in)), 0));
             }
             if (in.remaining() > 0) {
                 throw new CorruptException("it goes on after its end");
@@ -90,7 +89,10 @@ var sites = new TreeMap<String, Knowledge>();
                 .signed(start / Span.SLICE_MILLIS)
                 .flag(isFinal);
         out.varint(sites.size());
-sites.forEach((site, known) -> out.text(site).varint(known.lossAt).varint(known.through).list(known.essential(), source -> source.write(out)));
+        sites.forEach((site, known) -> out.text(site)
+                .varint(known.lossAt)
+                .varint(known.through)
+                .list(known.essential(), source -> source.write(out)));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
     }
 
@@ -106,12 +108,20 @@ sites.forEach((site, known) -> out.text(site).varint(known.lossAt).varint(known.
     /** Lower bounds never fall at one hub, so a site that was once whole there need not be whole still. */
     Revision remembering(Revision earlier) {
         if (sites.wholeSites() == sites.size() || earlier.sites.wholeSites() == 0) {
-return this;
-}
-var merged = new KnowledgeTable(sites.size());
-sites.forEach((site, mine) -> merged.append(site, earlier.sites.get(site) instanceof Knowledge old && mine.lossAt == old.lossAt
-? new Knowledge(mine.lossAt, mine.through, Math.max(mine.wholeAt, old.wholeAt), mine.sources, mine.outdone) : mine));
-return new Revision(start, isFinal, merged);
+            return this;
+        }
+        var merged = new KnowledgeTable(sites.size());
+        sites.forEach((site, mine) -> merged.append(
+                site,
+                earlier.sites.get(site) instanceof Knowledge old && mine.lossAt == old.lossAt
+                        ? new Knowledge(
+                                mine.lossAt,
+                                mine.through,
+                                Math.max(mine.wholeAt, old.wholeAt),
+                                mine.sources,
+                                mine.outdone)
+                        : mine));
+        return new Revision(start, isFinal, merged);
     }
 
     boolean covers(Revision other) {

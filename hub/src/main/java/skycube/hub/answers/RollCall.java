@@ -123,7 +123,8 @@ final class RollCall {
             Optional<SiteContribution> part = partOf.apply(site);
             part.ifPresentOrElse(roll.contributions()::add, () -> roll.unheard().add(site.name()));
             KeptFrom added = links.sites().keptFields().of(site.name());
-KeptFrom kept = added.isEmpty() ? added : added.only(pending.sharedPlan().fieldNames());
+            KeptFrom kept =
+                    added.isEmpty() ? added : added.only(pending.sharedPlan().fieldNames());
             if (!kept.isEmpty()) {
                 roll.keptFrom().put(site.name(), kept);
             }

@@ -45,7 +45,7 @@ final class SharedPlan {
     private final String viewText;
     private final Set<String> fieldNames;
     private final Shape shape;
-private final boolean groupsByLocation;
+    private final boolean groupsByLocation;
     private final Optional<PaneCache> panes;
     private final Agenda<SharedPlan> agenda;
     private final SiteSelection.Pool selections;
@@ -58,14 +58,12 @@ private final boolean groupsByLocation;
 
     private SiteSelection selection;
 
-/** See {@link #panelsIn}. It holds for all windows unless a site has changed its region. */
-private int usualPanels;
-
+    /** See {@link #panelsIn}. It holds for all windows unless a site has changed its region. */
+    private int usualPanels;
 
     private long finalsMillis;
-private long nextStart = Long.MIN_VALUE;
-private boolean hasOldWindowsToOpen;
-    
+    private long nextStart = Long.MIN_VALUE;
+    private boolean hasOldWindowsToOpen;
 
     /** How long an evaluation waits for the slower sites. It is at most half a refresh, so no two rounds run together. */
     private long stragglerMillis = FreshnessBudget.STRAGGLER_MILLIS;
@@ -94,9 +92,9 @@ private boolean hasOldWindowsToOpen;
         finalsMillis = fleet.finalsMillis();
         selection = selections.of(plan, fleet);
         views = viewsUnder(fleet);
-groupsByLocation = !plan.groupBy().equals(plan.view().keys());
-usualPanels = groupsByLocation ? countPanels(selection.sites(), 0) : 1;
-}
+        groupsByLocation = !plan.groupBy().equals(plan.view().keys());
+        usualPanels = groupsByLocation ? countPanels(selection.sites(), 0) : 1;
+    }
 
     Set<String> fieldNames() {
         return fieldNames;
@@ -108,7 +106,7 @@ usualPanels = groupsByLocation ? countPanels(selection.sites(), 0) : 1;
         NavigableMap<Long, Long> ids = viewsUnder(fleet);
         boolean hasChanged = !covered.sites().equals(selection.sites()) || !ids.equals(views);
         selection = covered;
-usualPanels = groupsByLocation ? countPanels(covered.sites(), 0) : 1;
+        usualPanels = groupsByLocation ? countPanels(covered.sites(), 0) : 1;
         views = ids;
         if (hasChanged) {
             panes.ifPresent(PaneCache::clear);
@@ -199,14 +197,18 @@ usualPanels = groupsByLocation ? countPanels(covered.sites(), 0) : 1;
     /** Into how many sets GROUP BY divides that window's sites. An evaluation has the totals once for each. */
     int panelsIn(Span window) {
         if (!groupsByLocation) {
-return 1;
-}
-return selection.hasRegionChanges() ? countPanels(sitesIn(window), window.start()) : usualPanels;
-}
+            return 1;
+        }
+        return selection.hasRegionChanges() ? countPanels(sitesIn(window), window.start()) : usualPanels;
+    }
 
-private int countPanels(List<FleetSite> sites, long time) {
-return (int) sites.stream().map(site -> site.placeAt(time)).map(BoundsMerger.locatorOf(plan)).distinct().count();
-}
+    private int countPanels(List<FleetSite> sites, long time) {
+        return (int) sites.stream()
+                .map(site -> site.placeAt(time))
+                .map(BoundsMerger.locatorOf(plan))
+                .distinct()
+                .count();
+    }
 
     boolean groupsByLocation() {
         return groupsByLocation;
@@ -300,27 +302,27 @@ return (int) sites.stream().map(site -> site.placeAt(time)).map(BoundsMerger.loc
     }
 
     List<Query> followedQueries() {
-return List.copyOf(followed);
-}
+        return List.copyOf(followed);
+    }
 
-/** The time from which some query may have a window to open. */
-long nextOpening() {
-return hasOldWindowsToOpen ? Long.MIN_VALUE : nextStart;
-}
+    /** The time from which some query may have a window to open. */
+    long nextOpening() {
+        return hasOldWindowsToOpen ? Long.MIN_VALUE : nextStart;
+    }
 
-/** The earliest {@link Query#nextStart}. */
-long nextStart() {
-return nextStart;
-}
+    /** The earliest {@link Query#nextStart}. */
+    long nextStart() {
+        return nextStart;
+    }
 
-/** Call it when all its queries have opened their windows. */
-void onWindowsOpened() {
-nextStart = queries.stream().mapToLong(Query::nextStart).min().orElse(Long.MIN_VALUE);
-hasOldWindowsToOpen = queries.stream().anyMatch(Query::hasOldWindowsToOpen);
-}
+    /** Call it when all its queries have opened their windows. */
+    void onWindowsOpened() {
+        nextStart = queries.stream().mapToLong(Query::nextStart).min().orElse(Long.MIN_VALUE);
+        hasOldWindowsToOpen = queries.stream().anyMatch(Query::hasOldWindowsToOpen);
+    }
 
-void add(Query query) {
-nextStart = Long.MIN_VALUE;
+    void add(Query query) {
+        nextStart = Long.MIN_VALUE;
         queries.add(query);
         stragglerMillis = Math.min(stragglerMillis, query.definition().refreshMillis() / 2);
         wake();
@@ -384,8 +386,6 @@ nextStart = Long.MIN_VALUE;
         return panes;
     }
 
-    
-
     /** Whether that is a pane of a window that is not final. */
     boolean needsPane(Span pane) {
         return panes.filter(cache -> cache.paneMillis() == pane.length()).isPresent()
@@ -421,7 +421,7 @@ nextStart = Long.MIN_VALUE;
     void onTimeCorrected(long time) {
         // This time may be the wrong one, so the queries note which windows are unfinished before any is closed.
         queries.forEach(Query::onTimeCorrected);
-nextStart = Long.MIN_VALUE;
+        nextStart = Long.MIN_VALUE;
         for (PendingAnswer pending : List.copyOf(pendingAnswers.values())) {
             if (pending.window().start() > time) {
                 pendingAnswers.remove(pending.window());

@@ -1,12 +1,10 @@
 package skycube.hub.answers;
 
-import java.util.HashSet;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,13 +51,13 @@ public final class SharedPlans implements KnownViews {
     private final SortedMap<Long, Query> queries = new ConcurrentSkipListMap<>();
 
     private final SortedMap<Long, SharedPlan> byPlan = new TreeMap<>();
-private final Long2ObjectOpenHashMap<List<SharedPlan>> byView = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<List<SharedPlan>> byView = new Long2ObjectOpenHashMap<>();
     private final Map<Long, Long> savedProgress = new HashMap<>();
     private final Set<SharedPlan> progressed = new LinkedHashSet<>();
     /** A query can arrive before the fleet that has its columns, so these are tried again with each new schema. */
     private final SortedMap<Long, Definition> unfit = new TreeMap<>();
 
-private final Set<Long> shrunkViews = new HashSet<>();
+    private final Set<Long> shrunkViews = new HashSet<>();
     private final SiteNumbers siteNumbers;
     private final SiteSelection.Pool selections;
     private final Agenda<SharedPlan> agenda = new Agenda<>();
@@ -103,8 +101,8 @@ private final Set<Long> shrunkViews = new HashSet<>();
     }
 
     Optional<SharedPlan> ofPlan(long fingerprint) {
-return Optional.ofNullable(byPlan.get(fingerprint));
-}
+        return Optional.ofNullable(byPlan.get(fingerprint));
+    }
 
     List<SharedPlan> ofView(long view) {
         return byView.getOrDefault(view, List.of());
@@ -117,7 +115,7 @@ return Optional.ofNullable(byPlan.get(fingerprint));
     @Override
     public Optional<Shape> shapeOf(long view) {
         List<SharedPlan> plans = ofView(view);
-return plans.isEmpty() ? Optional.empty() : Optional.of(plans.getFirst().shapeOf(view));
+        return plans.isEmpty() ? Optional.empty() : Optional.of(plans.getFirst().shapeOf(view));
     }
 
     @Override
@@ -236,13 +234,13 @@ return plans.isEmpty() ? Optional.empty() : Optional.of(plans.getFirst().shapeOf
     }
 
     /** The views that have lost a query since the last call. */
-Set<Long> takeShrunkViews() {
-Set<Long> taken = Set.copyOf(shrunkViews);
-shrunkViews.clear();
-return taken;
-}
+    Set<Long> takeShrunkViews() {
+        Set<Long> taken = Set.copyOf(shrunkViews);
+        shrunkViews.clear();
+        return taken;
+    }
 
-/** Whether some query has windows of that view and length. */
+    /** Whether some query has windows of that view and length. */
     boolean uses(long view, long length) {
         return ofView(view).stream()
                 .flatMap(sharedPlan -> sharedPlan.queries().stream())
@@ -292,12 +290,10 @@ return taken;
             return;
         }
         Optional<Series> panes = Panes.of(definition, plan);
-        SharedPlan sharedPlan = byPlan.computeIfAbsent(
-                plan.fingerprint(),
-                _ -> new SharedPlan(plan, panes, fleet, selections, agenda));
+        SharedPlan sharedPlan =
+                byPlan.computeIfAbsent(plan.fingerprint(), _ -> new SharedPlan(plan, panes, fleet, selections, agenda));
         if (sharedPlan.queries().isEmpty()) {
             index(sharedPlan);
-            
         }
         byte[] progress = store.get(key(definition));
         Query query = progress == null
@@ -337,7 +333,7 @@ return taken;
         savedProgress.remove(query.definition().id());
         store.write(List.of(new Store.Delete(key(query.definition()))));
         shrunkViews.addAll(sharedPlan.views());
-query.end();
+        query.end();
         sharedPlan.queries().remove(query);
         for (PendingAnswer pending : List.copyOf(sharedPlan.pendingAnswers().values())) {
             if (sharedPlan.queries().stream().noneMatch(other -> other.windows().has(pending.window()))) {
@@ -346,8 +342,7 @@ query.end();
             }
         }
         if (sharedPlan.queries().isEmpty()) {
-            byPlan.remove(sharedPlan.plan().fingerprint()
-                    );
+            byPlan.remove(sharedPlan.plan().fingerprint());
             sharedPlan
                     .views()
                     .forEach(view -> byView.computeIfPresent(

@@ -1,7 +1,6 @@
 package skycube.hub.answers;
 
 import java.util.Base64;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
@@ -61,7 +60,7 @@ public final class ShortRevision {
     static Revision unpack(byte[] packed) {
         var in = new ByteReader(Plain.decompress(packed, MAX_BYTES));
         long start = in.signed();
-var sites = new TreeMap<String, Revision.Knowledge>();
+        var sites = new TreeMap<String, Revision.Knowledge>();
         List<String> names = in.list(in::text);
         List<Long> lossAt = column(names.size(), in::varint);
         List<Long> through = column(names.size(), in::varint);
@@ -71,16 +70,12 @@ var sites = new TreeMap<String, Revision.Knowledge>();
                 .iterator();
         for (int site = 0; site < names.size(); site++) {
             sites.put(
-                            names.get(site),
-                            new Revision.Knowledge(
-                                    lossAt.get(site),
-                                    through.get(site),
-                                    -1,
-                                    column(counts.get(site), sources::next),
-                                    0));
+                    names.get(site),
+                    new Revision.Knowledge(
+                            lossAt.get(site), through.get(site), -1, column(counts.get(site), sources::next), 0));
         }
         return new Revision(start, false, sites);
-}
+    }
 
     private static List<Source> readSources(long count, ByteReader in) {
         Iterator<Chain> chains = column(count, () -> Chain.read(in)).iterator();

@@ -30,7 +30,7 @@ final class SiteAdvisor {
     /** When a site that takes this hub's orders was last found to have none, as in a new chain. */
     private long newestChainAt = Now.LONG_AGO;
 
-private List<String> withBacklog = List.of();
+    private List<String> withBacklog = List.of();
 
     SiteAdvisor(WindowStore windowStore, LinkState links, WorkerPool workerPool) {
         this.windowStore = windowStore;
@@ -40,7 +40,10 @@ private List<String> withBacklog = List.of();
 
     /** Comes before each round of advice. */
     void noteSites(Now now) {
-withBacklog = links.sites().all().stream().filter(site -> site.progress().backlogKilobytes() > 0).map(site -> site.site().name()).toList();
+        withBacklog = links.sites().all().stream()
+                .filter(site -> site.progress().backlogKilobytes() > 0)
+                .map(site -> site.site().name())
+                .toList();
         for (SiteReceiver receiver : links.sites().active()) {
             newestChainAt = receiver.leads() && receiver.orders().takeIsNew() ? now.elapsed() : newestChainAt;
         }

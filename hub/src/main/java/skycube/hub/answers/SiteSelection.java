@@ -1,9 +1,6 @@
 package skycube.hub.answers;
 
-import skycube.hub.model.Answer.Coverage;
-
 import it.unimi.dsi.fastutil.HashCommon;
-
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +20,7 @@ final class SiteSelection {
     /** Windows that are in step have equal coverage, so only a few are in use at a time. */
     private static final int COVERAGES = 64;
 
-private static final int ENTRIES_PER_SITE = 32;
+    private static final int ENTRIES_PER_SITE = 32;
 
     /** Makes the selections of the newest fleet. Only the hub's thread uses it. */
     static final class Pool {
@@ -67,8 +64,8 @@ private static final int ENTRIES_PER_SITE = 32;
 
     private final Answer.@Nullable Coverage[] entries;
 
-private SiteSelection(List<FleetSite> sites, BitSet numbers) {
-entries = new Answer.Coverage[ENTRIES_PER_SITE * sites.size() + 1];
+    private SiteSelection(List<FleetSite> sites, BitSet numbers) {
+        entries = new Answer.Coverage[ENTRIES_PER_SITE * sites.size() + 1];
         this.sites = sites;
         this.numbers = numbers;
         byName = byName(sites.stream());
@@ -116,19 +113,23 @@ entries = new Answer.Coverage[ENTRIES_PER_SITE * sites.size() + 1];
             positions = 31 * positions + site.through() + 7L * site.degradedBy().size();
         }
         return coverages.updateAndGet(
-Math.floorMod(HashCommon.mix(positions), COVERAGES), known -> coverage.equals(known) ? known : coverage.stream().map(this::share).toList());
-}
+                Math.floorMod(HashCommon.mix(positions), COVERAGES),
+                known -> coverage.equals(known)
+                        ? known
+                        : coverage.stream().map(this::share).toList());
+    }
 
-/** Lists that differ in a few sites still share the others' entries. A race only costs a copy. */
-private Answer.Coverage share(Answer.Coverage entry) {
-long hash = (entry.site().hashCode() * 1_000_003L + entry.through()) * 4 + entry.degradedBy().size();
-int slot = Math.floorMod(HashCommon.mix(hash), entries.length);
-if (entries[slot] instanceof Answer.Coverage known && known.equals(entry)) {
-return known;
-}
-entries[slot] = entry;
-return entry;
-}
+    /** Lists that differ in a few sites still share the others' entries. A race only costs a copy. */
+    private Answer.Coverage share(Answer.Coverage entry) {
+        long hash = (entry.site().hashCode() * 1_000_003L + entry.through()) * 4
+                + entry.degradedBy().size();
+        int slot = Math.floorMod(HashCommon.mix(hash), entries.length);
+        if (entries[slot] instanceof Answer.Coverage known && known.equals(entry)) {
+            return known;
+        }
+        entries[slot] = entry;
+        return entry;
+    }
 
     private static Map<String, FleetSite> byName(Stream<FleetSite> sites) {
         return sites.collect(Collectors.toMap(FleetSite::name, site -> site));

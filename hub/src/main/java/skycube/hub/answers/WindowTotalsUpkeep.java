@@ -54,6 +54,7 @@ final class WindowTotalsUpkeep {
 
     void discardUnneeded(long time, Now now) {
         trimPanes(now);
+        windowStore.release(sharedPlans::needs);
         long horizon = links.sites().latestTime(now) + MAX_AHEAD_MILLIS;
         windowStore.tidy(
                 windowId -> isWorthKeeping(windowId, time, horizon),

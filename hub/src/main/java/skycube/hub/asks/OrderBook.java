@@ -1,12 +1,10 @@
 package skycube.hub.asks;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,8 +30,8 @@ public final class OrderBook {
     private final Map<Rhythm, StandingOrders> standing = new LinkedHashMap<>();
     private final Map<Rhythm, StandingOrders> touched = new LinkedHashMap<>();
 
-/** By the length of the windows, the views for which the site was told that it has no orders. Most never get any. */
-private final Map<Long, LongOpenHashSet> withoutOrders = new HashMap<>();
+    /** By the length of the windows, the views for which the site was told that it has no orders. Most never get any. */
+    private final Map<Long, LongOpenHashSet> withoutOrders = new HashMap<>();
 
     private final Map<WindowId, Asked> asked = new HashMap<>();
     private final List<Ask> asks = new ArrayList<>();
@@ -52,10 +50,14 @@ private final Map<Long, LongOpenHashSet> withoutOrders = new HashMap<>();
 
     public void steer(Steering.Wish wish, Now now) {
         var rhythm = new Rhythm(wish.windowId().view(), wish.windowId().window().length());
-        StandingOrders orders = standing.computeIfAbsent(rhythm, _ -> new StandingOrders(rhythm.view, rhythm.length,
- viewsWithoutOrders(rhythm.length).remove(rhythm.view) ? now.elapsed() : Now.LONG_AGO));
-orders.add(wish, now);
-touched.put(rhythm, orders);
+        StandingOrders orders = standing.computeIfAbsent(
+                rhythm,
+                _ -> new StandingOrders(
+                        rhythm.view,
+                        rhythm.length,
+                        viewsWithoutOrders(rhythm.length).remove(rhythm.view) ? now.elapsed() : Now.LONG_AGO));
+        orders.add(wish, now);
+        touched.put(rhythm, orders);
     }
 
     public void add(Detail detail) {
@@ -89,8 +91,8 @@ touched.put(rhythm, orders);
     /** Forgets the standing orders of every view and window length that the test does not accept. */
     public void retain(BiPredicate<Long, Long> isInUse) {
         standing.keySet().removeIf(rhythm -> !isInUse.test(rhythm.view, rhythm.length));
-withoutOrders.forEach((length, views) -> views.removeIf((long view) -> !isInUse.test(view, length)));
-withoutOrders.values().removeIf(Set::isEmpty);
+        withoutOrders.forEach((length, views) -> views.removeIf((long view) -> !isInUse.test(view, length)));
+        withoutOrders.values().removeIf(Set::isEmpty);
     }
 
     /** Forgets what it has ordered, as in a new chain, if the names in that take more. The next evaluations order anew. */
@@ -109,13 +111,14 @@ withoutOrders.values().removeIf(Set::isEmpty);
     }
 
     public Optional<Orders> take(Chain chain, long seen, Now now) {
-        List<Steer> steers =
-                touched.values().stream().flatMap(orders -> orders.news(now).stream()).toList();
-touched.forEach((rhythm, orders) -> {
-if (orders.isBlank() && standing.remove(rhythm, orders)) {
-viewsWithoutOrders(rhythm.length).add(rhythm.view);
-}
-});
+        List<Steer> steers = touched.values().stream()
+                .flatMap(orders -> orders.news(now).stream())
+                .toList();
+        touched.forEach((rhythm, orders) -> {
+            if (orders.isBlank() && standing.remove(rhythm, orders)) {
+                viewsWithoutOrders(rhythm.length).add(rhythm.view);
+            }
+        });
         touched.clear();
         if (steers.isEmpty() && asks.isEmpty() && details.isEmpty()) {
             return Optional.empty();
@@ -127,7 +130,7 @@ viewsWithoutOrders(rhythm.length).add(rhythm.view);
         return Optional.of(orders);
     }
 
-private LongOpenHashSet viewsWithoutOrders(long length) {
-return withoutOrders.computeIfAbsent(length, _ -> new LongOpenHashSet());
-}
+    private LongOpenHashSet viewsWithoutOrders(long length) {
+        return withoutOrders.computeIfAbsent(length, _ -> new LongOpenHashSet());
+    }
 }

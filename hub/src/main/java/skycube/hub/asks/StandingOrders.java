@@ -57,8 +57,8 @@ final class StandingOrders {
     private long toldAt = Now.LONG_AGO;
 
     /** @param renewedAt when the site is known to have had no orders */
-StandingOrders(long view, long length, long renewedAt) {
-this.renewedAt = renewedAt;
+    StandingOrders(long view, long length, long renewedAt) {
+        this.renewedAt = renewedAt;
         this.view = view;
         this.length = length;
     }
@@ -90,11 +90,11 @@ this.renewedAt = renewedAt;
     }
 
     /** Whether nothing is wished, and the site has been told nothing. */
-boolean isBlank() {
-return byPlan.isEmpty() && ahead.isEmpty() && wantedAt.isEmpty() && toldSieves.isEmpty() && !toldAwaited;
-}
+    boolean isBlank() {
+        return byPlan.isEmpty() && ahead.isEmpty() && wantedAt.isEmpty() && toldSieves.isEmpty() && !toldAwaited;
+    }
 
-/** Of the groups that are watched. */
+    /** Of the groups that are watched. */
     long nameBytes() {
         return nameBytes;
     }

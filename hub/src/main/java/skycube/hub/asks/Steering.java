@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import skycube.cube.Fold;
 import skycube.cube.Name;
 import skycube.hub.evidence.BoundsMerger;
@@ -130,13 +129,13 @@ public final class Steering {
     /** Returns, by measure, the totals of all the sites' records, sent or not. */
     public static long[] totalsOf(Plan plan, List<SiteContribution> contributions) {
         long[] totals = new long[plan.view().measures().size()];
-for (SiteContribution site : contributions) {
-for (int measure = 0; measure < totals.length; measure++) {
-totals[measure] = Fold.add(totals[measure], totalOf(site, measure));
-}
-}
-return totals;
-}
+        for (SiteContribution site : contributions) {
+            for (int measure = 0; measure < totals.length; measure++) {
+                totals[measure] = Fold.add(totals[measure], totalOf(site, measure));
+            }
+        }
+        return totals;
+    }
 
     public static long totalOf(SiteContribution contribution, int measure) {
         return contribution.siteTotals() == null

@@ -1,17 +1,13 @@
 package skycube.hub.evidence;
 
-import java.util.ArrayList;
-import java.util.function.Function;
-
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.cube.Fold;
@@ -23,7 +19,6 @@ import skycube.cube.View;
 import skycube.hub.ledger.MergedTotals;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SiteTotals;
-import skycube.hub.ledger.Tally;
 import skycube.sql.Groups;
 import skycube.sql.LargeSums;
 import skycube.sql.Plan;
@@ -100,25 +95,26 @@ public final class BoundsMerger {
 
     public static List<List<SiteContribution>> panels(Plan plan, List<SiteContribution> contributions) {
         if (plan.groupBy().stream().noneMatch(Column.Location.class::isInstance)) {
-return contributions.isEmpty() ? List.of() : List.of(contributions);
-}
-Function<Place, String> locationOf = locatorOf(plan);
-var panels = new LinkedHashMap<String, List<SiteContribution>>();
-for (SiteContribution site : contributions) {
-panels.computeIfAbsent(locationOf.apply(site.place()), _ -> new ArrayList<>(1)).add(site);
-}
-return List.copyOf(panels.values());
-}
+            return contributions.isEmpty() ? List.of() : List.of(contributions);
+        }
+        Function<Place, String> locationOf = locatorOf(plan);
+        var panels = new LinkedHashMap<String, List<SiteContribution>>();
+        for (SiteContribution site : contributions) {
+            panels.computeIfAbsent(locationOf.apply(site.place()), _ -> new ArrayList<>(1))
+                    .add(site);
+        }
+        return List.copyOf(panels.values());
+    }
 
-/** Gives the finest that GROUP BY says of where a site is. Sites with equal locations make one panel. */
-public static Function<Place, String> locatorOf(Plan plan) {
-if (plan.groupBy().contains(Column.Location.site)) {
-return Place::site;
-}
-return plan.groupBy().contains(Column.Location.region) ? Place::region : _ -> "";
-}
+    /** Gives the finest that GROUP BY says of where a site is. Sites with equal locations make one panel. */
+    public static Function<Place, String> locatorOf(Plan plan) {
+        if (plan.groupBy().contains(Column.Location.site)) {
+            return Place::site;
+        }
+        return plan.groupBy().contains(Column.Location.region) ? Place::region : _ -> "";
+    }
 
-/** A group's key as GROUP BY has it, from its key in the view and a site of its panel. */
+    /** A group's key as GROUP BY has it, from its key in the view and a site of its panel. */
     public static byte[] keyOf(Plan plan, byte[] viewKey, Place place) {
         return Joined.keyOf(plan.groupBy(), plan.view().keys(), viewKey, place);
     }
@@ -194,7 +190,7 @@ return plan.groupBy().contains(Column.Location.region) ? Place::region : _ -> ""
     }
 
     private long[][] furthest(List<SiteTotals> allSiteTotals, Shape shape, long[][] known) {
-long[][] furthest = Intervals.empty(shape, known.length, windowKeys.size());
+        long[][] furthest = Intervals.empty(shape, known.length, windowKeys.size());
         for (int measure = 0; measure < shape.width(); measure++) {
             int which = measure;
             Fold fold = shape.folds().get(measure);
@@ -213,18 +209,18 @@ long[][] furthest = Intervals.empty(shape, known.length, windowKeys.size());
     }
 
     /** Gives every row what is known and all the caps, less those of the sites that have sent it. */
-private static void addUp(List<SiteTotals> allSiteTotals, int measure, long[] known, long[] column) {
-long allCaps = 0;
-for (SiteTotals siteTotals : allSiteTotals) {
-if (siteTotals.caps() instanceof long[] caps) {
-allCaps += caps[measure];
-siteTotals.addSlackLessCap(measure, column);
-}
-}
-for (int row = 0; row < column.length; row++) {
-column[row] += known[row] + allCaps;
-}
-}
+    private static void addUp(List<SiteTotals> allSiteTotals, int measure, long[] known, long[] column) {
+        long allCaps = 0;
+        for (SiteTotals siteTotals : allSiteTotals) {
+            if (siteTotals.caps() instanceof long[] caps) {
+                allCaps += caps[measure];
+                siteTotals.addSlackLessCap(measure, column);
+            }
+        }
+        for (int row = 0; row < column.length; row++) {
+            column[row] += known[row] + allCaps;
+        }
+    }
 
     private static void mergeIn(SiteTotals siteTotals, int measure, Fold fold, long[] column) {
         var named = new BitSet();

@@ -23,9 +23,9 @@ final class AtomicWrite implements Consumer<Store.Change> {
     private static final byte[] COUNT_KEY = StoreTable.STAGED_COUNT.prefix();
     private static final int PIECE_BYTES = 1 << 20;
 
-private static final int DELETE = 0;
-private static final int PUT = 1;
-private static final int REMOVE = 2;
+    private static final int DELETE = 0;
+    private static final int PUT = 1;
+    private static final int REMOVE = 2;
 
     /** For a change's objects, and its place in the store's own batch. */
     private static final int CHANGE_BYTES = 100;
@@ -80,7 +80,7 @@ private static final int REMOVE = 2;
                     case Store.Put(byte[] key, byte[] value) ->
                         piece.oneByte(PUT).bytes(key).bytes(value);
                     case Store.Delete(byte[] prefix) -> piece.oneByte(DELETE).bytes(prefix);
-case Store.Remove(byte[] key) -> piece.oneByte(REMOVE).bytes(key);
+                    case Store.Remove(byte[] key) -> piece.oneByte(REMOVE).bytes(key);
                 }
             }
             store.write(List.of(new Store.Put(keyOf(pieces), piece.toArray())));
@@ -95,11 +95,12 @@ case Store.Remove(byte[] key) -> piece.oneByte(REMOVE).bytes(key);
             if (store.get(keyOf(serial)) instanceof byte[] piece) {
                 var changes = new ArrayList<Store.Change>();
                 for (var in = new ByteReader(piece); in.remaining() > 0; ) {
-                    changes.add(switch (in.below(REMOVE + 1)) {
-case PUT -> new Store.Put(in.bytes(), in.bytes());
-case REMOVE -> new Store.Remove(in.bytes());
-default -> new Store.Delete(in.bytes());
-});
+                    changes.add(
+                            switch (in.below(REMOVE + 1)) {
+                                case PUT -> new Store.Put(in.bytes(), in.bytes());
+                                case REMOVE -> new Store.Remove(in.bytes());
+                                default -> new Store.Delete(in.bytes());
+                            });
                 }
                 changes.add(new Store.Delete(keyOf(serial)));
                 store.write(changes);

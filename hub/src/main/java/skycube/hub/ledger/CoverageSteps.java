@@ -23,10 +23,10 @@ final class CoverageSteps {
     }
 
     WindowStore.Arrival arrival() {
-return arrival;
-}
+        return arrival;
+    }
 
-Coverage.Step take(Coverage before, Report report) {
+    Coverage.Step take(Coverage before, Report report) {
         if (latest.get(before) instanceof Taken taken && moveAlike(taken.report, report)) {
             return taken.step;
         }

@@ -48,8 +48,8 @@ final class CoverageTable {
     private final List<@Nullable ViewCoverage> byNumber = new ArrayList<>();
     private final BitSet usedNumbers = new BitSet();
     private final List<Site> sites = new ArrayList<>();
-    
-CoverageTable(Store store, SiteNumbers siteNumbers, Consumer<Store.Change> migration) {
+
+    CoverageTable(Store store, SiteNumbers siteNumbers, Consumer<Store.Change> migration) {
         this.siteNumbers = siteNumbers;
         store.scan(PAGES.prefix(), this::readPage);
         sites.forEach(site -> site.unsavedPages.clear());
@@ -58,8 +58,8 @@ CoverageTable(Store store, SiteNumbers siteNumbers, Consumer<Store.Change> migra
             var in = new ByteReader(key);
             in.oneByte();
             long view = in.fixed();
-int site = siteNumbers.of(in.text());
-set(rowFor(view, site), site, Coverage.read(new ByteReader(value)));
+            int site = siteNumbers.of(in.text());
+            set(rowFor(view, site), site, Coverage.read(new ByteReader(value)));
         });
         if (sites.stream().anyMatch(site -> !site.unsavedPages.isEmpty())) {
             migration.accept(new Store.Delete(StoreTable.COVERAGE.prefix()));
@@ -73,12 +73,12 @@ set(rowFor(view, site), site, Coverage.read(new ByteReader(value)));
     }
 
     /** The view's row, made ready for that site. */
-ViewCoverage rowFor(long view, int site) {
-return prepare(byView.get(view) instanceof ViewCoverage row ? row : add(view, usedNumbers.nextClearBit(0)), site);
-}
+    ViewCoverage rowFor(long view, int site) {
+        return prepare(
+                byView.get(view) instanceof ViewCoverage row ? row : add(view, usedNumbers.nextClearBit(0)), site);
+    }
 
-/** Once their rows are ready, different sites may be set and saved at the same time. */
-
+    /** Once their rows are ready, different sites may be set and saved at the same time. */
     @SuppressWarnings("ReferenceEquality")
     void set(ViewCoverage row, int siteNumber, @Nullable Coverage next) {
         Coverage old = row.of(siteNumber);
@@ -99,7 +99,8 @@ return prepare(byView.get(view) instanceof ViewCoverage row ? row : add(view, us
 
     /** At most what the table takes, if no views were in step. */
     long heapBytes() {
-        return VIEW_BYTES * byView.size() + MARK_BYTES * sites.stream().mapToLong(site -> site.marks).sum();
+        return VIEW_BYTES * byView.size()
+                + MARK_BYTES * sites.stream().mapToLong(site -> site.marks).sum();
     }
 
     /** At most what it would take for that site alone. */
@@ -129,16 +130,16 @@ return prepare(byView.get(view) instanceof ViewCoverage row ? row : add(view, us
     void save(Consumer<Store.Change> changes) {
         for (int site = 0; site < sites.size(); site++) {
             save(site, changes);
-}
-}
+        }
+    }
 
-void save(int site, Consumer<Store.Change> changes) {
-BitSet unsaved = site < sites.size() ? sites.get(site).unsavedPages : new BitSet();
-for (int page = unsaved.nextSetBit(0); page >= 0; page = unsaved.nextSetBit(page + 1)) {
-changes.accept(writePage(site, page));
-}
-unsaved.clear();
-}
+    void save(int site, Consumer<Store.Change> changes) {
+        BitSet unsaved = site < sites.size() ? sites.get(site).unsavedPages : new BitSet();
+        for (int page = unsaved.nextSetBit(0); page >= 0; page = unsaved.nextSetBit(page + 1)) {
+            changes.accept(writePage(site, page));
+        }
+        unsaved.clear();
+    }
 
     private void tidy(ViewCoverage row, List<Series> needed, KnownLogs logs) {
         row.hasUnreportedMarks = false;
@@ -157,12 +158,12 @@ unsaved.clear();
     }
 
     private ViewCoverage prepare(ViewCoverage row, int site) {
-while (sites.size() <= site) {
-sites.add(new Site());
-}
-row.makeRoomFor(site);
-return row;
-}
+        while (sites.size() <= site) {
+            sites.add(new Site());
+        }
+        row.makeRoomFor(site);
+        return row;
+    }
 
     private ViewCoverage add(long view, int number) {
         var row = new ViewCoverage(view, number);
@@ -207,7 +208,8 @@ return row;
             int index = in.below(distinct.size() + 1);
             if (index > 0) {
                 long view = in.fixed();
-                set(prepare(byView.get(view) instanceof ViewCoverage row ? row : add(view, number), site),
+                set(
+                        prepare(byView.get(view) instanceof ViewCoverage row ? row : add(view, number), site),
                         site,
                         distinct.get(index - 1));
             }

@@ -77,21 +77,21 @@ final class Entries {
     }
 
     long values() {
-return values;
-}
+        return values;
+    }
 
-/** Takes a window's entries off the disk key by key, which spares the store reading them. */
-static void remove(WindowId id, long values, Consumer<Store.Change> changes) {
-for (long value = 0; value < values; value++) {
-changes.accept(new Store.Remove(keyOf(id, value)));
-}
-}
+    /** Takes a window's entries off the disk key by key, which spares the store reading them. */
+    static void remove(WindowId id, long values, Consumer<Store.Change> changes) {
+        for (long value = 0; value < values; value++) {
+            changes.accept(new Store.Remove(keyOf(id, value)));
+        }
+    }
 
-private static byte[] keyOf(WindowId id, long value) {
-return id.key(TABLE).fixed(value).toArray();
-}
+    private static byte[] keyOf(WindowId id, long value) {
+        return id.key(TABLE).fixed(value).toArray();
+    }
 
-private int endOfNextKeys() {
+    private int endOfNextKeys() {
         int end = writtenKeys;
         for (long keyBytes = 0; end < keys.size() && keyBytes < MAX_KEY_BYTES; end++) {
             keyBytes += 1 + keys.length(end);

@@ -1,10 +1,11 @@
 package skycube.hub.ledger;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import skycube.wire.Report;
 import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import skycube.wire.Report;
 
 /** A report within a commit. It is first filed by site, to move the coverage, and then applied by view. */
 final class FiledReport {

@@ -1,8 +1,8 @@
 package skycube.hub.ledger;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import java.util.function.Consumer;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;

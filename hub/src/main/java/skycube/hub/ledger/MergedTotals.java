@@ -1,13 +1,12 @@
 package skycube.hub.ledger;
 
-import skycube.cube.Fold;
-import skycube.cube.Totals;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Fold;
 import skycube.cube.Shape;
+import skycube.cube.Totals;
 import skycube.wire.NumberedCells;
 
 /**
@@ -20,19 +19,19 @@ public final class MergedTotals {
 
     private final Shape shape;
     private final Totals blank;
-private int sites;
+    private int sites;
     /** By measure, then by the window's row. */
     private long @Nullable [][] kept;
 
     MergedTotals(Shape shape) {
         this.shape = shape;
-blank = new Totals(shape.folds());
-}
+        blank = new Totals(shape.folds());
+    }
 
-/** A table without rows, after which those of the window's sites are made. */
-Totals blank() {
-return blank;
-}
+    /** A table without rows, after which those of the window's sites are made. */
+    Totals blank() {
+        return blank;
+    }
 
     /**
      * Sets the columns to what those sites have delivered. Several threads may do so at once.
@@ -61,27 +60,27 @@ return blank;
     }
 
     /**
- * @param rows by cell, its row in the site's groups
- * @param keys how many the window has
- */
+     * @param rows by cell, its row in the site's groups
+     * @param keys how many the window has
+     */
     void onPosted(Tally groups, NumberedCells cells, int[] rows, int keys) {
         // What a new chain delivers does not add to what it has inherited.
         if (groups.hasInherited()) {
-kept = null;
-}
-if (kept != null && kept[0].length < keys) {
-grow(kept, keys + keys / 8 + 8);
-}
-for (int measure = 0; kept != null && measure < kept.length; measure++) {
-Fold fold = groups.fold(measure);
-long[] column = kept[measure];
-long[] added = cells.columns()[measure];
-for (int cell = 0; cell < rows.length; cell++) {
-int group = (int) groups.number(rows[cell]);
-column[group] = fold.merge(column[group], added[cell]);
-}
-}
-}
+            kept = null;
+        }
+        if (kept != null && kept[0].length < keys) {
+            grow(kept, keys + keys / 8 + 8);
+        }
+        for (int measure = 0; kept != null && measure < kept.length; measure++) {
+            Fold fold = groups.fold(measure);
+            long[] column = kept[measure];
+            long[] added = cells.columns()[measure];
+            for (int cell = 0; cell < rows.length; cell++) {
+                int group = (int) groups.number(rows[cell]);
+                column[group] = fold.merge(column[group], added[cell]);
+            }
+        }
+    }
 
     private void grow(long[][] columns, int length) {
         for (int measure = 0; measure < columns.length; measure++) {

@@ -29,16 +29,16 @@ final class PostedTable {
     }
 
     /** Returns whether it knew them all by number. It only reads the window's keys. */
-boolean findRows(Keys keys) {
+    boolean findRows(Keys keys) {
         int[] numbers = cells.numbers();
         for (int cell = 0; cell < rows.length; cell++) {
             rows[cell] = numbers[cell] < remembered.length ? remembered[numbers[cell]] - 1 : Keys.ABSENT;
             unplaced += rows[cell] >>> 31;
         }
         boolean areAllKnown = unplaced == 0;
-tally.reserve(rows.length);
-placeByName(keys, false);
-return areAllKnown;
+        tally.reserve(rows.length);
+        placeByName(keys, false);
+        return areAllKnown;
     }
 
     void addNewGroups(Keys keys) {

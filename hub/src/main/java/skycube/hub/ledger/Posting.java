@@ -32,7 +32,7 @@ final class Posting {
     private final Shape shape;
     private final SiteTotals siteTotals;
     private final boolean voidsCaps;
-private boolean onlyAdds;
+    private boolean onlyAdds;
     private final List<PostedTable> tables = new ArrayList<>(2);
 
     /** It only reads the window's keys, so many sites' postings can be made at once. */
@@ -56,9 +56,9 @@ private boolean onlyAdds;
         voidsCaps = update.advances() && !isRepeat();
         siteTotals.begin(update.chain(), update.frame(), voidsCaps, update.status());
         onlyAdds = update.status() == null;
-for (PostedTable table : tables) {
-onlyAdds &= table.findRows(keys);
-}
+        for (PostedTable table : tables) {
+            onlyAdds &= table.findRows(keys);
+        }
     }
 
     static void replay(ByteReader in, SiteTotals siteTotals, Shape shape, Keys keys) {
@@ -76,13 +76,13 @@ onlyAdds &= table.findRows(keys);
     }
 
     String site() {
-return update.site();
-}
+        return update.site();
+    }
 
-/** Whether it only adds to cells that the site's totals had, so that their state and size stay as they were. */
-boolean onlyAdds() {
-return onlyAdds;
-}
+    /** Whether it only adds to cells that the site's totals had, so that their state and size stay as they were. */
+    boolean onlyAdds() {
+        return onlyAdds;
+    }
 
     /** Only one of a window's postings may do this at a time. */
     void addToWindow(Keys keys, MergedTotals merged) {
@@ -90,11 +90,11 @@ return onlyAdds;
             table.addNewGroups(keys);
             if (!table.isHistogram) {
                 merged.onPosted(siteTotals.groups(), table.cells, table.rows, keys.size());
-}
-}
-}
+            }
+        }
+    }
 
-/** Comes after {@link #addToWindow}. */
+    /** Comes after {@link #addToWindow}. */
     void addToSite() {
         for (PostedTable table : tables) {
             if (table.isHistogram) {

@@ -14,15 +14,34 @@ import skycube.wire.Report.Withheld;
  * @param records all of the window's, sent or not
  * @param silentProducers as the window's seals have recorded
  */
-public record SiteContribution(Place place, long through, long cutAt, boolean slowed, @Nullable SiteTotals siteTotals,
- boolean isComplete, boolean withholds, boolean isPressed, long records, long late, int silentProducers) {
-public SiteContribution(Place place, long through, long cutAt, boolean slowed, @Nullable SiteTotals totals) {
-this(place, through, cutAt, slowed, totals, totals != null && totals.isComplete(), totals != null && totals.caps() != null,
- totals != null && totals.withheld() instanceof Withheld withheld && withheld.pressed(),
- totals == null ? 0 : totals.total(0), totals == null ? 0 : totals.late(), totals == null ? 0 : totals.silentProducers());
-}
+public record SiteContribution(
+        Place place,
+        long through,
+        long cutAt,
+        boolean slowed,
+        @Nullable SiteTotals siteTotals,
+        boolean isComplete,
+        boolean withholds,
+        boolean isPressed,
+        long records,
+        long late,
+        int silentProducers) {
+    public SiteContribution(Place place, long through, long cutAt, boolean slowed, @Nullable SiteTotals totals) {
+        this(
+                place,
+                through,
+                cutAt,
+                slowed,
+                totals,
+                totals != null && totals.isComplete(),
+                totals != null && totals.caps() != null,
+                totals != null && totals.withheld() instanceof Withheld withheld && withheld.pressed(),
+                totals == null ? 0 : totals.total(0),
+                totals == null ? 0 : totals.late(),
+                totals == null ? 0 : totals.silentProducers());
+    }
 
-/** The site's part up to position 0, which is before every record. */
+    /** The site's part up to position 0, which is before every record. */
     public static SiteContribution atStartOfLog(Place place) {
         return new SiteContribution(place, 0, Now.LONG_AGO, false, null);
     }
@@ -30,8 +49,6 @@ this(place, through, cutAt, slowed, totals, totals != null && totals.isComplete(
     public String site() {
         return place.site();
     }
-
-    
 
     public long @Nullable [] caps() {
         return siteTotals == null || !withholds ? null : siteTotals.caps();

@@ -3,7 +3,6 @@ package skycube.hub.ledger;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -42,17 +41,17 @@ public final class SiteTotals {
     private static final int BUCKET_BITS = BucketRun.BUCKET_BITS;
 
     private static final long OBJECT_BYTES = 40;
-private static final Totals NO_COUNTS = new Totals(List.of(Fold.COUNT));
+    private static final Totals NO_COUNTS = new Totals(List.of(Fold.COUNT));
 
-/** Nobody changes it. */
-private static final BitSet NO_ROWS = new BitSet();
+    /** Nobody changes it. */
+    private static final BitSet NO_ROWS = new BitSet();
 
     private final Shape shape;
     private final MergedTotals merged;
     private final Tally groups;
     private final List<Tally> histograms;
     /** By row of {@link #groups}: those that were named since the coverage last advanced. It is kept only while there are caps. */
-private BitSet current = NO_ROWS;
+    private BitSet current = NO_ROWS;
 
     private Map<Range, Split> splits = Map.of();
     private final Sources sources = new Sources();
@@ -67,12 +66,12 @@ private BitSet current = NO_ROWS;
 
     private final Span window;
 
-/** These four are as the last {@link Status} had them. */
-private long sealedAt = Status.OPEN;
+    /** These four are as the last {@link Status} had them. */
+    private long sealedAt = Status.OPEN;
 
-private long late;
-private int silentProducers;
-private @Nullable Withheld lastWithheld;
+    private long late;
+    private int silentProducers;
+    private @Nullable Withheld lastWithheld;
 
     /** Makes totals that are part of no window. */
     SiteTotals(Shape shape, Span window) {
@@ -142,21 +141,24 @@ private @Nullable Withheld lastWithheld;
      * For each of its groups, adds to the column how far {@link #furthest} is beyond what is known, less the cap. That is 0 for most
      * rows, so it usually visits only the current ones. It must have {@link #caps}, and the measure must add up without overflow.
      */
-public void addSlackLessCap(int measure, long[] byGroup) {
-long cap = requireNonNull(caps)[measure];
-if (ceilings == null && !groups.hasInherited() && withheld() instanceof Withheld withheld
- && withheld.caps()[measure] == cap && withheld.capOf(measure, 0) == cap) {
-for (int row = current.nextSetBit(0); row >= 0; row = current.nextSetBit(row + 1)) {
-byGroup[(int) groups.number(row)] -= cap;
-}
-return;
-}
-for (int row = 0; row < groups.size(); row++) {
-byGroup[(int) groups.number(row)] += furthest(row, measure) - groups.known(row, measure) - cap;
-}
-}
+    public void addSlackLessCap(int measure, long[] byGroup) {
+        long cap = requireNonNull(caps)[measure];
+        if (ceilings == null
+                && !groups.hasInherited()
+                && withheld() instanceof Withheld withheld
+                && withheld.caps()[measure] == cap
+                && withheld.capOf(measure, 0) == cap) {
+            for (int row = current.nextSetBit(0); row >= 0; row = current.nextSetBit(row + 1)) {
+                byGroup[(int) groups.number(row)] -= cap;
+            }
+            return;
+        }
+        for (int row = 0; row < groups.size(); row++) {
+            byGroup[(int) groups.number(row)] += furthest(row, measure) - groups.known(row, measure) - cap;
+        }
+    }
 
-/** What is known of a group's sum, in full. The group need not be among these totals. */
+    /** What is known of a group's sum, in full. The group need not be among these totals. */
     public BigInteger leastSum(int group, int measure) {
         int row = groups.find(group);
         return row == Keys.ABSENT ? BigInteger.ZERO : groups.knownSum(row, measure);
@@ -270,10 +272,10 @@ byGroup[(int) groups.number(row)] += furthest(row, measure) - groups.known(row, 
     /** Comes before the update's cells. */
     void begin(Chain chain, long frame, boolean advances, @Nullable Status news) {
         boolean replacesCaps = (advances && !isComplete()) || sources.size() == 0;
-sources.onFrame(chain, frame);
+        sources.onFrame(chain, frame);
         if (replacesCaps && !keptExcesses.isEmpty()) {
-keptExcesses = Map.of();
-}
+            keptExcesses = Map.of();
+        }
         if (news == null) {
             return;
         }
@@ -282,7 +284,7 @@ keptExcesses = Map.of();
             keptExcesses = ratioCeilings().detached();
         }
         if (news.fresh() && cells() > 0) {
-groups.startOver();
+            groups.startOver();
             histograms.forEach(Tally::startOver);
             delivered = shape.identities();
         }
@@ -296,15 +298,15 @@ groups.startOver();
         }
         caps = replacesCaps ? newCaps : tighter(caps, newCaps);
         take(news, withheld);
-}
+    }
 
-private void take(Status status, @Nullable Withheld withheld) {
-status.splits().forEach(this::addSplit);
-sealedAt = status.sealedAt();
-late = status.late();
-silentProducers = status.silentProducers();
-lastWithheld = withheld;
-}
+    private void take(Status status, @Nullable Withheld withheld) {
+        status.splits().forEach(this::addSplit);
+        sealedAt = status.sealedAt();
+        late = status.late();
+        silentProducers = status.silentProducers();
+        lastWithheld = withheld;
+    }
 
     /** At equal coverage the earlier caps still hold, and an answer that they have made exact must stay so. */
     private static List<RelativeCap> relativeCapsAfter(Withheld earlier, Withheld news) {
@@ -321,9 +323,9 @@ lastWithheld = withheld;
             delivered[measure] = shape.folds().get(measure).merge(delivered[measure], total);
         }
         markCurrent(row);
-}
+    }
 
-/** @param rows by cell, its row in the {@link #groups} */
+    /** @param rows by cell, its row in the {@link #groups} */
     void addGroups(NumberedCells cells, int[] rows) {
         groups.addAll(cells, rows);
         for (int measure = 0; measure < delivered.length; measure++) {
@@ -336,13 +338,13 @@ lastWithheld = withheld;
             delivered[measure] = total;
         }
         markCurrent(rows);
-}
+    }
 
-private void markCurrent(int... rows) {
-for (int index = 0; caps != null && index < rows.length; index++) {
-current.set(rows[index]);
-}
-}
+    private void markCurrent(int... rows) {
+        for (int index = 0; caps != null && index < rows.length; index++) {
+            current.set(rows[index]);
+        }
+    }
 
     MergedTotals merged() {
         return merged;
@@ -389,13 +391,7 @@ current.set(rows[index]);
     void write(ByteWriter out) {
         Plain.write(
                 new Status(
-                        window,
-                        false,
-                        sealedAt(),
-                        late(),
-                        silentProducers(),
-                        withheld(),
-                        List.copyOf(splits.values())),
+                        window, false, sealedAt(), late(), silentProducers(), withheld(), List.copyOf(splits.values())),
                 out);
         out.list(sources(), source -> source.write(out))
                 .bytes(current.toByteArray())
@@ -413,7 +409,7 @@ current.set(rows[index]);
 
     void read(ByteReader in) {
         Status status = Plain.readStatus(shape, in);
-take(status, status.withheld());
+        take(status, status.withheld());
         sources.set(in.list(() -> Source.read(in)));
         current = BitSet.valueOf(in.bytes());
         boolean capped = in.flag();
@@ -436,8 +432,8 @@ take(status, status.withheld());
             int row = rows[theirs];
             shared.set(row);
             if (other.current.get(theirs)) {
-markCurrent(row);
-}
+                markCurrent(row);
+            }
             bounds.keepNearest(row, theirBounds, theirs);
         }
         for (int row = shared.nextClearBit(0);
@@ -468,11 +464,9 @@ markCurrent(row);
     }
 
     private void addSplit(Split split) {
-splits = splits.isEmpty() ? new LinkedHashMap<>() : splits;
+        splits = splits.isEmpty() ? new LinkedHashMap<>() : splits;
         splitBytes += split.bytes() - (splits.put(split.range(), split) instanceof Split old ? old.bytes() : 0);
     }
-
-    
 
     /** At equal coverage both are true, since what is known has only grown. */
     private long @Nullable [] tighter(long @Nullable [] a, long @Nullable [] b) {

@@ -1,10 +1,10 @@
 package skycube.hub.ledger;
 
 import java.util.ArrayList;
-import skycube.wire.Chain;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.wire.Chain;
 
 /**
  * The frames that went into one {@link SiteTotals}. The last source is that of the chain which the totals follow. It changes with each
@@ -29,7 +29,9 @@ final class Sources {
             return List.of();
         }
         var last = new Source(chain, firstFrame, lastFrame);
-        return earlier.isEmpty() ? List.of(last) : Stream.concat(earlier.stream(), Stream.of(last)).toList();
+        return earlier.isEmpty()
+                ? List.of(last)
+                : Stream.concat(earlier.stream(), Stream.of(last)).toList();
     }
 
     void set(List<Source> all) {

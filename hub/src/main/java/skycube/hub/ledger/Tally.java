@@ -2,7 +2,6 @@ package skycube.hub.ledger;
 
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -31,8 +30,8 @@ public final class Tally {
     private int[] rowsByKeyNumber = NO_ROWS;
 
     /** It has the folds of that table. */
-Tally(Totals like) {
-own = new Totals(like);
+    Tally(Totals like) {
+        own = new Totals(like);
     }
 
     public int size() {
@@ -141,7 +140,7 @@ own = new Totals(like);
     void reserve(int cells) {
         if (size() == 0) {
             numbers.reserve(cells + cells / 4);
-own.reserve(cells + cells / 4);
+            own.reserve(cells + cells / 4);
         }
     }
 

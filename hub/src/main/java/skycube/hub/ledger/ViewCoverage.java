@@ -1,8 +1,7 @@
 package skycube.hub.ledger;
 
-import java.util.Objects;
-
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One view's row in the {@link CoverageTable}: the coverage of each site, by the site's number. */
@@ -14,7 +13,6 @@ final class ViewCoverage {
     boolean hasUnreportedMarks;
 
     private @Nullable Coverage[] bySite = {};
-    
 
     ViewCoverage(long view, int number) {
         this.view = view;
@@ -37,16 +35,16 @@ final class ViewCoverage {
     }
 
     void makeRoomFor(int site) {
-if (site >= bySite.length) {
+        if (site >= bySite.length) {
             bySite = Arrays.copyOf(bySite, site + site / 4 + 4);
         }
-        }
+    }
 
-/** It must have room for the site. Different sites may be set at the same time. */
-void set(int site, @Nullable Coverage coverage) {
+    /** It must have room for the site. Different sites may be set at the same time. */
+    void set(int site, @Nullable Coverage coverage) {
         bySite[site] = coverage;
         if (coverage != null && coverage.hasUnreportedMarks()) {
-hasUnreportedMarks = true;
-}
+            hasUnreportedMarks = true;
+        }
     }
 }

@@ -40,8 +40,6 @@ final class ViewReportApplier {
             long heapBytes,
             Consumer<Store.Change> changes) {}
 
-    
-
     private record Pending(FiledReport report, Update update, Shape shape) {}
 
     /** What the {@link News} of several sites can have in common. */
@@ -61,8 +59,8 @@ final class ViewReportApplier {
     }
 
     void add(FiledReport report) {
-reports.add(report);
-}
+        reports.add(report);
+    }
 
     List<News> apply() {
         var sitesByGist = new LinkedHashMap<Gist, BitSet>();
@@ -93,7 +91,10 @@ reports.add(report);
                 updateOf(filed, window, null, named).blocks().add(block.content());
             }
         }
-        return new Gist(named, isAllPressed && named.size() == report.statuses().size(), filed.step().grownFrom());
+        return new Gist(
+                named,
+                isAllPressed && named.size() == report.statuses().size(),
+                filed.step().grownFrom());
     }
 
     /** The report's update of that window. If it is the first that the report says of the window, the window is added to those named. */

@@ -1,17 +1,15 @@
 package skycube.hub.ledger;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.function.ToLongFunction;
-
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skycube.wire.Report.Withheld;
-
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 
 /**
  * The sites' totals of one window, and some sums over them all. Those are kept as the totals change, since thousands of windows are

@@ -57,10 +57,15 @@ final class WindowCache {
         boolean hasLostTotals;
 
         /** How many values its {@link Entries} have, if it is not in memory and that is known; otherwise -1. */
-long storedValues = -1;
+        long storedValues = -1;
 
-long usedAt;
+        long usedAt;
         final WindowTotalsCharge charge = new WindowTotalsCharge();
+
+        void leaveMemory(WindowTotals written) {
+            storedValues = written.storedValues();
+            windowTotals = null;
+        }
     }
 
     /** A slot as it was at one moment, while other threads go on using it. */
@@ -127,7 +132,7 @@ long usedAt;
                 return inMemory;
             }
             slot.storedValues = -1;
-windowTotals = load(id, slot.shape);
+            windowTotals = load(id, slot.shape);
             slot.windowTotals = windowTotals;
             slot.heapBytes = 0;
         }
@@ -229,9 +234,9 @@ windowTotals = load(id, slot.shape);
     void discard(WindowId id, Optional<String> coveredBy, Consumer<Store.Change> changes) {
         Slot old = slots.remove(id);
         if (old != null && old.storedValues >= 0) {
-Entries.remove(id, old.storedValues, changes);
-} else if (old != null && old.shape != null) {
-deleteTotals(id, changes);
+            Entries.remove(id, old.storedValues, changes);
+        } else if (old != null && old.shape != null) {
+            deleteTotals(id, changes);
         }
         if (coveredBy.isEmpty()) {
             changes.accept(new Store.Remove(id.key(INDEX).toArray()));
@@ -258,17 +263,24 @@ deleteTotals(id, changes);
         changes.accept(index(id, slot));
     }
 
-    /** Lets go of the windows that are idle, and at once of those that only linger. All their entries must have been written. */
-void trim(long memoryBytes, Predicate<WindowId> isNeeded, Now time) {
-long before = now;
+    /** Lets go of the sealed windows that no answer needs any more. They linger on the disk. All their entries must have been written. */
+    void release(Predicate<WindowId> isNeeded) {
+        slots.forEach((id, slot) -> {
+            if (slot.windowTotals instanceof WindowTotals totals && !totals.isOpen() && !isNeeded.test(id)) {
+                slot.leaveMemory(totals);
+            }
+        });
+    }
+
+    /** Lets go of the windows that are idle. All their entries must have been written. */
+    void trim(long memoryBytes, Now time) {
         now = time.elapsed();
         long held = 0;
         for (Use use : latestUses()) {
             held += use.windowTotals.memoryBytes();
             // A window that is still being reported to would only be read straight back, and large ones spill anyway.
-            if (now - use.at > (held > memoryBytes ? 10_000 : IDLE_MILLIS) || (use.at < before && !isNeeded.test(use.windowTotals.id()))) {
-use.slot.storedValues = use.windowTotals.storedValues();
-use.slot.windowTotals = null;
+            if (now - use.at > (held > memoryBytes ? 10_000 : IDLE_MILLIS)) {
+                use.slot.leaveMemory(use.windowTotals);
             }
         }
     }

@@ -1,12 +1,10 @@
 package skycube.hub.ledger;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -240,6 +238,11 @@ public final class WindowStore {
         return news.stream().flatMap(List::stream).toList();
     }
 
+    /** Takes the sealed windows out of memory that no answer needs any more. */
+    public void release(Predicate<WindowId> isNeeded) {
+        windowCache.release(isNeeded);
+    }
+
     /**
      * Throws away what no answer needs any more, and keeps memory within bounds.
      *
@@ -252,7 +255,7 @@ public final class WindowStore {
             BiPredicate<String, Span> hasLeftBy,
             long memoryBytes,
             Now now) {
-        windowCache.trim(memoryBytes, isNeeded, now);
+        windowCache.trim(memoryBytes, now);
         AtomicWrite changes = newWrite();
         coverage.tidy(unfinished, logs);
         coverage.save(changes);
@@ -287,20 +290,21 @@ public final class WindowStore {
     /** Moves each view's coverage, and hands its reports to the view's applier. */
     private List<ViewReportApplier> sortByView(List<Arrival> arrivals, ViewReportApplier.Shared shared) {
         var appliers = new Int2ObjectLinkedOpenHashMap<ViewReportApplier>();
-var bySite = new LinkedHashMap<Integer, List<FiledReport>>();
+        var bySite = new LinkedHashMap<Integer, List<FiledReport>>();
         for (Arrival arrival : arrivals) {
             int site = siteNumbers.of(arrival.site());
             List<FiledReport> ofSite = bySite.computeIfAbsent(site, _ -> new ArrayList<>());
-for (Report report : arrival.frame().reports()) {
-var filed = new FiledReport(arrival, site, report, coverage.rowFor(report.view(), site));
-ofSite.add(filed);
-appliers.computeIfAbsent(filed.row.number, _ -> new ViewReportApplier(report.view(), shared)).add(filed);
-}
-}
-workerPool.forEach(List.copyOf(bySite.entrySet()), site -> {
-FiledReport.moveCoverage(site.getValue(), coverage);
-coverage.save(site.getKey(), shared.changes());
-});
+            for (Report report : arrival.frame().reports()) {
+                var filed = new FiledReport(arrival, site, report, coverage.rowFor(report.view(), site));
+                ofSite.add(filed);
+                appliers.computeIfAbsent(filed.row.number, _ -> new ViewReportApplier(report.view(), shared))
+                        .add(filed);
+            }
+        }
+        workerPool.forEach(List.copyOf(bySite.entrySet()), site -> {
+            FiledReport.moveCoverage(site.getValue(), coverage);
+            coverage.save(site.getKey(), shared.changes());
+        });
         return List.copyOf(appliers.values());
     }
 

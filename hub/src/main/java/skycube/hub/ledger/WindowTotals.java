@@ -1,16 +1,10 @@
 package skycube.hub.ledger;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-
-import skycube.hub.ledger.WindowAccounts.Sum;
-
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,6 +14,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Keys;
 import skycube.cube.Shape;
 import skycube.hub.ledger.Entries.Entry;
+import skycube.hub.ledger.WindowAccounts.Sum;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Report.Status;
@@ -62,8 +57,7 @@ public final class WindowTotals {
     private final WindowAccounts bySite = new WindowAccounts();
     private final MergedTotals merged;
 
-    
-private long bytesWhenLastGrown;
+    private long bytesWhenLastGrown;
 
     WindowTotals(WindowId id, Shape shape) {
         this.id = id;
@@ -86,7 +80,7 @@ private long bytesWhenLastGrown;
 
     public @Nullable SiteTotals siteTotals(String site) {
         return bySite.find(site);
-}
+    }
 
     /** Each group counts once for each site that has it. */
     public long groupsOfAllSites() {
@@ -153,10 +147,10 @@ private long bytesWhenLastGrown;
     }
 
     long storedValues() {
-return entries.values();
-}
+        return entries.values();
+    }
 
-/**
+    /**
      * Applies the updates.
      *
      * @param changes takes what must be written for them to last
@@ -194,9 +188,7 @@ return entries.values();
     }
 
     private List<Withheld> withheld() {
-        return bySite.all().map(SiteTotals::withheld)
-                .filter(Objects::nonNull)
-                .toList();
+        return bySite.all().map(SiteTotals::withheld).filter(Objects::nonNull).toList();
     }
 
     /** Empty if the site has no totals here, or if they do not fit in that many bytes without their keys. */
@@ -209,8 +201,8 @@ return entries.values();
     /** Returns false if the copy is about records that have yet to come here. */
     boolean learnFrom(String site, IncomingSiteTotals copy, Consumer<Store.Change> changes) {
         ByteWriter body = Kind.LESSON.body();
-        boolean learns = siteTotals(site) instanceof SiteTotals siteTotals
-                && copy.writeLesson(siteTotals, shape, keys, body);
+        boolean learns =
+                siteTotals(site) instanceof SiteTotals siteTotals && copy.writeLesson(siteTotals, shape, keys, body);
         if (learns) {
             enter(site, body, changes);
         }
@@ -220,7 +212,7 @@ return entries.values();
     /** Drops the site's totals. */
     void remove(String site, Consumer<Store.Change> changes) {
         if (bySite.find(site) != null) {
-bySite.remove(site);
+            bySite.remove(site);
             merged.onSitesChanged(bySite.size());
             rewrite(changes);
         }
@@ -251,16 +243,16 @@ bySite.remove(site);
             cells += update.cells();
         }
         WorkerPool hands = cells > FEW_CELLS ? workerPool : WorkerPool.NONE;
-        List<Posting> postings = hands.map(
-                wave, update -> new Posting(update, shape, requireNonNull(siteTotals(update.site())), keys));
+        List<Posting> postings =
+                hands.map(wave, update -> new Posting(update, shape, requireNonNull(siteTotals(update.site())), keys));
         postings.forEach(posting -> posting.addToWindow(keys, merged));
         hands.forEach(postings, Posting::addToSite);
         write(postings, hands, changes);
         for (Posting posting : postings) {
-if (!posting.onlyAdds()) {
-bySite.update(posting.site());
-}
-}
+            if (!posting.onlyAdds()) {
+                bySite.update(posting.site());
+            }
+        }
     }
 
     private void write(List<Posting> postings, WorkerPool hands, Consumer<Store.Change> changes) {
@@ -290,7 +282,7 @@ bySite.update(posting.site());
     private void replay(String site, ByteReader body) {
         merged.forget();
         replayOn(findOrAdd(site), body);
-bySite.update(site);
+        bySite.update(site);
     }
 
     private void replayOn(SiteTotals siteTotals, ByteReader body) {
@@ -303,12 +295,12 @@ bySite.update(site);
     }
 
     private SiteTotals findOrAdd(String site) {
-if (bySite.find(site) instanceof SiteTotals known) {
-return known;
-}
-var added = new SiteTotals(shape, id.window(), merged);
-bySite.add(site, added);
-merged.onSitesChanged(bySite.size());
-return added;
-}
+        if (bySite.find(site) instanceof SiteTotals known) {
+            return known;
+        }
+        var added = new SiteTotals(shape, id.window(), merged);
+        bySite.add(site, added);
+        merged.onSitesChanged(bySite.size());
+        return added;
+    }
 }

@@ -1,7 +1,5 @@
 package skycube.hub.links;
 
-import skycube.wire.PieceEncoder;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,24 +14,25 @@ import skycube.wire.Catalog;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
 import skycube.wire.Message;
+import skycube.wire.PieceEncoder;
 import skycube.wire.Session;
 
 /** A hub's sessions with the sites and with the other hub: who is connected, and what reaches whom. */
 public final class Connections {
     /** Each change of the catalog costs a message to every site. So while the other hub can confirm them, changes gather this long for each. */
-private static final long NEWS_GAP_MILLIS_PER_SITE = 3;
+    private static final long NEWS_GAP_MILLIS_PER_SITE = 3;
 
-/** Up to so many sites hear of each change at once. */
-private static final int FEW_SITES = 20;
+    /** Up to so many sites hear of each change at once. */
+    private static final int FEW_SITES = 20;
 
-private final String self;
+    private final String self;
     private final Peer peer;
     private final Map<Connection, SiteSession> byConnection = new LinkedHashMap<>();
     /** Oldest first. A deposed leader may linger beside the new one, so a site can have several. */
     private final Map<String, List<SiteSession>> bySite = new HashMap<>();
 
     private long requests;
-private long newsAt = Now.LONG_AGO;
+    private long newsAt = Now.LONG_AGO;
 
     Connections(HubParts parts) {
         self = parts.name();
@@ -131,11 +130,12 @@ private long newsAt = Now.LONG_AGO;
 
     /** Offers each session the catalog's news, and sends the pulses that are due. */
     void keepAlive(Catalog catalog, Now now) {
-        boolean tellsSites = !peer.isUp() || now.since(newsAt) >= NEWS_GAP_MILLIS_PER_SITE * (byConnection.size() - FEW_SITES);
-newsAt = tellsSites ? now.elapsed() : newsAt;
-var encoder = new PieceEncoder();
-sessions().forEach(session -> {
-session.offer(catalog, tellsSites || session == peer.session(), encoder, now);
+        boolean tellsSites =
+                !peer.isUp() || now.since(newsAt) >= NEWS_GAP_MILLIS_PER_SITE * (byConnection.size() - FEW_SITES);
+        newsAt = tellsSites ? now.elapsed() : newsAt;
+        var encoder = new PieceEncoder();
+        sessions().forEach(session -> {
+            session.offer(catalog, tellsSites || session == peer.session(), encoder, now);
             session.tellElapsedTime(now);
             session.keepAlive(Dialing.HUB_PULSE_MILLIS, now);
         });

@@ -16,9 +16,9 @@ final class DecodeQueue {
     private static final int BYTES_IN_TURN = 800_000;
 
     /** Small batches are mostly known keys, which are quick, and hundreds of sites send them in the same moment. */
-private static final int SMALL_DIVISOR = 4;
+    private static final int SMALL_DIVISOR = 4;
 
-/** It bounds the heap that decoded frames take until they are applied. */
+    /** It bounds the heap that decoded frames take until they are applied. */
     private static final int BYTES_IN_HAND = 3 * BYTES_IN_TURN;
 
     /** After taking this many reports, it lets decoded frames gather for a millisecond. */

@@ -50,7 +50,7 @@ final class FrameInbox {
     }
 
     /** Its contents have been checked. */
-record Decoded(Waiting of, Frame frame, FrameLimit.Size size) {}
+    record Decoded(Waiting of, Frame frame, FrameLimit.Size size) {}
 
     /** It is of no use once its first frame has left the inbox with its chain. */
     private record Decoding(Waiting first, Queue<Waiting> left, CompletableFuture<List<Decoded>> batch) {}
@@ -138,8 +138,8 @@ record Decoded(Waiting of, Frame frame, FrameLimit.Size size) {}
         for (long work = 0; work < BATCH_WORK_BYTES && left.poll() instanceof Waiting next; ) {
             Frame frame = decoder.decode(next.encoded.frame());
             FrameValidator.checkContents(frame);
-var size = FrameLimit.Size.of(frame);
-batch.add(new Decoded(next, frame, size));
+            var size = FrameLimit.Size.of(frame);
+            batch.add(new Decoded(next, frame, size));
             work += Math.min(BATCH_WORK_BYTES, size.bytes()) + frame.heapBytes();
         }
         return batch;

@@ -49,30 +49,30 @@ final class FrameLimit {
     private static final long LEAST_TOTALS_BYTES = 4 << 20;
 
     /**
- * The part of a frame's cost that does not depend on the window store. Any thread may work it out.
- *
- * @param totalsBytes the part of the bytes that its totals take on disk
- */
-record Size(long bytes, long totalsBytes) {
-static final Size NONE = new Size(0, 0);
+     * The part of a frame's cost that does not depend on the window store. Any thread may work it out.
+     *
+     * @param totalsBytes the part of the bytes that its totals take on disk
+     */
+    record Size(long bytes, long totalsBytes) {
+        static final Size NONE = new Size(0, 0);
 
-static Size of(Frame frame) {
-var views = new LongOpenHashSet(frame.reports().size());
-long otherBytes = 0;
-long totalsBytes = 0;
-for (Report report : frame.reports()) {
-otherBytes = Fold.add(otherBytes, overheadOf(report) + (views.add(report.view()) ? VIEW_BYTES : 0));
-totalsBytes = Fold.add(totalsBytes, totalsBytesOf(report));
-}
-return new Size(Fold.add(otherBytes, totalsBytes), totalsBytes);
-}
+        static Size of(Frame frame) {
+            var views = new LongOpenHashSet(frame.reports().size());
+            long otherBytes = 0;
+            long totalsBytes = 0;
+            for (Report report : frame.reports()) {
+                otherBytes = Fold.add(otherBytes, overheadOf(report) + (views.add(report.view()) ? VIEW_BYTES : 0));
+                totalsBytes = Fold.add(totalsBytes, totalsBytesOf(report));
+            }
+            return new Size(Fold.add(otherBytes, totalsBytes), totalsBytes);
+        }
 
-Size plus(Size other) {
-return new Size(Fold.add(bytes, other.bytes), Fold.add(totalsBytes, other.totalsBytes));
-}
-}
+        Size plus(Size other) {
+            return new Size(Fold.add(bytes, other.bytes), Fold.add(totalsBytes, other.totalsBytes));
+        }
+    }
 
-private final WindowStore windowStore;
+    private final WindowStore windowStore;
     private final long heapBytes;
 
     FrameLimit(long heapBytes, WindowStore windowStore) {
@@ -82,13 +82,12 @@ private final WindowStore windowStore;
 
     /** @throws CorruptException if the frame is over the limit.  */
     void check(String site, List<Report> reports, Size size) {
-long bytes = Fold.add(size.bytes, COMPARISON_BYTES * comparisonsOf(site, reports));
+        long bytes = Fold.add(size.bytes, COMPARISON_BYTES * comparisonsOf(site, reports));
         if (bytes > LEAST_LIMIT_BYTES && bytes > Math.min(heapBytes, windowStore.freeDiskBytes() / DISK_DIVISOR)) {
             throw new CorruptException("the frame would take " + bytes
                     + " bytes to apply, which is more than the heap, or too much for the disk");
         }
-        long totalsBytes =
-                size.totalsBytes;
+        long totalsBytes = size.totalsBytes;
         if (totalsBytes > LEAST_TOTALS_BYTES && totalsBytes > roomForTotals()) {
             throw new CorruptException(
                     "the frame's totals would take " + totalsBytes + " bytes, which is too much for the disk");
@@ -102,10 +101,10 @@ long bytes = Fold.add(size.bytes, COMPARISON_BYTES * comparisonsOf(site, reports
 
     /** A report that names other series than the one before it may add as many coverage marks. */
     private long comparisonsOf(String site, List<Report> reports) {
-var lastSeries = new Long2ObjectOpenHashMap<List<Series>>(reports.size());
-var addedSeries = new Long2LongOpenHashMap(reports.size());
-long comparisons = 0;
-for (Report report : reports) {
+        var lastSeries = new Long2ObjectOpenHashMap<List<Series>>(reports.size());
+        var addedSeries = new Long2LongOpenHashMap(reports.size());
+        long comparisons = 0;
+        for (Report report : reports) {
             boolean isSame = report.series().equals(lastSeries.put(report.view(), report.series()));
             long added = addedSeries.mergeLong(
                     report.view(), isSame ? 0L : report.series().size(), Long::sum);

@@ -1,6 +1,5 @@
 package skycube.hub.links;
 
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -59,17 +58,17 @@ final class FrameValidator {
     }
 
     /** Checks what depends on the hub's queries. */
-static void checkHeadings(Frame frame, Progress progress, KnownViews views) {
-frame.reports().forEach(report -> checkHeading(report, progress, views));
-}
+    static void checkHeadings(Frame frame, Progress progress, KnownViews views) {
+        frame.reports().forEach(report -> checkHeading(report, progress, views));
+    }
 
-/** Checks the rest. Any thread may call it. */
-static void checkContents(Frame frame) {
+    /** Checks the rest. Any thread may call it. */
+    static void checkContents(Frame frame) {
         var begun = new HashSet<WindowId>();
         var buffer = new Key();
         for (Report report : frame.reports()) {
             require(isPossible(report.shape()), "a shape");
-for (Block block : report.blocks()) {
+            for (Block block : report.blocks()) {
                 check(block, report.shape(), buffer);
             }
             for (Status status : report.statuses()) {
@@ -79,7 +78,6 @@ for (Block block : report.blocks()) {
                         "a second start of a window");
             }
         }
-        
     }
 
     private static void checkHeading(Report report, Progress progress, KnownViews views) {
@@ -107,10 +105,10 @@ for (Block block : report.blocks()) {
 
     private static boolean areInRange(long... numbers) {
         boolean areInRange = true;
-for (long number : numbers) {
-areInRange &= number >= 0 && number <= MAX_NUMBER;
-}
-return areInRange;
+        for (long number : numbers) {
+            areInRange &= number >= 0 && number <= MAX_NUMBER;
+        }
+        return areInRange;
     }
 
     private static boolean isPossible(Shape shape) {

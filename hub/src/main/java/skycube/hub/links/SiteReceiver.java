@@ -1,7 +1,5 @@
 package skycube.hub.links;
 
-import skycube.wire.Report;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -36,6 +34,7 @@ import skycube.wire.FrameMessage.Progress;
 import skycube.wire.FrameMessage.Role;
 import skycube.wire.Message;
 import skycube.wire.RateLimit;
+import skycube.wire.Report;
 
 /** Follows one site's chain of frames, by whichever way they come, and carries the hub's replies. */
 public final class SiteReceiver {
@@ -297,12 +296,15 @@ public final class SiteReceiver {
     List<WindowStore.Arrival> takeDecoded(KnownViews views, FrameLimit limit, Now now) {
         try {
             List<Decoded> batch = inbox.takeDecoded();
-var reports = new ArrayList<Report>();
-for (Decoded one : batch) {
-FrameValidator.checkHeadings(one.frame(), one.of().encoded().progress(), views);
-reports.addAll(one.frame().reports());
-}
-limit.check(site.name(), reports, batch.stream().map(Decoded::size).reduce(FrameLimit.Size.NONE, FrameLimit.Size::plus));
+            var reports = new ArrayList<Report>();
+            for (Decoded one : batch) {
+                FrameValidator.checkHeadings(one.frame(), one.of().encoded().progress(), views);
+                reports.addAll(one.frame().reports());
+            }
+            limit.check(
+                    site.name(),
+                    reports,
+                    batch.stream().map(Decoded::size).reduce(FrameLimit.Size.NONE, FrameLimit.Size::plus));
             List<WindowStore.Arrival> arrivals =
                     batch.stream().map(one -> take(one.of(), one.frame(), now)).toList();
             unacknowledged = batch.stream().map(Decoded::of).toList();

@@ -32,11 +32,13 @@ public final class Panes {
         return new Series(windows.slide(), windows.slide(), windows.first());
     }
 
-/**
+    /**
      * The plan that answers the query. A window that is made of panes has other bounds than one that is reported whole, so the two
      * share no answers.
      */
     public static Plan planFor(Definition query, Plan compiled) {
-        return of(query, compiled).map(panes -> compiled.withMark(panes.length())).orElse(compiled);
+        return of(query, compiled)
+                .map(panes -> compiled.withMark(panes.length()))
+                .orElse(compiled);
     }
 }

@@ -49,6 +49,6 @@ public interface Store {
     /** Deletes every key that begins so. */
     record Delete(byte[] prefix) implements Change {}
 
-/** Deletes that one key. Unlike a {@link Delete}, it reads nothing. */
-record Remove(byte[] key) implements Change {}
+    /** Deletes that one key. Unlike a {@link Delete}, it reads nothing. */
+    record Remove(byte[] key) implements Change {}
 }

@@ -18,7 +18,7 @@ final class StandingOrdersTest {
     private static final SendThreshold USUAL = new SendThreshold(0, 0, 0.01f);
     private static final SendThreshold FINE = new SendThreshold(0, 0, 0.001f);
 
-    private final StandingOrders orders = new StandingOrders(1, 60_000);
+    private final StandingOrders orders = new StandingOrders(1, 60_000, Now.LONG_AGO);
 
     @Test
     void aGroupIsNamedAtOnceAndStaysWatchedForAsLongAsItIsWanted() {

@@ -86,7 +86,7 @@ class FrameLimitTest {
         return new Frame(List.of(new Report(1, SHAPE, 0, List.of(), false, List.of(block), List.of())));
     }
 
-private static void check(FrameLimit limit, Frame frame) {
-limit.check("thief", frame.reports(), FrameLimit.Size.of(frame));
-}
+    private static void check(FrameLimit limit, Frame frame) {
+        limit.check("thief", frame.reports(), FrameLimit.Size.of(frame));
+    }
 }

@@ -43,7 +43,7 @@ final class FrameValidatorTest {
     private static void check(List<Block> blocks, List<Status> statuses) {
         var frame = new Frame(List.of(new Report(1, SHAPE, 0, List.of(), false, blocks, statuses)));
         FrameValidator.checkContents(frame);
-FrameValidator.checkHeadings(frame, new Progress(0, 0, 0, 0, 0, 0), new KnownViews() {
+        FrameValidator.checkHeadings(frame, new Progress(0, 0, 0, 0, 0, 0), new KnownViews() {
             @Override
             public Optional<Shape> shapeOf(long view) {
                 return Optional.of(SHAPE);

@@ -54,7 +54,8 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--leases", description = "Adds to each site a producer with a lease, which is down for a while.")
     private boolean leases;
 
-    // Finds bugs in sliding windows that are made of panes. It is off so that recorded seeds keep their queries. Turn it
+    // Finds bugs in sliding windows that are made of panes. It is off so that recorded seeds keep their queries. Turn
+    // it
     // on after a change to the uplink, the ledger or evaluation. See journal/sliding-panes.md.
     @Option(names = "--panes", description = "Asks sliding listings, which the sites report by panes.")
     private boolean panes;
@@ -127,7 +128,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
 
     private Outcome run(long seed) {
         Scenario drawn = slips ? Scenario.slipped(seed) : operators ? Scenario.operated(seed) : Scenario.of(seed);
-Scenario scenario = panes ? SlidingListings.in(drawn) : drawn;
+        Scenario scenario = panes ? SlidingListings.in(drawn) : drawn;
         if (trace) {
             System.out.println(scenario);
         }

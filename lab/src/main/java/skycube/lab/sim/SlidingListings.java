@@ -2,12 +2,12 @@ package skycube.lab.sim;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import skycube.hub.model.Panes;
 import skycube.lab.sim.judge.Question;
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
-import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.world.Timeline;
 
 /** Gives a scenario listings that the sites report by panes, in place of its own queries. */
 final class SlidingListings {
@@ -21,13 +21,24 @@ final class SlidingListings {
         Question byStatus = Question.by("status", Value.HITS, Value.FASTEST);
         Question byDomain = Question.by("domain", Value.HITS, Value.TOTAL_BYTES);
         List<StandingQuery> queries = base.seed() % 2 == 0
-                ? List.of(sliding(byDomain, false, 0, random), sliding(byStatus, false, 0, random), sliding(byStatus, true, 0, random))
+                ? List.of(
+                        sliding(byDomain, false, 0, random),
+                        sliding(byStatus, false, 0, random),
+                        sliding(byStatus, true, 0, random))
                 : List.of(StandingQuery.of(byDomain, 5), sliding(byDomain, false, random.nextInt(90_000), random));
         return new Scenario(
-                base.seed(), base.sites(), base.load(), base.memoryBytes(), queries, base.lookBacks(), base.faults(), base.actions());
+                base.seed(),
+                base.sites(),
+                base.load(),
+                base.memoryBytes(),
+                queries,
+                base.lookBacks(),
+                base.faults(),
+                base.actions());
     }
 
-    private static StandingQuery sliding(Question question, boolean isBounded, long afterMillis, RandomGenerator random) {
+    private static StandingQuery sliding(
+            Question question, boolean isBounded, long afterMillis, RandomGenerator random) {
         return new StandingQuery(
                 question,
                 SLIDE_MILLIS * Panes.FEWEST,

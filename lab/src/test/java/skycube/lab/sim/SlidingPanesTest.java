@@ -3,7 +3,6 @@ package skycube.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -11,7 +10,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.hub.model.Panes;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Timeline;
@@ -26,16 +24,16 @@ class SlidingPanesTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void everyPromiseHoldsThroughFaults(long seed) {
-        assertThat(Simulation.run(SlidingListings.in(Scenario.of(seed))).report()).isEmpty();
+        assertThat(Simulation.run(SlidingListings.in(Scenario.of(seed))).report())
+                .isEmpty();
     }
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void andWhileAnOperatorChangesTheFleet(long seed) {
-        assertThat(Simulation.run(SlidingListings.in(Scenario.operated(seed))).report()).isEmpty();
+        assertThat(Simulation.run(SlidingListings.in(Scenario.operated(seed))).report())
+                .isEmpty();
     }
-
-    
 
     @Test
     void aQueryThatIsAddedLaterGetsTheWindowsOfItsPast() {
@@ -67,6 +65,4 @@ class SlidingPanesTest {
 
         assertThat(Simulation.run(scenario).report()).isEmpty();
     }
-
-    
 }

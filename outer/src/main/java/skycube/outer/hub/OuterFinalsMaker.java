@@ -1,7 +1,5 @@
 package skycube.outer.hub;
 
-import skycube.hub.model.Panes;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Span;
 import skycube.hub.answers.DerivedFinals;
 import skycube.hub.model.Answer;
+import skycube.hub.model.Panes;
 import skycube.wire.Definition;
 
 /**
@@ -104,7 +103,10 @@ public final class OuterFinalsMaker {
                     .filter(Definition::hasOuterSql)
                     .map(standing::compile)
                     .forEach(query -> query.plans()
-                            .forEach(plan -> byPlan.computeIfAbsent(Panes.planFor(query.definition(), plan).fingerprint(), _ -> new ArrayList<>())
+                            .forEach(plan -> byPlan.computeIfAbsent(
+                                            Panes.planFor(query.definition(), plan)
+                                                    .fingerprint(),
+                                            _ -> new ArrayList<>())
                                     .add(query)));
         }
     }

@@ -65,11 +65,11 @@ final class Cadence {
     }
 
     /** The elapsed time from which it {@link #isDue}, unless replies are awaited. */
-long dueAt() {
-return Math.min(dueAt, cutAt + LONGEST_MILLIS);
-}
+    long dueAt() {
+        return Math.min(dueAt, cutAt + LONGEST_MILLIS);
+    }
 
-/** Whether a cut that is so much later would still do. */
+    /** Whether a cut that is so much later would still do. */
     boolean canWait(long millis, Now now) {
         return now.since(cutAt) + millis < LONGEST_MILLIS;
     }

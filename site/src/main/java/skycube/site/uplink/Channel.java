@@ -67,19 +67,19 @@ final class Channel {
     }
 
     long id() {
-return idOnLink;
-}
+        return idOnLink;
+    }
 
-/** Whether it needs no poll and has nothing to send until its {@link #dueAt}, unless a hub or the catalog wants something of it. */
-boolean isIdle(Now now) {
-return isInCut() && !hasNewSeries && !cadence.isDue(now) && !cadence.isAwaited(now) && windows.isIdle();
-}
+    /** Whether it needs no poll and has nothing to send until its {@link #dueAt}, unless a hub or the catalog wants something of it. */
+    boolean isIdle(Now now) {
+        return isInCut() && !hasNewSeries && !cadence.isDue(now) && !cadence.isAwaited(now) && windows.isIdle();
+    }
 
-long dueAt() {
-return cadence.dueAt();
-}
+    long dueAt() {
+        return cadence.dueAt();
+    }
 
-boolean reports(View wanted) {
+    boolean reports(View wanted) {
         return view.equals(wanted);
     }
 

@@ -2,17 +2,17 @@ package skycube.site.uplink;
 
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.function.Consumer;
-import skycube.site.Cube;
 import java.util.LinkedHashSet;
 import java.util.List;
-import skycube.cube.Now;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.site.Cube;
 
 /**
  * One chain's channels, in the order of their views' ids. Most of thousands have nothing to do between two refreshes, so a turn
@@ -53,7 +53,8 @@ final class Channels {
     /** Replaces the channels by those, which are in order. Returns the ones that have gone. */
     Set<Channel> replace(List<Channel> next) {
         var gone = new LinkedHashSet<>(all);
-        List<Channel> added = next.stream().filter(channel -> !gone.remove(channel)).toList();
+        List<Channel> added =
+                next.stream().filter(channel -> !gone.remove(channel)).toList();
         for (Channel channel : gone) {
             byView.remove(channel.id());
             active.remove(channel);

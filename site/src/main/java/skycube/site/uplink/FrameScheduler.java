@@ -1,7 +1,5 @@
 package skycube.site.uplink;
 
-import java.util.Set;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,8 +7,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -127,15 +125,16 @@ final class FrameScheduler {
 
     void demand(SortedMap<Long, List<Demand>> byView, Now now) {
         var next = new ArrayList<Channel>();
-byView.forEach((id, demands) -> next.add(channelFor(id, demands.getFirst().view())));
-Set<Channel> gone = channels.replace(next);
-gone.forEach(channel -> channel.windows().close());
-due.removeAll(gone);
-byView.forEach((id, demands) -> {
-if (!demands.equals(demanded.get(id))) {
-channels.change(id, channel -> channel.demand(demands, cut.sealedBefore()));
-}
-});
+        byView.forEach(
+                (id, demands) -> next.add(channelFor(id, demands.getFirst().view())));
+        Set<Channel> gone = channels.replace(next);
+        gone.forEach(channel -> channel.windows().close());
+        due.removeAll(gone);
+        byView.forEach((id, demands) -> {
+            if (!demands.equals(demanded.get(id))) {
+                channels.change(id, channel -> channel.demand(demands, cut.sealedBefore()));
+            }
+        });
         demanded = byView;
         List<Early> waiting = earlyOrders.stream()
                 .filter(early -> now.since(early.at) < EARLY_MILLIS)
@@ -145,10 +144,12 @@ channels.change(id, channel -> channel.demand(demands, cut.sealedBefore()));
     }
 
     private Channel channelFor(long id, View view) {
-return channels.find(id) instanceof Channel kept && kept.reports(view) ? kept : new Channel(parts.cube(), id, view, presentSchema.get());
-}
+        return channels.find(id) instanceof Channel kept && kept.reports(view)
+                ? kept
+                : new Channel(parts.cube(), id, view, presentSchema.get());
+    }
 
-void onOrders(Orders orders, Now now) {
+    void onOrders(Orders orders, Now now) {
         List<Ask> early = orders.asks().stream()
                 .filter(ask -> channels.find(ask.view()) == null)
                 .toList();
@@ -168,13 +169,13 @@ void onOrders(Orders orders, Now now) {
     void poll(Consumer<Message> toHubs, Now now) {
         noteLogPosition(parts.cube().logPosition(), now);
         admission.poll(channels, now);
-for (Channel channel : channels.active()) {
-long view = channel.id();
+        for (Channel channel : channels.active()) {
+            long view = channel.id();
             channel.poll(admission.roomOf(channel.windows()), window -> toHubs.accept(new Gone(view, window)), now);
             channel.windows().takeTooCostly(window -> toHubs.accept(new TooCostly(view, window)));
             channel.windows().declineLongAsks(view, toHubs);
-}
-channels.dropIdle(now);
+        }
+        channels.dropIdle(now);
     }
 
     /** Both hubs read every frame, so the one with less room decides. */
@@ -247,7 +248,7 @@ channels.dropIdle(now);
 
     void close() {
         channels.all().forEach(channel -> channel.windows().close());
-parts.cube().stopCutting();
+        parts.cube().stopCutting();
     }
 
     /** Returns whether it refreshed any. A costly refresh does not share a frame with the cheap ones, which would wait for it. */
@@ -259,8 +260,8 @@ parts.cube().stopCutting();
             hasRefreshed = true;
             long bytes = Math.min(Math.min(fairBytes, openPace.frameBytes()), Math.max(draft.room(), maxBytes / 2));
             Channel channel = due.remove();
-channel.refresh(cut, cutAt, withinCredit(bytes), draft, now);
-channels.onRefreshed(channel, now);
+            channel.refresh(cut, cutAt, withinCredit(bytes), draft, now);
+            channels.onRefreshed(channel, now);
         }
         return hasRefreshed;
     }
@@ -276,8 +277,7 @@ channels.onRefreshed(channel, now);
 
     private boolean isCutWanted(Now now) {
         return now.since(cutAt) >= LONGEST_SILENCE_MILLIS
-                || (now.since(cutAt) >= CUT_GAP_MILLIS
-                        && channels.isAnyDue(now));
+                || (now.since(cutAt) >= CUT_GAP_MILLIS && channels.isAnyDue(now));
     }
 
     private void beginRound(long bytesPerSecond, Now now) {
@@ -287,7 +287,8 @@ channels.onRefreshed(channel, now);
         channels.onCut(cut);
         parts.outboxes().enforce(channels.mayHoldMuch());
         // Sorting by magnitude alone keeps the order much the same from frame to frame, which the codec can predict.
-        channels.all().stream().filter(channel -> channel.isInCut() && channel.isDueWithin(timer.millisBetweenRounds(), now))
+        channels.all().stream()
+                .filter(channel -> channel.isInCut() && channel.isDueWithin(timer.millisBetweenRounds(), now))
                 .sorted(Comparator.comparingInt(channel -> 64 - Long.numberOfLeadingZeros(channel.effort() >> 12)))
                 .forEach(due::add);
         fairBytes = fairShare(2 * bytesPerSecond);

@@ -44,16 +44,17 @@ final class LoadAdmission {
     }
 
     /** Call it before each round of {@link #roomOf}. */
-void poll(Channels channels, Now now) {
-if (now.since(tidiedAt) >= TIDY_MILLIS) {
-tidiedAt = now.elapsed();
-tidy(channels.all(), now);
-} else if (viewsOf(channels.active()).anyMatch(view -> view.hasWaitingAsks() || view.outboxes().isLoading())) {
-tidy(channels.mayHoldMuch(), now);
-}
-}
+    void poll(Channels channels, Now now) {
+        if (now.since(tidiedAt) >= TIDY_MILLIS) {
+            tidiedAt = now.elapsed();
+            tidy(channels.all(), now);
+        } else if (viewsOf(channels.active())
+                .anyMatch(view -> view.hasWaitingAsks() || view.outboxes().isLoading())) {
+            tidy(channels.mayHoldMuch(), now);
+        }
+    }
 
-void tidy(Collection<Channel> channels, Now now) {
+    void tidy(Collection<Channel> channels, Now now) {
         budget.enforce(channels);
         List<Windows> views = viewsOf(channels).toList();
         isDiskShort = budget.isDiskShort();

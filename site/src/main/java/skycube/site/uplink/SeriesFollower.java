@@ -63,10 +63,10 @@ final class SeriesFollower {
     }
 
     boolean areAllReady() {
-return followed.stream().allMatch(one -> one.ready);
-}
+        return followed.stream().allMatch(one -> one.ready);
+    }
 
-/** Whether a series waits for that window to load. */
+    /** Whether a series waits for that window to load. */
     boolean awaits(Span window) {
         return followed.stream().anyMatch(one -> !one.ready && one.series.has(window));
     }

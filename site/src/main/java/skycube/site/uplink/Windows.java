@@ -102,15 +102,22 @@ final class Windows {
     }
 
     /** Whether a poll would find nothing to do, and no outbox has anything to send. */
-boolean isIdle() {
-for (Outbox outbox : outboxes.all()) {
-if (outbox.backlog() > 0 ) { return false; }
-}
-return !outboxes.isLoading() && waiting.isEmpty() && splittings.isEmpty() && tooCostly.isEmpty() && unchecked.isEmpty()
- && retryPendingAt == Long.MAX_VALUE && follower.areAllReady();
-}
+    boolean isIdle() {
+        for (Outbox outbox : outboxes.all()) {
+            if (outbox.backlog() > 0) {
+                return false;
+            }
+        }
+        return !outboxes.isLoading()
+                && waiting.isEmpty()
+                && splittings.isEmpty()
+                && tooCostly.isEmpty()
+                && unchecked.isEmpty()
+                && retryPendingAt == Long.MAX_VALUE
+                && follower.areAllReady();
+    }
 
-void onSteer(Steer steer) {
+    void onSteer(Steer steer) {
         policies.onSteer(steer, outboxes.all());
     }
 

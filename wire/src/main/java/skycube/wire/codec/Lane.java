@@ -75,7 +75,7 @@ final class Lane {
     private int growth = 7;
 
     /** An ordinal, since each reference that is written into a long-lived object makes work for the collector. */
-private int lastForm = Form.BITS.ordinal();
+    private int lastForm = Form.BITS.ordinal();
 
     private float lastExposure;
     private long lastFrame;
@@ -212,9 +212,8 @@ private int lastForm = Form.BITS.ordinal();
 
     private Form codeForm(Coder coder, CellListing listing, int known, Occasion occasion) {
         Chances chances = memory.laneChances;
-Form form;
-        if (known > SPARE_KEYS
-                && chances.bit(coder, 8 + lastForm, known > SPARSE_RATIO * (long) listing.size)) {
+        Form form;
+        if (known > SPARE_KEYS && chances.bit(coder, 8 + lastForm, known > SPARSE_RATIO * (long) listing.size)) {
             form = Form.GAPS;
         } else {
             form = occasion.isComplete() && chances.bit(coder, 12 + lastForm, listing.hasRecordsInAll())
@@ -222,7 +221,7 @@ Form form;
                     : Form.BITS;
         }
         lastForm = form.ordinal();
-return form;
+        return form;
     }
 
     private void endTable(CellListing listing) {

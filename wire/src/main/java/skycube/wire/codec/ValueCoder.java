@@ -19,7 +19,7 @@ final class ValueCoder {
     private final Memory memory;
     private final Roster roster;
     private final Kind kind;
-    
+
     private int leastEcho;
     private int tableCue;
     /** A set bit, and then one for each of the last three echoes that is set if it was right. */
@@ -43,7 +43,7 @@ final class ValueCoder {
      */
     void code(Coder coder, int size, long @Nullable [] records, int firstCell) {
         Forecast forecast = memory.forecast(kind, roster);
-ValueBatch batch = memory.batch;
+        ValueBatch batch = memory.batch;
         int loud = findLoud(batch, size, records, firstCell);
         boolean usesEchoes = coder instanceof RangeEncoder && areMostlyEchoes(batch, loud);
         int uncoded = 0;

@@ -85,7 +85,7 @@ public final class Disk implements Store {
             switch (change) {
                 case Put(byte[] key, byte[] value) -> entries.put(key, value);
                 case Remove(byte[] key) -> entries.remove(key);
-case Delete(byte[] prefix) -> under(prefix, entries).clear();
+                case Delete(byte[] prefix) -> under(prefix, entries).clear();
             }
         }
     }
