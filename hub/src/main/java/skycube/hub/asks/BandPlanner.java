@@ -49,7 +49,7 @@ public final class BandPlanner {
         long at = Now.LONG_AGO;
     }
 
-    private final Map<List<String>, Told> byPanel = new HashMap<>();
+    private final Map<String, Told> byPanel = new HashMap<>();
 
     /** Whether some group has all its values delivered, and a percentile that lies outside its bands. */
     static boolean missesBands(Plan plan, Groups groups, IntStream rows) {
@@ -100,14 +100,13 @@ public final class BandPlanner {
     }
 
     /** In a window with many groups it takes the first, which are those that the sites keep. */
-    private static Map<List<String>, List<Integer>> rowsByPanel(Plan plan, BoundsMerger evidence) {
-        var rows = new LinkedHashMap<List<String>, List<Integer>>();
+    private static Map<String, List<Integer>> rowsByPanel(Plan plan, BoundsMerger evidence) {
+        var rows = new LinkedHashMap<String, List<Integer>>();
         long[] records = evidence.groups().low()[0];
         for (int row = 0; row < records.length; row++) {
             if (evidence.windowRow(row) < Detail.MAX_GROUPS && records[row] > 0) {
                 rows.computeIfAbsent(
-                                BoundsMerger.locationOf(
-                                        plan,
+                                BoundsMerger.locatorOf(plan).apply(
                                         evidence.contributions(row).getFirst().place()),
                                 _ -> new ArrayList<>())
                         .add(row);

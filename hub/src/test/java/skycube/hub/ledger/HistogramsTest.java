@@ -1,5 +1,7 @@
 package skycube.hub.ledger;
 
+import skycube.cube.Totals;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -20,7 +22,7 @@ final class HistogramsTest {
         for (int seed = 0; seed < 200; seed++) {
             var random = new Random(seed);
             int[] values = random.ints(200, 0, BUCKETS).toArray();
-            var tally = new Tally(List.of(Fold.COUNT));
+            var tally = new Tally(new Totals(List.of(Fold.COUNT)));
             send(tally, Arrays.copyOf(values, 120), randomBands(random));
             send(tally, values, randomBands(random));
             for (int round = 0; round < 4; round++) {
@@ -37,7 +39,7 @@ final class HistogramsTest {
 
     @Test
     void aBucketWithinALongerRunIsNotResolved() {
-        var tally = new Tally(List.of(Fold.COUNT));
+        var tally = new Tally(new Totals(List.of(Fold.COUNT)));
         send(tally, new int[] {5, 9, 10, 20}, Bands.between(10, 12));
         var histograms = new Histograms(List.of(tally));
 

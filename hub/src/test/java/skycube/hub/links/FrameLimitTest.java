@@ -28,12 +28,12 @@ class FrameLimitTest {
 
     @Test
     void aSoundSitesLongNamesInManyWindowsAreTaken() {
-        new FrameLimit(512 << 20, windowStore).check("sound", longNames(32, 360));
+        check(new FrameLimit(512 << 20, windowStore), longNames(32, 360));
     }
 
     @Test
     void namesThatAreCopiedMoreThanTheHeapIsLargeAreRefused() {
-        assertThatThrownBy(() -> new FrameLimit(512 << 20, windowStore).check("thief", longNames(100, 600)))
+        assertThatThrownBy(() -> check(new FrameLimit(512 << 20, windowStore), longNames(100, 600)))
                 .isInstanceOf(CorruptException.class);
     }
 
@@ -61,8 +61,8 @@ class FrameLimitTest {
     void aNearlyFullDiskStillTakesFewNamesInManyWindows() {
         store.setFreeBytes(1 << 20);
 
-        new FrameLimit(512 << 20, windowStore).check("sound", longNames(0, 20_000));
-        new FrameLimit(512 << 20, windowStore).check("sound", longNames(2, 60));
+        check(new FrameLimit(512 << 20, windowStore), longNames(0, 20_000));
+        check(new FrameLimit(512 << 20, windowStore), longNames(2, 60));
     }
 
     @Test
@@ -71,7 +71,7 @@ class FrameLimitTest {
                 .mapToObj(view -> new Report(view, SHAPE, 0, List.of(), false, List.of(), List.of()))
                 .toList());
 
-        assertThatThrownBy(() -> new FrameLimit(512 << 20, windowStore).check("thief", frame))
+        assertThatThrownBy(() -> check(new FrameLimit(512 << 20, windowStore), frame))
                 .isInstanceOf(CorruptException.class);
     }
 
