@@ -106,8 +106,10 @@ public final class BandPlanner {
         for (int row = 0; row < records.length; row++) {
             if (evidence.windowRow(row) < Detail.MAX_GROUPS && records[row] > 0) {
                 rows.computeIfAbsent(
-                                BoundsMerger.locatorOf(plan).apply(
-                                        evidence.contributions(row).getFirst().place()),
+                                BoundsMerger.locatorOf(plan)
+                                        .apply(evidence.contributions(row)
+                                                .getFirst()
+                                                .place()),
                                 _ -> new ArrayList<>())
                         .add(row);
             }

@@ -1,7 +1,5 @@
 package skycube.hub.ledger;
 
-import skycube.cube.Totals;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -9,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Fold;
+import skycube.cube.Totals;
 import skycube.hub.ledger.Histograms.End;
 import skycube.wire.Bands;
 import skycube.wire.BucketRun;
