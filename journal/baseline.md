@@ -24,7 +24,7 @@ its CPU figure, and none of theirs.
 On an 8-core machine, which is too small for it, `steady` gave 3,660 kB and 8.11 CPU-s and made six windows final late.
 
 To time a checkout against it: `git worktree add ../baseline 7496643`, then `bin/skycube bench --project ../baseline`
-and `bin/skycube bench` in turn. [docs/performance.md](../docs/performance.md) has the results.
+and `bin/skycube bench` in turn. [The list of runs](runs-of-the-first-releases.md) has the results.
 
 ## Timed alternately
 

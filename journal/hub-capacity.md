@@ -74,7 +74,7 @@ Each time it was the hub's own bookkeeping that gave way, for each site and plan
 
 ## On machines of their own
 
-[docs/performance.md](../docs/performance.md#real-hubs-and-light-sites) has the runs in which the light sites had enough cores.
+[The list of runs](runs-of-the-first-releases.md#real-hubs-and-light-sites) has the runs in which the light sites had enough cores.
 The full flood then missed the 15 s four times, by under a second, and its 120 million rows were final after 13 minutes. So
 most of what the shared machine showed was the sites' own starvation. 4,000 queries were at worst 17.6 s stale, not 90.
 

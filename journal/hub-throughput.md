@@ -7,7 +7,7 @@ idle. At sixty sites, a hub's restart and 4,000 queries each missed the 15 s. We
 in the log for each frame, showed three other causes.
 
 All runs here are `bin/skycube bench --light --queries 400`, one each, on 22 cores of a shared machine that also held the
-light sites. Those were often starved, so the figures are worse than [the hubs alone give](../docs/performance.md#real-hubs-and-light-sites).
+light sites. Those were often starved, so the figures are worse than [the hubs alone give](runs-of-the-first-releases.md#real-hubs-and-light-sites).
 
 ## 1. A busy hub looked like a thin link
 

@@ -70,7 +70,7 @@ In all five the top 100 was complete, with bounds under 0.01% wide.
 ## Beside the baseline, on real processes
 
 One site at full rate under 400 queries, with its link at a tenth from second 60 to 150 and a flood from 75 to 135. Each
-version had a virtual machine of 8 cores. [docs/performance.md](../docs/performance.md) has the figures. The baseline stayed
+version had a virtual machine of 8 cores. [The list of runs](runs-of-the-first-releases.md) has the figures. The baseline stayed
 fresh as well, so on this mix the gain is in bytes and in the time to final, not in freshness.
 
 ![Capacity, bytes sent, freshness and bound width, now and at the baseline](squeeze-baseline.svg)

@@ -1,7 +1,7 @@
 # Six, twenty, sixty sites: what broke at each step
 
 Each site had one virtual machine of 4 or 6 cores for its three nodes, its load of 200,000 records/s and its shaper. The
-hubs had 8 cores each. All runs had 400 queries, and [docs/performance.md](../docs/performance.md) has the commands.
+hubs had 8 cores each. All runs had 400 queries, and [the list of runs](runs-of-the-first-releases.md) has the commands.
 
 ## Six and twenty
 
