@@ -34,7 +34,7 @@ final class HubRoutes {
         AuditLog audit = node.openAudit();
         var postgres = PostgresPort.open(node, sql, audit);
         var sites = new SiteHandlers(hubCaller, monitor, node, alerts);
-        var schema = new SchemaHandlers(hubCaller, node.isFromFirstRelease());
+        var schema = new SchemaHandlers(hubCaller, node);
         var nodes = new NodeHandlers(hubCaller, monitor, node, peersNodes);
         var routes = new Routes().auditedBy(audit);
         Console.addTo(routes);

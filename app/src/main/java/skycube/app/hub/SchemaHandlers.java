@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Locale;
+import skycube.app.Node;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
@@ -16,7 +17,7 @@ import skycube.cube.Schema;
 import skycube.cube.SchemaGrowth;
 
 /** {@code /v1/schema}: the fleet's schema in the form that a topology gives it, and additions to it. */
-record SchemaHandlers(HubCaller hubCaller, boolean isFromFirstRelease) {
+record SchemaHandlers(HubCaller hubCaller, Node node) {
     void get(Call call) throws IOException {
         call.reply(200, json(hubCaller.ask((hub, _) -> hub.schema())));
     }
@@ -26,11 +27,12 @@ record SchemaHandlers(HubCaller hubCaller, boolean isFromFirstRelease) {
         Schema wanted = Problem.ifInvalid(() -> SchemaReader.read(body));
         RollUpMarks marks = Problem.ifInvalid(() -> SchemaReader.rollUpMarks(body));
         SiteHandlers.requireMade(hubCaller.await((hub, now) -> hub.growSchema(
-                present -> SchemaGrowth.grown(present, wanted, marks.chooseAdded(present, isFromFirstRelease)), now)));
+                present -> SchemaGrowth.grown(present, wanted, marks.chooseAdded(present, node.isFromFirstRelease())),
+                now)));
         call.reply(200, json(hubCaller.hub().schema()));
     }
 
-    private static ObjectNode json(Schema schema) {
+    private ObjectNode json(Schema schema) {
         ObjectNode reply = Json.object().put("table", schema.table());
         ArrayNode dimensions = reply.putArray("dimensions");
         ArrayNode measures = reply.putArray("measures");
@@ -46,20 +48,27 @@ record SchemaHandlers(HubCaller hubCaller, boolean isFromFirstRelease) {
         return reply;
     }
 
-    private static ObjectNode dimension(Column.Field field, Schema schema) {
+    private ObjectNode dimension(Column.Field field, Schema schema) {
         ObjectNode json = Json.object()
                 .put("name", field.name())
                 .put("type", field.type().name().toLowerCase(Locale.ROOT));
         if (field.isOptional()) {
             json.put("optional", true);
         }
-        if (schema.isAddedToRollUp(field)) {
+        if (isRolledUp(field, schema)) {
             json.put("rollup", true);
         }
         schema.levels().stream()
                 .filter(level -> level.source().equals(field))
                 .forEach(level -> json.withArrayProperty("levels").add(level(level)));
         return json;
+    }
+
+    /** A founding dimension has the mark too, by this hub's file. A user who marked only a new one would otherwise drop it from the roll-up. */
+    private boolean isRolledUp(Column.Field dimension, Schema schema) {
+        return schema.isAdded(dimension)
+                ? schema.isAddedToRollUp(dimension)
+                : node.topology().rollUpMarks().keeps(dimension, node.isFromFirstRelease());
     }
 
     private static ObjectNode level(Column.Level level) {

@@ -37,7 +37,7 @@ public record RollUpMarks(Map<String, Boolean> byName) {
                 : keeps(dimension, isFromFirstRelease);
     }
 
-    private boolean keeps(Column.Field dimension, boolean isFromFirstRelease) {
+    public boolean keeps(Column.Field dimension, boolean isFromFirstRelease) {
         Set<String> keptByDefault = byName.containsValue(true) ? Set.of() : KEPT_WITHOUT_MARKS;
         return byName.getOrDefault(dimension.name(), isFromFirstRelease || keptByDefault.contains(dimension.name()));
     }

@@ -51,6 +51,8 @@ class GrowingFleetTest {
     void nodesWithTheEditedFileJoinThoseWithoutItAlsoOnEmptyFoldersAndWhileCutOff() throws Exception {
         try (Cluster cluster = Cluster.start(blueprint, folder)) {
             long from = save(cluster, "s0");
+            assertThat(cluster.clients().node("west").read("/v1/schema").findValuesAsText("rollup"))
+                    .containsExactly("true", "true", "true");
             blueprint.root().set("schema", Api.JSON.readTree(GROWN.replace("\"divide_by\": 100", "\"divide_by\": 10")));
             assertThat(apply("schema")).contains("cannot become the level status_class(status divide_by 10)");
             blueprint.root().set("schema", Api.JSON.readTree(GROWN));
