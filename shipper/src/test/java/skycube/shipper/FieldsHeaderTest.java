@@ -1,0 +1,26 @@
+package skycube.shipper;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import skycube.formats.Formats;
+
+class FieldsHeaderTest extends ShippingFixture {
+    @Test
+    void aHeaderThatAnEarlierStartReadStillNamesTheColumns() throws Exception {
+        Files.writeString(log, "#Version: 1.0\n#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem\n");
+        for (int start = 0; start < 3; start++) {
+            for (int line = 0; line < 2_000; line++) {
+                Files.writeString(log, "2027-01-04\t17:00:0%d\t200\t%d\ta.b\t/x\n".formatted(start, line), APPEND);
+            }
+            format = Formats.of("cloudfront", Optional.empty(), Map.of());
+
+            assertThat(ship()).isEmpty();
+        }
+        assertThat(site.records()).hasSize(6_000);
+    }
+}
