@@ -112,10 +112,11 @@ class Oracle:
         self.database.create_function("like", 2, like, deterministic=True)
         self.database.create_function("round", 2, round_as_duckdb, deterministic=True)
         self.database.execute(f"CREATE TABLE requests ({COLUMNS})")
-        self.database.executemany(f"INSERT INTO requests VALUES ({','.join('?' * 14)})", sorted(
+        rows = (
             (booked, position, site, region, domain, parent_of(domain), path, section_of(path), status, status // 100,
              size, latency, booked // 2000 * 2000, ts // 10_000 * 10_000) for site, region in REGIONS.items()
-            for booked, position, ts, domain, path, status, size, latency in ledger.records(site)))
+            for booked, position, ts, domain, path, status, size, latency in ledger.records(site))
+        self.database.executemany(f"INSERT INTO requests VALUES ({','.join('?' * 14)})", sorted(rows, key=lambda row: row[0]))
         self.database.execute("CREATE INDEX by_time ON requests (booked)")
         self.truth_of = functools.lru_cache(40)(self.truth_of)
 
