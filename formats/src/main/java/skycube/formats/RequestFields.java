@@ -9,9 +9,9 @@ final class RequestFields {
     private static final Pattern PORT_AND_DOT = Pattern.compile("(\\[[^]]*]|[^:]*?)\\.?(?::\\d*)?");
     /** Without a protocol after it, as in HTTP/0.9, a target must look like one. */
     private static final Pattern SIMPLE_REQUEST = Pattern.compile("[A-Z]++ ++((?:/|https?://).*)", Pattern.DOTALL);
-    /** A request line may name its target as a whole URL. */
+    /** A request line may name its target as a whole URL. Varnish puts the Host header before any target, also before {@code *} or a URL. */
     private static final Pattern ORIGIN =
-            Pattern.compile("^https?://(?:[^/?@]*@)?([^/?]*)/?", Pattern.CASE_INSENSITIVE);
+            Pattern.compile("^(?:http://[^/?]*?)?https?://(?:[^/?@]*@)?([^/?*]*)", Pattern.CASE_INSENSITIVE);
 
     private RequestFields() {}
 
@@ -45,6 +45,10 @@ final class RequestFields {
     static String pathOfTarget(String target) {
         int query = target.indexOf('?');
         String path = query < 0 ? target : target.substring(0, query);
-        return path.startsWith("/") ? path : ORIGIN.matcher(path).replaceFirst("/");
+        if (path.isEmpty() || path.startsWith("/")) {
+            return path;
+        }
+        String rest = ORIGIN.matcher(path).replaceFirst("");
+        return rest.isEmpty() ? "/" : rest;
     }
 }

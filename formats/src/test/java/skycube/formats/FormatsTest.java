@@ -56,6 +56,16 @@ class FormatsTest {
         assertThat(format("envoy").parse(line.getBytes(UTF_8))).isInstanceOf(ParsedLine.Misfit.class);
     }
 
+    @ParameterizedTest
+    @CsvSource({"http://a.b*, *", "http://c.dhttps://a.b/x, /x", "http://a.b?x, /"})
+    void varnishsHostIsToldFromATargetWithoutASlash(String target, String path) {
+        String line =
+                "::1 - - [04/Jan/2027:17:00:05 +0000] \"OPTIONS %s HTTP/1.1\" 200 9 \"-\" \"-\"".formatted(target);
+
+        assertThat(read(format("varnish"), line))
+                .isEqualTo(RECORD.formatted("null").replace("/x", path));
+    }
+
     @Test
     void theTimesOfSeveralUpstreamServersAreAdded() {
         LineFormat format = Formats.forRequest("like = nginx-json", "latency_us = seconds upstream");
