@@ -15,18 +15,18 @@ public final class BatchBuilder {
     private static final byte[] NULL_TEXT = NullText.bytes();
 
     private final Schema schema;
-    /** By field, then by record. For text, the entry in the field's dictionary. */
+    /** The integers by field, then by record. */
     private final long[][] values;
 
-    private final TextDictionary[] dictionaries;
+    private final TextsBuilder[] texts;
     private long[] times = new long[FIRST_CAPACITY];
     private int size;
 
     public BatchBuilder(Schema schema) {
         this.schema = schema;
         values = new long[schema.fields().size()][FIRST_CAPACITY];
-        dictionaries = new TextDictionary[values.length];
-        Arrays.setAll(dictionaries, _ -> new TextDictionary());
+        texts = new TextsBuilder[values.length];
+        Arrays.setAll(texts, _ -> new TextsBuilder());
     }
 
     /** The number of records that have been ended. */
@@ -42,9 +42,9 @@ public final class BatchBuilder {
         return this;
     }
 
-    /** The bytes must be valid UTF-8. They are copied if they are new. */
+    /** The bytes must be valid UTF-8. They are copied. */
     public BatchBuilder text(Field field, byte[] utf8, int from, int to) {
-        values[field.index()][size] = dictionaries[field.index()].entryOf(utf8, from, to);
+        texts[field.index()].set(size, utf8, from, to);
         return this;
     }
 
@@ -66,9 +66,13 @@ public final class BatchBuilder {
         if (value == null) {
             return setNull(field);
         }
-        return field.type() == Column.Type.TEXT
-                ? text(field, (String) value)
-                : integer(field, ((Number) value).longValue());
+        return switch (value) {
+            case String text when field.type() == Column.Type.TEXT -> text(field, text);
+            case Number number
+            when field.type() == Column.Type.INTEGER && number.doubleValue() % 1 == 0 ->
+                integer(field, number.longValue());
+            default -> throw new IllegalArgumentException(field.name() + " cannot hold " + value);
+        };
     }
 
     /** Ends the record whose fields were just given. */
@@ -104,20 +108,14 @@ public final class BatchBuilder {
 
     public void clear() {
         size = 0;
-        for (TextDictionary dictionary : dictionaries) {
-            dictionary.clear();
+        for (TextsBuilder column : texts) {
+            column.clear();
         }
     }
 
     private Batch.Values column(Field field) {
-        long[] column = values[field.index()];
-        if (field.type() == Column.Type.INTEGER) {
-            return new Batch.Integers(Arrays.copyOf(column, size));
-        }
-        int[] codes = new int[size];
-        for (int record = 0; record < size; record++) {
-            codes[record] = (int) column[record];
-        }
-        return dictionaries[field.index()].toTexts(codes);
+        return field.type() == Column.Type.INTEGER
+                ? new Batch.Integers(Arrays.copyOf(values[field.index()], size))
+                : texts[field.index()].build(size);
     }
 }

@@ -94,19 +94,11 @@ public final class Gathering {
         int at = 0;
         for (Batch part : parts) {
             var texts = (Batch.Texts) part.values(column, Column.Type.TEXT);
-            int[] renumbered = renumber(texts, dictionary);
+            int[] renumbered = dictionary.entriesOf(texts.bytes(), texts.offsets(), texts.entries());
             for (int record = 0; record < part.size(); record++) {
                 codes[at++] = renumbered[texts.codes()[record]];
             }
         }
         return dictionary.toTexts(codes);
-    }
-
-    private static int[] renumber(Batch.Texts texts, TextDictionary dictionary) {
-        int[] entries = new int[texts.entries()];
-        for (int entry = 0; entry < entries.length; entry++) {
-            entries[entry] = dictionary.entryOf(texts.bytes(), texts.offsets()[entry], texts.offsets()[entry + 1]);
-        }
-        return entries;
     }
 }

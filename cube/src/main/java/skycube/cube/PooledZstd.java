@@ -15,6 +15,8 @@ import java.util.concurrent.LinkedBlockingDeque;
  */
 public final class PooledZstd {
     private static final int LEVEL = 1;
+    /** The level's own table is four times as large, compresses a batch no better, and is never in the cache. */
+    private static final int HASH_BITS = 12;
     /** Each holds up to a megabyte outside the heap. */
     private static final int MAX_IDLE = 8;
 
@@ -25,8 +27,9 @@ public final class PooledZstd {
 
     /** Returns one frame. */
     public static byte[] compress(byte[] plain, int from, int length) {
-        ZstdCompressCtx context =
-                Objects.requireNonNullElseGet(COMPRESSORS.pollFirst(), () -> new ZstdCompressCtx().setLevel(LEVEL));
+        ZstdCompressCtx context = Objects.requireNonNullElseGet(
+                COMPRESSORS.pollFirst(),
+                () -> new ZstdCompressCtx().setLevel(LEVEL).setHashLog(HASH_BITS));
         try {
             byte[] frame = new byte[(int) Zstd.compressBound(length)];
             return Arrays.copyOf(frame, context.compressByteArray(frame, 0, frame.length, plain, from, length));

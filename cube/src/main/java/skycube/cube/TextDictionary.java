@@ -7,9 +7,11 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 
 /** Numbers the distinct texts of one column of a batch, in the order of their first appearance. */
-final class TextDictionary {
+public final class TextDictionary {
     /** Texts come from the open internet, so nobody may know which collide. No output depends on the seed. */
     private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
+
+    private static final int FETCHED_AT_ONCE = 64;
 
     /** Open addressing, at most a quarter full. A slot is 0, or half of the hash above the entry's number plus 1. */
     private long[] slots = new long[64];
@@ -17,12 +19,35 @@ final class TextDictionary {
     private byte[] bytes = new byte[256];
     private int[] offsets = new int[slots.length / 4 + 1];
     private int entries;
+    /** For each text that is being looked up, first its hash and then its entry. */
+    private int[] found = {};
+    /** Reading slots into it has the processor fetch them side by side. */
+    @SuppressWarnings("unused")
+    private long fetched;
 
-    int entryOf(byte[] text, int from, int to) {
+    /** Returns the entry of each of so many texts, which lie one after another. The array is only lent. */
+    public int[] entriesOf(byte[] texts, int[] textOffsets, int count) {
         if (entries == 0) {
             Arrays.fill(slots, 0); // Now, and not in clear(), since it also brings the table into this core's cache.
         }
-        int hash = (int) HASHER.hashBytesToLong(text, from, to - from);
+        found = found.length >= count ? found : new int[count + count / 2];
+        for (int from = 0; from < count; from += FETCHED_AT_ONCE) {
+            int to = Math.min(count, from + FETCHED_AT_ONCE);
+            for (int text = from; text < to; text++) {
+                found[text] = (int)
+                        HASHER.hashBytesToLong(texts, textOffsets[text], textOffsets[text + 1] - textOffsets[text]);
+            }
+            for (int text = from; text < to; text++) {
+                fetched += slots[found[text] & (slots.length - 1)];
+            }
+            for (int text = from; text < to; text++) {
+                found[text] = entryOf(found[text], texts, textOffsets[text], textOffsets[text + 1]);
+            }
+        }
+        return found;
+    }
+
+    private int entryOf(int hash, byte[] text, int from, int to) {
         int mask = slots.length - 1;
         int at = hash & mask;
         for (long slot = slots[at]; slot != 0; slot = slots[at]) {
@@ -47,7 +72,7 @@ final class TextDictionary {
         return hashes.size() == texts.entries();
     }
 
-    Batch.Texts toTexts(int[] codes) {
+    public Batch.Texts toTexts(int[] codes) {
         return new Batch.Texts(
                 entries, Arrays.copyOf(bytes, offsets[entries]), Arrays.copyOf(offsets, entries + 1), codes);
     }

@@ -20,7 +20,10 @@ final class FastLine {
     /** No number that is in range has more, and this many cannot overflow. */
     private static final int MAX_DIGITS = 18;
 
-    private static final int LEADS = 32;
+    /** Members beyond so many share the last lead, and so are read slowly. */
+    private static final int LEADS = 128;
+
+    private static final int END_OF_RECORD = FieldNames.UNKNOWN - 1;
 
     private final Field[] fields;
     private final FieldNames names;
@@ -64,22 +67,23 @@ final class FastLine {
      */
     int read(byte[] bytes, int from, SiteTime now, BatchBuilder into) {
         lineCount++;
-        int at = JsonGrammar.skipSpace(bytes, from);
-        if (bytes[at] != '{') {
-            return BAD;
-        }
-        int member = 0;
-        do {
-            at = readMember(bytes, JsonGrammar.skipSpace(bytes, at + 1), leads[member++ & (LEADS - 1)]);
+        int at = from;
+        for (int member = 0; ; member++) {
+            Lead lead = leads[Math.min(member, LEADS - 1)];
+            if (!lead.isAt(bytes, at) && !readLead(bytes, at, member == 0, lead)) {
+                return BAD;
+            }
+            at = JsonGrammar.skipSpace(bytes, at + lead.length());
+            if (lead.index() == END_OF_RECORD) {
+                break;
+            }
+            at = lead.index() == FieldNames.UNKNOWN
+                    ? JsonGrammar.skipValue(bytes, at, 1)
+                    : readValue(bytes, at, lead.index());
             if (at == BAD) {
                 return BAD;
             }
-            at = JsonGrammar.skipSpace(bytes, at);
-        } while (bytes[at] == ',');
-        if (bytes[at] != '}') {
-            return BAD;
         }
-        at = JsonGrammar.skipSpace(bytes, at + 1);
         if (bytes[at] != '\n' || !isComplete()) {
             return BAD;
         }
@@ -90,16 +94,18 @@ final class FastLine {
         return at;
     }
 
-    private int readMember(byte[] bytes, int quote, Lead usual) {
-        return usual.isAt(bytes, quote)
-                ? readOrSkipValue(bytes, JsonGrammar.skipSpace(bytes, quote + usual.length()), usual.index())
-                : readUnusualMember(bytes, quote, usual);
+    /** Reads from the line's start or a value's end up to the next value or the record's end. Returns false if the line is bad. */
+    private boolean readLead(byte[] bytes, int from, boolean isFirst, Lead into) {
+        int mark = JsonGrammar.skipSpace(bytes, from);
+        if (!isFirst && bytes[mark] == '}') {
+            into.remember(bytes, from, mark + 1, END_OF_RECORD);
+            return true;
+        }
+        int quote = bytes[mark] == (isFirst ? '{' : ',') ? JsonGrammar.skipSpace(bytes, mark + 1) : BAD;
+        return quote != BAD && bytes[quote] == '"' && readName(bytes, from, quote, into);
     }
 
-    private int readUnusualMember(byte[] bytes, int quote, Lead usual) {
-        if (bytes[quote] != '"') {
-            return BAD;
-        }
+    private boolean readName(byte[] bytes, int leadStart, int quote, Lead into) {
         int at = JsonGrammar.skipPlainText(bytes, quote + 1);
         int index;
         if (bytes[at] == '"') {
@@ -110,15 +116,10 @@ final class FastLine {
             index = length == BAD ? FieldNames.UNKNOWN : names.indexOf(nameBuffer.utf8, 0, length);
         }
         at = at == BAD ? BAD : JsonGrammar.skipColon(bytes, at);
-        if (at == BAD) {
-            return BAD;
+        if (at != BAD) {
+            into.remember(bytes, leadStart, at, index);
         }
-        usual.remember(bytes, quote, at, index);
-        return readOrSkipValue(bytes, at, index);
-    }
-
-    private int readOrSkipValue(byte[] bytes, int at, int index) {
-        return index == FieldNames.UNKNOWN ? JsonGrammar.skipValue(bytes, at, 1) : readValue(bytes, at, index);
+        return at != BAD;
     }
 
     private int readValue(byte[] bytes, int at, int index) {

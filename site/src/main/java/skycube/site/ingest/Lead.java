@@ -1,51 +1,50 @@
 package skycube.site.ingest;
 
 /**
- * A member's bytes from its opening quote up to its value, as an earlier line had them in the same place. A producer writes
- * every line alike, so two comparisons usually stand in for reading a name and looking it up.
+ * The bytes that lead from one value of a line to the next, or to the line's end, as an earlier line had them in the same place. A
+ * producer writes every line alike, so a comparison or two usually stand in for reading a comma, a name and a colon.
  */
 final class Lead {
-    private static final int MAX_BYTES = 2 * Long.BYTES;
+    private static final int MAX_BYTES = 4 * Long.BYTES;
 
+    private final long[] wholeWords = new long[MAX_BYTES / Long.BYTES];
+    private int wholeWordCount;
     /** Until something is remembered, no masked word can equal it. */
-    private long first = -1;
+    private long lastWord = -1;
 
-    private long firstMask;
-    private long second;
-    private long secondMask;
+    private long lastMask;
     private int length;
     private int index;
 
-    /** The bytes must end as {@link JsonGrammar} asks. A lead holds no line feed, so after its first word a second follows. */
+    /** The bytes must end as {@link JsonGrammar} asks. A lead holds no line feed, so after each of its whole words another follows. */
     boolean isAt(byte[] bytes, int at) {
-        return (JsonGrammar.word(bytes, at) & firstMask) == first
-                && (length <= Long.BYTES || (JsonGrammar.word(bytes, at + Long.BYTES) & secondMask) == second);
+        for (int word = 0; word < wholeWordCount; word++) {
+            if (JsonGrammar.word(bytes, at + Long.BYTES * word) != wholeWords[word]) {
+                return false;
+            }
+        }
+        return (JsonGrammar.word(bytes, at + Long.BYTES * wholeWordCount) & lastMask) == lastWord;
     }
 
     int length() {
         return length;
     }
 
-    /** What {@link FieldNames} makes of the name. */
+    /** What follows the lead, as it was remembered. */
     int index() {
         return index;
     }
 
-    /** One that is too long is not remembered. */
-    void remember(byte[] bytes, int from, int to, int nameIndex) {
-        if (to - from <= MAX_BYTES) {
-            length = to - from;
-            index = nameIndex;
-            firstMask = mask(length);
-            first = JsonGrammar.word(bytes, from) & firstMask;
-            if (length > Long.BYTES) {
-                secondMask = mask(length - Long.BYTES);
-                second = JsonGrammar.word(bytes, from + Long.BYTES) & secondMask;
-            }
+    /** One that is too long keeps its length and index, but is found nowhere. */
+    void remember(byte[] bytes, int from, int to, int whatFollows) {
+        length = to - from;
+        index = whatFollows;
+        boolean fits = length <= MAX_BYTES;
+        wholeWordCount = fits ? (length - 1) / Long.BYTES : 0;
+        for (int word = 0; word < wholeWordCount; word++) {
+            wholeWords[word] = JsonGrammar.word(bytes, from + Long.BYTES * word);
         }
-    }
-
-    private static long mask(int byteCount) {
-        return byteCount >= Long.BYTES ? -1 : (1L << Byte.SIZE * byteCount) - 1;
+        lastMask = fits ? -1L >>> (-Byte.SIZE * length & (Long.SIZE - 1)) : 0;
+        lastWord = fits ? JsonGrammar.word(bytes, from + Long.BYTES * wholeWordCount) & lastMask : -1;
     }
 }

@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
+import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
@@ -88,6 +89,9 @@ public final class ServicePeriodCheck {
 
     /** How many of the records would be booked outside the site's time in service. */
     private static int outside(FleetSite site, Batch batch, long sealedBefore) {
+        if (site.isInServiceAt(sealedBefore) && site.isInServiceAt(Column.MAX_TIME)) {
+            return 0;
+        }
         return (int) Arrays.stream(batch.times(), 0, batch.size())
                 .filter(time -> !site.isInServiceAt(Math.max(time, sealedBefore)))
                 .count();
