@@ -21,7 +21,7 @@ public final class Buckets {
 
     public static int of(long value) {
         int bucket = FIRST[leadingBits(value)];
-        return value > high(bucket) ? bucket + 1 : bucket;
+        return bucket + (int) ((high(bucket) - value) >>> 63); // No predictor could guess a branch here.
     }
 
     public static long low(int bucket) {

@@ -144,24 +144,44 @@ public final class Aggregator {
 
     private void total(Batch batch, List<Booked> parts, Span span) {
         long[] times = batch.times();
+        long least = Long.MAX_VALUE;
+        long most = Long.MIN_VALUE;
+        for (int record = 0; record < batch.size(); record++) {
+            least = Math.min(least, times[record]);
+            most = Math.max(most, times[record]);
+        }
         left.selectAll(batch.size());
-        left.keepBetween(times, span.start(), span.end() - 1);
+        if (!span.contains(least) || !span.contains(most)) {
+            left.keepBetween(times, span.start(), span.end() - 1);
+        }
         if (left.size > 0) {
             columns.turnTo(batch, parts);
             router.prepare();
+            totalLeft(times, least / sliceMillis == most / sliceMillis);
         }
+    }
+
+    private void totalLeft(long[] times, boolean isOneSlice) {
         while (left.size > 0) {
             long slice = times[left.records[0]] / sliceMillis * sliceMillis;
+            if (isOneSlice) {
+                totalSlice(slice, left);
+                return;
+            }
             inSlice.copyOf(left).keepBetween(times, slice, slice + sliceMillis - 1);
             left.remove(inSlice);
-            var _ = talliesOf(slice); // A slice has records even if no view takes them.
-            router.route(inSlice, (family, selection) -> {
-                add(families.get(family), selection, talliesOf(slice).byView);
-                if (memoryBytes > overflow.maxBytes) {
-                    takeBefore(Long.MAX_VALUE).forEach(overflow.taker);
-                }
-            });
+            totalSlice(slice, inSlice);
         }
+    }
+
+    private void totalSlice(long slice, Selection records) {
+        var _ = talliesOf(slice); // A slice has records even if no view takes them.
+        router.route(records, (family, selection) -> {
+            add(families.get(family), selection, talliesOf(slice).byView);
+            if (memoryBytes > overflow.maxBytes) {
+                takeBefore(Long.MAX_VALUE).forEach(overflow.taker);
+            }
+        });
     }
 
     private Tallies talliesOf(long slice) {

@@ -16,6 +16,8 @@ final class Grouper {
      */
     private static final int MAX_COMBINATIONS = 1 << 18;
 
+    private static final int MAX_PAIR_BITS = 13;
+
     private final Key buffer = new Key();
     private final KeyList keys = new KeyList();
     private final Selection firsts = new Selection();
@@ -27,6 +29,8 @@ final class Grouper {
 
     /** For each combination its count of records, and then its row. All zero between calls. */
     private int[] byCombination = {};
+    /** Each slot has a pair, and then its number. */
+    private long[] pairs = {};
 
     /** Returns the rows by record, having added those that are new. The array is only lent. */
     int[] rowsOf(Selection selection, CodedColumn[] by, Keys groups) {
@@ -34,23 +38,15 @@ final class Grouper {
         rows = CodedColumn.atLeast(rows, records);
         combinations = CodedColumn.atLeast(combinations, records);
         counts = CodedColumn.atLeast(counts, selection.size);
-        long count = 1;
-        for (CodedColumn column : by) {
-            column.prepare();
-            count = Math.min(count * column.entries, MAX_COMBINATIONS + 1);
-        }
+        int count = combine(selection, by);
         firsts.copyOf(selection);
-        if (count > MAX_COMBINATIONS) {
-            lookUp(firsts, by, groups);
-            Arrays.fill(counts, 0, firsts.size, 1);
-        } else if (count == 1) {
+        if (count == 1) {
             firsts.size = 1;
             lookUp(firsts, by, groups);
             counts[0] = selection.size;
             shareRow(selection, rows[firsts.records[0]]);
         } else {
-            byCombination = CodedColumn.atLeast(byCombination, (int) count);
-            combine(selection, by);
+            byCombination = CodedColumn.atLeast(byCombination, count);
             findFirsts();
             lookUp(firsts, by, groups);
             shareRows(selection);
@@ -66,15 +62,46 @@ final class Grouper {
         }
     }
 
-    private void combine(Selection selection, CodedColumn[] by) {
-        for (int column = 0; column < by.length; column++) {
-            int[] codes = by[column].codes;
-            int scale = column == 0 ? 0 : by[column].entries;
+    /** Gives records the same combination only if they have the same group, and returns a number above all of those. */
+    private int combine(Selection selection, CodedColumn[] by) {
+        int count = 1;
+        for (CodedColumn column : by) {
+            column.prepare();
+            long scale = count == 1 ? 0 : column.entries;
+            if (count * scale > MAX_COMBINATIONS) {
+                count = numberPairs(selection, scale, column.codes);
+                continue;
+            }
             for (int i = 0; i < selection.size; i++) {
                 int record = selection.records[i];
-                combinations[record] = combinations[record] * scale + codes[record];
+                combinations[record] = combinations[record] * (int) scale + column.codes[record];
             }
+            count *= column.entries;
         }
+        return count;
+    }
+
+    /**
+     * Numbers those pairs of a combination and a code that occur. A pair that another has pushed out of its slot gets a second
+     * number, which costs only a second lookup of its group.
+     */
+    private int numberPairs(Selection selection, long scale, int[] codes) {
+        int bits = Math.min(MAX_PAIR_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(selection.size));
+        if (pairs.length < 2 << bits) {
+            pairs = new long[2 << bits];
+        }
+        Arrays.fill(pairs, 0, 2 << bits, -1);
+        for (int i = 0; i < selection.size; i++) {
+            int record = selection.records[i];
+            long pair = combinations[record] * scale + codes[record];
+            int slot = 2 * (int) (pair * 0x9e3779b97f4a7c15L >>> -bits);
+            long isKnown =
+                    ((pairs[slot] ^ pair) - 1 & ~(pairs[slot] ^ pair)) >> 63; // No predictor could guess a branch here.
+            pairs[slot] = pair;
+            pairs[slot + 1] = (pairs[slot + 1] & isKnown) | (i & ~isKnown);
+            combinations[record] = (int) pairs[slot + 1];
+        }
+        return selection.size;
     }
 
     /** Without a branch, since about every other record is a first and no predictor could tell which. */

@@ -16,11 +16,16 @@ import skycube.cube.Keys;
  */
 final class Samples {
     private static final long CELL_OVERHEAD_BYTES = 100;
+    /** Sorting a value takes about as long as looking at so many counters. */
+    private static final long COUNTERS_PER_SORTED_VALUE = 16;
 
     private final Keys groups;
     private final Cells histogram;
     private final Long2ObjectOpenHashMap<Cell> byGroupAndBucket = new Long2ObjectOpenHashMap<>();
     private final List<Cell> byRow = new ArrayList<>();
+    /** The cells whose newest values the histogram lacks. */
+    private final List<Cell> changed = new ArrayList<>();
+
     private final Key key = new Key();
     private long arrayBytes;
 
@@ -40,6 +45,8 @@ final class Samples {
             int bucket = Buckets.of(column[record]);
             cellOf(rows[record], bucket).add(column[record] - Buckets.low(bucket));
         }
+        changed.forEach(Cell::countInHistogram);
+        changed.clear();
     }
 
     /** For each row of the histogram, its {@link Runs}. */
@@ -58,13 +65,17 @@ final class Samples {
         return cell;
     }
 
-    /** A list of offsets until a counter for every possible one takes little more room. From then on it cannot grow. */
+    /**
+     * A list of offsets until a counter for every possible one takes less room. From then on it cannot grow. The list is the quicker
+     * to add to, because its end stays in the processor's cache.
+     */
     private final class Cell {
         private final int row;
         private final int bucket;
         private long[] offsets = new long[2];
         private int @Nullable [] counts;
         private int size;
+        private int counted;
 
         Cell(int row, int bucket) {
             this.row = row;
@@ -80,27 +91,47 @@ final class Samples {
             } else {
                 offsets[size] = offset;
             }
+            if (size == counted) {
+                changed.add(this);
+            }
             size = Math.incrementExact(size);
+        }
+
+        void countInHistogram() {
             histogram.set(row, 0, size);
+            counted = size;
         }
 
         byte[] toRuns() {
-            return counts != null ? Runs.ofCounts(counts) : Runs.ofOffsets(offsets, size);
+            if (counts != null) {
+                return Runs.ofCounts(counts);
+            }
+            return width() > COUNTERS_PER_SORTED_VALUE * size
+                    ? Runs.ofOffsets(offsets, size)
+                    : Runs.ofCounts(countOffsets());
         }
 
         private void grow() {
-            long width = Buckets.high(bucket) - Buckets.low(bucket) + 1;
-            if (width > 8L * size) {
+            if (width() > size) {
                 offsets = Arrays.copyOf(offsets, 2 * size);
                 arrayBytes += 8L * size;
                 return;
             }
-            counts = new int[(int) width];
-            for (long offset : offsets) {
-                counts[(int) offset]++;
-            }
+            counts = countOffsets();
             offsets = new long[0];
-            arrayBytes += 4 * width - 8L * size;
+            arrayBytes += 4 * width() - 8L * size;
+        }
+
+        private int[] countOffsets() {
+            int[] byOffset = new int[(int) width()];
+            for (int i = 0; i < size; i++) {
+                byOffset[(int) offsets[i]]++;
+            }
+            return byOffset;
+        }
+
+        private long width() {
+            return Buckets.high(bucket) - Buckets.low(bucket) + 1;
         }
     }
 }

@@ -9,9 +9,10 @@ final class Selection {
 
     void selectAll(int count) {
         reserve(count);
-        for (size = 0; size < count; size++) {
-            records[size] = size;
+        for (int record = 0; record < count; record++) {
+            records[record] = record;
         }
+        size = count;
     }
 
     void add(int record) {
