@@ -65,6 +65,11 @@ public final class Call {
         readsRecords = true;
     }
 
+    /** Tells the port's {@link ReadPacer} that the log has just saved this request's batch. */
+    public void noteReceipt() {
+        LimitedConnection.of(request).noteReceipt();
+    }
+
     boolean readsRecords() {
         return readsRecords;
     }

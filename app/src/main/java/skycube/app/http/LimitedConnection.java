@@ -99,6 +99,11 @@ final class LimitedConnection extends HttpConnection {
         }
     }
 
+    /** See {@link Call#noteReceipt}. */
+    void noteReceipt() {
+        port.pacer.onReceipt(Clock.elapsed());
+    }
+
     void endRequest() {
         if (phase.bearer() instanceof String bearer) {
             port.requests.giveBack(bearer, requestBytes);

@@ -1,11 +1,13 @@
 package skycube.app.http;
 
 import java.nio.channels.SelectableChannel;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SelectorManager;
 import org.eclipse.jetty.io.ssl.SslConnection;
 import org.eclipse.jetty.server.Connector;
@@ -15,6 +17,7 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.Scheduler;
 import org.jspecify.annotations.Nullable;
 import skycube.wire.ConnectionLimit;
 
@@ -29,6 +32,7 @@ final class LimitedConnector extends ServerConnector {
     final ConnectionLimit<LimitedConnection> strangers;
     final ConnectionLimit<LimitedConnection> waiting;
     final RequestBudget requests;
+    final ReadPacer pacer = new ReadPacer();
 
     /** @param tls null for plain HTTP */
     LimitedConnector(Server server, HttpConfiguration settings, @Nullable SSLContext tls, HttpLimits limits) {
@@ -50,6 +54,16 @@ final class LimitedConnector extends ServerConnector {
             addFirstConnectionFactory(new SslConnectionFactory(factory, http.getProtocol()));
         }
         getSelectorManager().addEventListener(new AcceptThrottle());
+    }
+
+    @Override
+    protected SelectorManager newSelectorManager(Executor executor, Scheduler scheduler, int selectors) {
+        return new ServerConnectorManager(executor, scheduler, selectors) {
+            @Override
+            protected ManagedSelector newSelector(int id) {
+                return new PacedSelector(this, id, pacer);
+            }
+        };
     }
 
     @Override

@@ -53,10 +53,12 @@ public final class Routes {
     private static final Duration DISK_PATIENCE = Duration.ofSeconds(2);
 
     private final List<Route> routes = new ArrayList<>();
+    private final List<String[]> templateSegments = new ArrayList<>();
     private Consumer<AuditLog.Entry> audit = _ -> {};
 
     public Routes add(String method, String template, Access access, Handler handler, String... parameters) {
         routes.add(new Route(method, template, access, handler, List.of(parameters)));
+        templateSegments.add(template.split("/", -1));
         return this;
     }
 
@@ -102,11 +104,14 @@ public final class Routes {
     /** The routes for a path, of any method. */
     List<Match> matching(String path) {
         String[] segments = path.split("/", -1);
-        return routes.stream().flatMap(route -> match(route, segments).stream()).toList();
+        var matches = new ArrayList<Match>();
+        for (int route = 0; route < routes.size(); route++) {
+            match(routes.get(route), templateSegments.get(route), segments).ifPresent(matches::add);
+        }
+        return matches;
     }
 
-    private static Optional<Match> match(Route route, String[] segments) {
-        String[] wanted = route.template().split("/", -1);
+    private static Optional<Match> match(Route route, String[] wanted, String[] segments) {
         if (wanted.length != segments.length) {
             return Optional.empty();
         }

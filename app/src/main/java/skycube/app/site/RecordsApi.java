@@ -132,7 +132,9 @@ record RecordsApi(
                     call.peer(),
                     unnamed);
             requireServing.run(); // Until it serves, a node does not know the site's time, by which lines are judged.
-            return receiptOf(intake.take(request));
+            Receipt receipt = receiptOf(intake.take(request));
+            call.noteReceipt();
+            return receipt;
         } catch (BodyException e) {
             throw afterDraining(body, new Problem(statusOf(e.reason()), String.valueOf(e.getMessage())));
         } catch (Problem problem) {

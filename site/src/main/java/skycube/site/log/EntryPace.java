@@ -12,12 +12,19 @@ final class EntryPace {
     private static final long MILLIS_PER_COMMAND = SHORTEST_MILLIS * 3 / 4;
     private static final long SLOW_COMMIT_MILLIS = 70;
 
+    /** With each entry, so much of the estimate of the number of producers remains. */
+    private static final double MEMORY = 0.9;
+
     private int lastCommands;
+    /** An entry that came early has only some of them. */
+    private double producers;
+
     private boolean areCommitsSlow;
     private boolean areProducersBehind;
 
     void onProposed(int commands) {
         lastCommands = commands;
+        producers = Math.max(commands, MEMORY * producers);
         areProducersBehind = false;
     }
 
@@ -25,9 +32,9 @@ final class EntryPace {
         areCommitsSlow = tookMillis > SLOW_COMMIT_MILLIS;
     }
 
-    /** If as many commands are waiting soon after an entry as it held, their producers have sent again at once. */
+    /** If as many commands are waiting soon after an entry as there are producers, those have sent again at once. */
     void onQueued(int commands, long millisSinceEntry) {
-        areProducersBehind |= commands >= lastCommands && millisSinceEntry < SHORTEST_MILLIS;
+        areProducersBehind |= commands >= (int) producers && millisSinceEntry < SHORTEST_MILLIS;
     }
 
     /** From the last entry to the next. The more commands shared the last, the more there is to save. */

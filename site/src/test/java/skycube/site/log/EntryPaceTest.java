@@ -27,6 +27,15 @@ class EntryPaceTest {
     }
 
     @Test
+    void oneEarlyEntryDoesNotMakePunctualProducersSeemBehind() {
+        pace.onProposed(8);
+        pace.onProposed(3);
+        pace.onQueued(3, 38);
+
+        assertThat(pace.millis()).isEqualTo(90);
+    }
+
+    @Test
     void theWaitIsNotAddedToThatForASlowDisk() {
         pace.onProposed(4);
         pace.onCommitted(95);
