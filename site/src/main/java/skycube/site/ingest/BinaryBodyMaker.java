@@ -19,7 +19,7 @@ public final class BinaryBodyMaker {
 
     /** @param offer what {@link #offerOf} gave at the site */
     public BinaryBodyMaker(String offer) {
-        Schema schema = SchemaFormat.decode(Base64.getDecoder().decode(offer));
+        Schema schema = schemaOf(offer);
         schemaDigest = BinaryBody.digestOf(schema);
         reader = new NdjsonReader(schema);
     }
@@ -28,6 +28,10 @@ public final class BinaryBodyMaker {
     public static String offerOf(Schema schema) {
 
         return Base64.getEncoder().encodeToString(SchemaFormat.encode(schema));
+    }
+
+    public static Schema schemaOf(String offer) {
+        return SchemaFormat.decode(Base64.getDecoder().decode(offer));
     }
 
     /** Empty unless there are records and every line is good, since only the site may reject a line. */
