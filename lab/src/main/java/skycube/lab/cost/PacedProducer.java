@@ -31,17 +31,19 @@ final class PacedProducer {
     private final long rate;
     private final ByteBuffer body;
     private Api node;
-    private long sequence;
+    /** It goes on above the numbers of the phase before. */
+    private long sequence = System.currentTimeMillis();
+
     private long nextRecord;
 
     PacedProducer(Shared shared, int index) {
         this.shared = shared;
         this.index = index;
-        name = "cost-" + UUID.randomUUID();
+        name = "cost-" + index;
         rate = shared.rate / shared.phase.producers();
         node = shared.nodes.get(index % shared.nodes.size());
         body = ByteBuffer.allocate(recordsIn(longestBatchMillis()) * RecordPool.MAX_LINE_BYTES);
-        nextRecord = Integer.toUnsignedLong(name.hashCode());
+        nextRecord = Integer.toUnsignedLong(UUID.randomUUID().hashCode());
     }
 
     void sendUntil(long endMillis) throws IOException, InterruptedException {

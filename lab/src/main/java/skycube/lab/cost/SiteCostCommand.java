@@ -39,6 +39,9 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
     /** A phase is measured only once its producers have connected and found their pace. */
     private static final Duration SETTLING = Duration.ofSeconds(2);
 
+    /** Producers that fall silent hold the seals for 15 s, and followers total all records until those have caught up. */
+    private static final Duration SETTLING_AFTER_SILENCE = Duration.ofSeconds(22);
+
     @Option(names = "--project", paramLabel = "DIR", description = "Run the nodes of another checkout.")
     private @Nullable Path project;
 
@@ -75,6 +78,7 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
     private List<String> phaseNames = List.of("4", "40");
 
     private final LongAdder saved = new LongAdder();
+    private int lastProducers;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -130,14 +134,16 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
             throws IOException, InterruptedException {
         var shared = new PacedProducer.Shared(
                 phase, cluster.clients().ingestAt(SITE), pool, rate, saved, new ConcurrentLinkedQueue<>());
+        Duration settling = phase.producers() < lastProducers ? SETTLING_AFTER_SILENCE : SETTLING;
+        lastProducers = phase.producers();
         long endMillis =
-                System.currentTimeMillis() + SETTLING.plusSeconds(forSeconds).toMillis();
+                System.currentTimeMillis() + settling.plusSeconds(forSeconds).toMillis();
         try (var tasks = new Tasks()) {
             for (int index = 0; index < phase.producers(); index++) {
                 var producer = new PacedProducer(shared, index);
                 tasks.start(() -> producer.sendUntil(endMillis));
             }
-            Thread.sleep(SETTLING);
+            Thread.sleep(settling);
             long cpuBefore = cpuMillis(cluster);
             long savedBefore = saved.sum();
             Thread.sleep(Duration.ofSeconds(forSeconds));
