@@ -65,7 +65,8 @@ public record Batch(int size, long[] times, List<Values> columns) {
         return (Texts) values(field);
     }
 
-    private long textBytes() {
+    /** The length of its dictionaries' entries. */
+    public long textBytes() {
         if (columns instanceof PackedColumns packed) {
             return packed.textBytes();
         }

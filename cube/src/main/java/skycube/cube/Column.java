@@ -95,6 +95,11 @@ public sealed interface Column {
             return new Time(isBooked, millis, Math.floorMod(origin, millis));
         }
 
+        /** Whether all records that are booked in one slice have the same value. */
+        public boolean isSameThroughoutSlice() {
+            return isBooked && step % Span.SLICE_MILLIS == 0 && offset % Span.SLICE_MILLIS == 0;
+        }
+
         /** The start of the step that holds a time. The first step begins at the epoch. */
         public long stepOf(long millis) {
             return Math.max(0, millis - Math.floorMod(millis - offset, step));

@@ -3,11 +3,13 @@ package skycube.cube;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A batch's columns, each unpacked or joined when it is first asked for. Safe for any thread. */
-final class PackedColumns extends AbstractList<Batch.Values> {
+public final class PackedColumns extends AbstractList<Batch.Values> {
     /** @param textBytes the length of its entries once unpacked, or 0 for integers and where it is not known */
     record Packed(int textBytes, Supplier<Batch.Values> unpack) {}
 
@@ -29,6 +31,13 @@ final class PackedColumns extends AbstractList<Batch.Values> {
             columns.add(column.unpack());
             textBytes += column.textBytes();
         }
+    }
+
+    /** @param unpack makes the column of that index */
+    public static List<Batch.Values> onDemand(int count, IntFunction<Batch.Values> unpack) {
+        return new PackedColumns(IntStream.range(0, count)
+                .mapToObj(column -> new Packed(0, () -> unpack.apply(column)))
+                .toList());
     }
 
     @Nullable

@@ -112,6 +112,16 @@ public record View(
                 .flatMap(some -> some);
     }
 
+    /** Every column that it groups by, tests or totals. */
+    public Stream<Column> columns() {
+        return Stream.of(
+                        keys.stream(),
+                        filters().flatMap(Filter::columns),
+                        measures.stream().flatMap(measure -> Stream.ofNullable(measure.column())),
+                        distributions.stream().map(Distribution::column))
+                .flatMap(some -> some);
+    }
+
     /** The different expressions that it groups by or tests. */
     public Stream<Column.Computed> computedColumns() {
         return Stream.concat(keys.stream(), filters().flatMap(Filter::columns))

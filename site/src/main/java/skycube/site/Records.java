@@ -3,7 +3,10 @@ package skycube.site;
 import java.util.List;
 import java.util.function.Consumer;
 import skycube.cube.Booked;
+import skycube.cube.Column;
+import skycube.cube.Filter;
 import skycube.cube.Span;
+import skycube.cube.View;
 
 /** The cube's lower floor: the committed records on this node's disk, and the log's seals. Safe for any thread. */
 public interface Records {
@@ -20,8 +23,27 @@ public interface Records {
         void scan(Consumer<Booked> reader);
     }
 
-    /** The batches that {@link #scan} hands over, in pieces that can be read side by side. */
-    default List<Piece> pieces(Span span, long throughPosition) {
+    /**
+     * What a reader needs that only totals records.
+     *
+     * @param filter records that fail it may be left out
+     * @param needsTimes if not, a record's time may be given as the start of the slice in which it is booked
+     */
+    record Interest(Filter filter, boolean needsTimes) {
+        public static Interest of(List<View> views) {
+            return new Interest(
+                    new Filter.Or(views.stream().map(View::filter).toList()),
+                    views.stream()
+                            .flatMap(View::columns)
+                            .anyMatch(column -> column instanceof Column.Time time && !time.isSameThroughoutSlice()));
+        }
+    }
+
+    /**
+     * The records that {@link #scan} hands over, in pieces that can be read side by side. They may come in any order and in other
+     * batches, whose positions then mean nothing.
+     */
+    default List<Piece> pieces(Span span, long throughPosition, Interest interest) {
         return List.of(reader -> scan(span, throughPosition, reader));
     }
 

@@ -74,6 +74,11 @@ public final class LinkLoop implements AutoCloseable {
         return result;
     }
 
+    /** Has the endpoint polled soon. Any thread may call it. */
+    public void wake() {
+        post(CALLERS, (_, _) -> {});
+    }
+
     public void report(Metrics metrics) {
         counters.report(metrics, open.size());
     }

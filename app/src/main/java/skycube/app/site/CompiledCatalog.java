@@ -131,6 +131,11 @@ final class CompiledCatalog implements ControlLog {
                 region);
     }
 
+    /** Whether {@link #refresh} has left work for later. */
+    boolean isBehind() {
+        return log.catalog() != shown.catalog();
+    }
+
     void refresh() {
         OptionalLong term = log.leadingTerm();
         Catalog committed = log.catalog();

@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import skycube.app.Clock;
 import skycube.app.Failure;
@@ -71,6 +70,12 @@ final class SiteNode {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private static final Duration PAUSE = Duration.ofMillis(50);
+    /** While the log has no news, what the uplink has learnt waits this much longer. */
+    private static final Duration QUIET_PAUSE = Duration.ofMillis(350);
+
+    private interface Turn {
+        void take() throws InterruptedException;
+    }
 
     private final Node node;
     private final Map<String, String> urlsByNode = new HashMap<>();
@@ -107,6 +112,7 @@ final class SiteNode {
         cube.waitWith(millis -> new CompletableFuture<>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
         cube.evaluateWith(new DuckDbScalars(new DuckDbPool(DuckDbScalars.LIMITS)));
         cube.followSchema(schema);
+        cube.announceLoadsWith(loop::wake);
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());
         cube.rollUpBy(() -> log.settings().rollUp());
@@ -134,6 +140,9 @@ final class SiteNode {
             long checkedEpoch = uplink.confirmEpoch(log.fleetNews().checkedEpoch());
             log.note(new FleetNews(regionsKnownThrough, uplink.schemaConflict(), checkedEpoch, uplink.copyCheck()));
             cube.follow(log.leadersPanes());
+            if (!catalog.isBehind() && log.health().role() != SiteLog.Role.NOT_SERVING) {
+                log.awaitChange(QUIET_PAUSE);
+            }
         });
     }
 
@@ -188,11 +197,15 @@ final class SiteNode {
                 demands -> new ReportRehearsal(uplinkParts, demands).run(progress::awaitsFirstBatch));
     }
 
-    private static void repeat(String name, Duration pause, Runnable turn) {
+    private static void repeat(String name, Duration pause, Turn turn) {
         Thread.ofPlatform().name(name).daemon().start(() -> {
-            while (true) {
-                turn.run();
-                LockSupport.parkNanos(pause.toNanos());
+            try {
+                while (true) {
+                    turn.take();
+                    Thread.sleep(pause);
+                }
+            } catch (InterruptedException e) {
+                throw new IllegalStateException("nothing may stop the thread " + name, e);
             }
         });
     }

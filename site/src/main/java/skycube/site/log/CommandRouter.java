@@ -115,7 +115,8 @@ final class CommandRouter {
         return term;
     }
 
-    void releaseReceipts() {
+    void releaseReceipts() throws InterruptedException {
+        pacer.awaitDelayed();
         if (pacer.poll()) {
             parts.sealer.onReceiptsPaced(parts.siteNow());
         }

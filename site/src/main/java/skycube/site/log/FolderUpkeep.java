@@ -3,15 +3,31 @@ package skycube.site.log;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Now;
+import skycube.site.log.raft.Raft;
+import skycube.site.log.store.SegmentSorter;
+import skycube.site.log.store.SegmentSorter.Step;
 
-/** The recurring work on a node's folder: checkpoints, repairs, and the small files that note its state. Each has its own thread. */
+/** The recurring work on a node's folder: checkpoints, repairs, sorting, and the small files that note its state. Each has its own thread. */
 final class FolderUpkeep {
     private static final long CHECKPOINT_POLL_MILLIS = 500;
+    /** A node that serves waits for nothing, so it looks for trouble less often. Safety rests on the gates, and not on this. */
+    private static final long SERVING_PAUSE_MILLIS = 200;
+
+    private static final long SORT_PAUSE_MILLIS = 1_500;
+    private static final Logger LOG = LoggerFactory.getLogger(FolderUpkeep.class);
 
     private final LogParts parts;
     private final NodeCondition condition;
     private final MemberNames names;
     private final SettingsRequest settingsRequest;
+    private final SegmentSorter sorter;
+    private final SortSchedule sortSchedule = new SortSchedule();
 
     FolderUpkeep(LogParts parts, NodeCondition condition, CommandRouter commands) {
         this.parts = parts;
@@ -20,14 +36,23 @@ final class FolderUpkeep {
         names = new MemberNames(config.folder(), config.members());
         settingsRequest =
                 new SettingsRequest(config.folder().resolve("settings"), config.settings(), commands::configure);
+        sorter = new SegmentSorter(
+                parts.store,
+                parts.segments,
+                () -> List.copyOf(parts.peers.reachable()),
+                config.schema(),
+                Runtime.getRuntime().maxMemory() / 12);
     }
 
-    void recover() throws IOException {
+    void recover() throws IOException, InterruptedException {
         parts.port.open(parts.config.self().host(), parts.config.self().port());
         parts.engine.tend();
         parts.recovery.poll(condition.fullDisks(), parts.surroundings.now());
         pollSettings();
         noteIfCurrent();
+        if (!condition.refuses() && !condition.isDiskFull()) {
+            Thread.sleep(SERVING_PAUSE_MILLIS);
+        }
     }
 
     /** A node that has stepped aside writes nothing, and deletes the records that have expired without it. */
@@ -49,6 +74,38 @@ final class FolderUpkeep {
         } else {
             parts.segmentRepairer.turn();
         }
+    }
+
+    /** A failure here harms nothing, so it only puts the work off. */
+    void sortSegments() throws InterruptedException {
+        try {
+            if (condition.refuses() || condition.isDiskFull() || !sortNext(parts.surroundings.now())) {
+                Thread.sleep(SORT_PAUSE_MILLIS);
+            }
+        } catch (IOException e) {
+            LOG.warn("Sorting a record file failed, and will be tried again: {}", e.toString());
+            Thread.sleep(SortSchedule.PATIENCE_MILLIS);
+        }
+    }
+
+    /** Returns whether it got anywhere. */
+    private boolean sortNext(Now now) throws IOException {
+        Replica.Summary summary = parts.replica.summary();
+        Step step = sorter.step(
+                sortSchedule.dueIfEndedBy(summary.sealedBefore(), summary.appliedBytes(), now),
+                isFirstFollower() || sortSchedule.hasWaitedTooLong(now));
+        sortSchedule.onStep(step, now);
+        return step == Step.COPIED || step == Step.DONE;
+    }
+
+    /** A follower has cores to spare, since it totals nothing. */
+    private boolean isFirstFollower() {
+        Optional<String> leader = parts.engine.raft().flatMap(Raft::leader);
+        return parts.config.members().stream()
+                .map(LogConfig.Member::name)
+                .filter(name -> !leader.equals(Optional.of(name)))
+                .min(Comparator.naturalOrder())
+                .equals(Optional.of(parts.config.node()));
     }
 
     private void pollSettings() {

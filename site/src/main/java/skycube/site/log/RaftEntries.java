@@ -33,8 +33,13 @@ final class RaftEntries {
         var entries = new ArrayList<byte[]>();
         for (int from = 0; from < parcel.length; from += PIECE_BYTES) {
             int length = Math.min(PIECE_BYTES, parcel.length - from);
-            var out = new ByteWriter().oneByte(VERSION).fixed(parcelId).varint(entries.size());
-            entries.add(out.flag(from + length == parcel.length)
+            var head = new ByteWriter()
+                    .oneByte(VERSION)
+                    .fixed(parcelId)
+                    .varint(entries.size())
+                    .flag(from + length == parcel.length);
+            entries.add(new ByteWriter(head.size() + length)
+                    .raw(head.buffer(), 0, head.size())
                     .raw(parcel, from, length)
                     .toArray());
         }

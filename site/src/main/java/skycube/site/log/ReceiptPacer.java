@@ -3,6 +3,7 @@ package skycube.site.log;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 
 /**
@@ -24,6 +25,7 @@ final class ReceiptPacer {
     private final LongSupplier backlogMillis;
     private final LongSupplier elapsedMillis;
     private final Queue<Delayed> delayed = new ConcurrentLinkedQueue<>();
+    private final Semaphore news = new Semaphore(0);
 
     /** @param backlogMillis see {@link skycube.site.SiteLog.Listener#backlogMillis} */
     ReceiptPacer(LongSupplier backlogMillis, LongSupplier elapsedMillis) {
@@ -40,8 +42,17 @@ final class ReceiptPacer {
             }
             var release = new CompletableFuture<Void>();
             delayed.add(new Delayed(arrivedAt, release));
+            news.release();
             return release.thenApply(_ -> result);
         });
+    }
+
+    /** Returns once there is reason to poll. */
+    void awaitDelayed() throws InterruptedException {
+        while (delayed.isEmpty()) {
+            news.acquire();
+        }
+        news.drainPermits();
     }
 
     /** Lets the receipts go that are due, and returns whether any has waited since the last poll. */

@@ -2,9 +2,12 @@ package skycube.site.log;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -74,6 +77,7 @@ final class Replica {
             SettingHistory.EMPTY,
             0);
 
+    private final Semaphore changes = new Semaphore(0);
     private volatile int producerCount;
     private volatile Supplier<LogMark> newestMark = () -> LogMark.NONE;
     private volatile LeaseSummary leaseSummary = LeaseSummary.NONE;
@@ -92,6 +96,12 @@ final class Replica {
     /** It waits for the entry that is being applied. */
     synchronized Summary summaryAfterEntry() {
         return summary;
+    }
+
+    /** See {@link ReplicatedLog#awaitChange}. */
+    void awaitChange(Duration patience) throws InterruptedException {
+        var _ = changes.tryAcquire(patience.toMillis(), TimeUnit.MILLISECONDS);
+        changes.drainPermits();
     }
 
     /** Unlike the summary, it has a seal before the listener hears of it. */
@@ -154,6 +164,7 @@ final class Replica {
                 onNamedBatch.accept(sender.producer(), save.submission().batch());
             }
         }
+        applying.endEntry();
         state = applying;
         publish(id, applying, entry.length);
         return RaftEntries.join(outcomes);
@@ -189,6 +200,7 @@ final class Replica {
     private void publish(EntryId applied, LogState from, int bytes) {
         producerCount = from.producerCount();
         leaseSummary = from.leaseSummary();
+        Summary before = summary;
         summary = new Summary(
                 applied,
                 from.position(),
@@ -200,5 +212,11 @@ final class Replica {
                 from.settings(),
                 from.settingHistory(),
                 summary.appliedBytes() + bytes);
+        if (summary.catalog() != before.catalog()
+                || summary.fleetNews() != before.fleetNews()
+                || summary.epochTerm() != before.epochTerm()
+                || summary.sealedBefore() != before.sealedBefore()) {
+            changes.release();
+        }
     }
 }

@@ -190,6 +190,11 @@ public final class ReplicatedLog implements SiteLog {
         return parts.replica.summary().sealedBefore();
     }
 
+    /** Waits until the catalog, the fleet's news, the epoch or the sealed time has changed since the last call. Only one thread may call it. */
+    public void awaitChange(Duration patience) throws InterruptedException {
+        parts.replica.awaitChange(patience);
+    }
+
     /** How many producers' names the site remembers. Cheap. */
     public int producerCount() {
         return parts.replica.producerCount();
@@ -301,6 +306,7 @@ public final class ReplicatedLog implements SiteLog {
         loops.start("log-receipts", tick.dividedBy(2), commands::releaseReceipts);
         loops.start("log-disk-watch", DiskWatch.INTERVAL, condition::watchDisk);
         loops.start("log-mender", Duration.ZERO, upkeep::mend);
+        loops.start("log-sorter", Duration.ZERO, upkeep::sortSegments);
     }
 
     private CompletableFuture<byte[]> serve(PeerCall call, byte[] request) throws IOException {

@@ -59,12 +59,18 @@ final class Inbox {
         post(() -> {});
     }
 
-    /** Returns once there is room. */
-    void put(Runnable action, long size) {
+    /**
+     * Returns once there is room.
+     *
+     * @param isUrgent if not, the event may wait until another is, or until many have come, which saves waking a thread for it
+     */
+    void put(Runnable action, long size, boolean isUrgent) {
         requireIntact();
         bytes.addAndGet(size);
         events.add(new Event(action, size, elapsedMillis.getAsLong()));
-        schedule();
+        if (isUrgent || bytes.get() > maxBytes / 16) {
+            schedule();
+        }
         while (bytes.get() > maxBytes) {
             runNext();
         }

@@ -64,7 +64,8 @@ final class Scanner {
     /** Several threads may scan, but they call the reader one at a time. It fails as {@link #tallies} does. */
     void chunks(Scan scan, List<BoundView> views, BiConsumer<BoundView, Chunk> reader) {
         requireKept(scan.span);
-        List<Records.Piece> pieces = records.get().pieces(scan.span, scan.throughPosition);
+        var interest = Records.Interest.of(views.stream().map(BoundView::view).toList());
+        List<Records.Piece> pieces = records.get().pieces(scan.span, scan.throughPosition, interest);
         long bytesEach = scratchBytes / Math.clamp(pieces.size(), 1, threads);
         ParallelScan.run(
                 pieces,

@@ -110,11 +110,15 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private volatile Supplier<Schema> schema;
     private volatile Scalar.Evaluator evaluator = Scalar.Evaluator.NONE;
     private volatile LongFunction<CompletableFuture<?>> timer = CompletableFuture::completedFuture;
+    private volatile Runnable onLoaded = () -> {};
     private volatile long logPosition;
     private volatile long memoryBytes;
     private volatile Silence silence = Silence.NONE;
     private volatile KeptViews kept = KeptViews.NONE;
     private volatile Optional<PaneSource> leader = Optional.empty();
+
+    /** That of the last batch's first record. Only the log's thread touches it. */
+    private long latestSlice;
 
     // Only the inbox's turn touches these two.
     private final Increments increments;
@@ -181,7 +185,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     @Override
     public void onBatch(Booked batch) {
         logPosition = batch.position();
-        inbox.put(() -> live.add(batch), 256 + batch.batch().memoryBytes());
+        long slice = batch.batch().size() == 0 ? latestSlice : Span.sliceOf(batch.time(0));
+        // Nobody waits for a follower's totals, but each new slice may end its rest.
+        inbox.put(() -> live.add(batch), 256 + batch.batch().memoryBytes(), leader.isEmpty() || slice != latestSlice);
+        latestSlice = slice;
     }
 
     @Override
@@ -241,6 +248,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
      */
     public void waitWith(LongFunction<CompletableFuture<?>> timer) {
         this.timer = timer;
+    }
+
+    /** @param wake any thread runs it when a load or a split has ended, so that the uplink need not wait for its next poll */
+    public void announceLoadsWith(Runnable wake) {
+        onLoaded = wake;
     }
 
     /**
@@ -324,17 +336,17 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
 
     @Override
     public CompletableFuture<Partial> load(View view, Span span, Overflow overflow) {
-        return loads.load(bind(view), span, latestCut, overflow);
+        return announced(loads.load(bind(view), span, latestCut, overflow));
     }
 
     @Override
     public CompletableFuture<Partial> loadValues(View view, Span span) {
-        return loads.loadValues(bind(view), span, latestCut);
+        return announced(loads.loadValues(bind(view), span, latestCut));
     }
 
     @Override
     public CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges) {
-        return loads.split(bind(view), span, latestCut, List.copyOf(ranges));
+        return announced(loads.split(bind(view), span, latestCut, List.copyOf(ranges)));
     }
 
     @Override
@@ -417,6 +429,13 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         if (!before.equals(kept.distinct())) {
             inbox.post(() -> live.keep(kept.distinct()));
         }
+    }
+
+    private <T> CompletableFuture<T> announced(CompletableFuture<T> load) {
+        if (!load.isDone()) {
+            var _ = load.thenRun(onLoaded);
+        }
+        return load;
     }
 
     private BoundView bind(View view) {

@@ -21,6 +21,6 @@ class InboxTest {
                 .isInstanceOf(IllegalStateException.class)
                 .hasCause(noRoom);
         assertThatThrownBy(() -> inbox.inTurn(() -> 0)).hasCause(noRoom);
-        assertThatThrownBy(() -> inbox.put(() -> {}, 1)).hasCause(noRoom);
+        assertThatThrownBy(() -> inbox.put(() -> {}, 1, true)).hasCause(noRoom);
     }
 }

@@ -44,8 +44,17 @@ public sealed interface Command {
 
     record NoteFleetNews(FleetNews news) implements Command {}
 
-    /** A leader's first command in its term. See {@link LogHistory}. */
-    record BeginEpoch(long term, long id, long startMillis, LogHistory.Folders folders) implements Command {
+    /**
+     * A leader's first command in its term. See {@link LogHistory}.
+     *
+     * @param endsSegment see {@link Archive#endSegment}. It is false only in entries from before folder format 8.
+     */
+    record BeginEpoch(long term, long id, long startMillis, LogHistory.Folders folders, boolean endsSegment)
+            implements Command {
+        public BeginEpoch(long term, long id, long startMillis, LogHistory.Folders folders) {
+            this(term, id, startMillis, folders, true);
+        }
+
         public BeginEpoch(long term, long id, long startMillis) {
             this(term, id, startMillis, LogHistory.Folders.OWN);
         }

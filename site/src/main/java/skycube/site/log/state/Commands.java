@@ -21,7 +21,7 @@ import skycube.wire.SignedEntry;
  * 0 named? [producer sequence bodyHash] rejections rejectedCount batch [context]     see {@link Outcomes}, {@link BatchCodec}
  * 1 before keepFrom                                                        only read: 7 has replaced it
  * 2 count entry* [clockMillis]                                             see {@link SignedEntry}
- * 3 term id:8 startMillis
+ * 3 term id:8 startMillis [endsSegment]
  * 4 changes     see {@link SiteSettings}
  * 5 asOf keepFrom                                                          only read: 8 has replaced it
  * 6 like 3, for an epoch that begins on folders that may be old
@@ -65,8 +65,12 @@ public final class Commands {
             case Command.Forget(List<Long> digests) -> out.oneByte(10).list(digests, out::fixed);
             case Command.Vote(var request) -> out.oneByte(11).bytes(ControlMessages.encode(request));
             case Command.NoteFleetNews(FleetNews news) -> news.write(out.oneByte(9));
-            case Command.BeginEpoch(long term, long id, long startMillis, Folders folders) ->
-                out.oneByte(kindOfEpochOn(folders)).varint(term).fixed(id).signed(startMillis);
+            case Command.BeginEpoch(long term, long id, long startMillis, Folders folders, boolean endsSegment) ->
+                out.oneByte(kindOfEpochOn(folders))
+                        .varint(term)
+                        .fixed(id)
+                        .signed(startMillis)
+                        .flag(endsSegment);
             case Command.ChangeLease(LeaseRequest request) -> LeaseRequests.write(request, out.oneByte(20));
             case Command.NoteServing(long clockMillis) -> out.oneByte(21).varint(clockMillis);
             case Command.Configure(SiteSettings changes) -> changes.write(out.oneByte(4));
@@ -83,11 +87,11 @@ public final class Commands {
             case 0, 22 -> readSave(schema, kind == 22, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
             case 2 -> new Command.Remember(SignedEntry.read(in), in.remaining() > 0 ? in.signed() : 0);
-            case 3 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
+            case 3 -> readEpoch(Folders.OWN, in);
             case 4 -> new Command.Configure(SiteSettings.read(in));
             case 5 -> new Command.Expire(in.varint(), in.varint());
-            case 6 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), Folders.MAYBE_OLD);
-            case 40 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), Folders.COPIED);
+            case 6 -> readEpoch(Folders.MAYBE_OLD, in);
+            case 40 -> readEpoch(Folders.COPIED, in);
             case 7 -> new Command.Seal(in.varint(), in.varint(), in.varint());
             case 8 -> new Command.Expire(in.varint(), in.varint(), in.varint());
             case 9 -> new Command.NoteFleetNews(FleetNews.read(in));
@@ -97,6 +101,10 @@ public final class Commands {
             case 21 -> new Command.NoteServing(in.varint());
             default -> throw new CorruptException("there is no command of kind " + kind);
         };
+    }
+
+    private static Command readEpoch(Folders folders, ByteReader in) {
+        return new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), folders, in.remaining() > 0 && in.flag());
     }
 
     private static int kindOfEpochOn(Folders folders) {

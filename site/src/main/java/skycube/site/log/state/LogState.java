@@ -103,6 +103,11 @@ public final class LogState {
         return Optional.empty();
     }
 
+    /** Call it after the commands of each entry. */
+    public void endEntry() {
+        archive.flush();
+    }
+
     /** Applies a {@link Command.Vote}. */
     public VoteReply vote(VoteRequest request) {
         return request instanceof VoteRequest.ReadLog read
@@ -237,6 +242,9 @@ public final class LogState {
                     epoch.id(), position, sealedBefore, epoch.startMillis(), lossAccepted, epoch.folders()));
             epochTerm = epoch.term();
             digests.onEpoch(history.newest());
+            if (epoch.endsSegment()) {
+                archive.endSegment();
+            }
         }
     }
 

@@ -1,9 +1,9 @@
 package skycube.site.log.state;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 import skycube.cube.Now;
 import skycube.site.SiteTime;
 
@@ -50,9 +50,15 @@ public final class SiteClock {
     }
 
     private long[] sortedClocks(Now now, ToLongFunction<Reading> shownNow) {
-        LongStream others = readings.values().stream()
-                .filter(reading -> now.since(reading.takenAt().elapsed()) < READING_LIFE_MILLIS)
-                .mapToLong(shownNow);
-        return LongStream.concat(LongStream.of(now.wall()), others).sorted().toArray();
+        long[] clocks = new long[1 + readings.size()];
+        clocks[0] = now.wall();
+        int count = 1;
+        for (Reading reading : readings.values()) {
+            if (now.since(reading.takenAt().elapsed()) < READING_LIFE_MILLIS) {
+                clocks[count++] = shownNow.applyAsLong(reading);
+            }
+        }
+        Arrays.sort(clocks, 0, count);
+        return Arrays.copyOf(clocks, count);
     }
 }

@@ -2,13 +2,14 @@ package skycube.site.log.store;
 
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import skycube.cube.Batch;
 import skycube.cube.Booked;
 import skycube.cube.Disk;
 import skycube.cube.Span;
 import skycube.site.log.state.Footprint;
 
 /**
- * What precedes each batch in a segment file. Numbers are big-endian, and checksums are CRC-32C.
+ * What precedes each batch in a plain segment file. Numbers are big-endian, and checksums are CRC-32C.
  *
  * <pre>
  * file   "SKYREC" 0 1 frame*                       the last two bytes are the version
@@ -63,6 +64,13 @@ record BatchFrame(
 
     boolean mayTouch(Span span) {
         return firstSlice < span.end() && lastSlice >= span.start();
+    }
+
+    /** Its batch at its place in the log, if a record of that is booked in the span. */
+    Optional<Booked> bookedIfIn(Span span, Batch batch) {
+        return Optional.of(new Booked(position, sealedBefore, batch))
+                .filter(booked ->
+                        span.contains(firstSlice) || Footprint.of(booked).touches(span));
     }
 
     /** Extends a digest of the frames before this one, which tells a file from a sound one of another history. */

@@ -69,6 +69,7 @@ public final class CheckpointFile {
 
     /** Slow. The log may be applied meanwhile. */
     public void save(Draft draft) throws IOException {
+        store.flush();
         folder.sync(draft.chores.unsynced());
         replace(draft.bytes);
         folder.delete(draft.chores.expired());
@@ -85,6 +86,7 @@ public final class CheckpointFile {
     public void install(byte[] bytes) throws IOException {
         List<Segment.Content> wanted = Checkpoint.decode(bytes, store).records().contents();
         Set<Segment.Content> held = Set.copyOf(store.contents());
+        store.flush();
         folder.sync(store.writeIndex(new ByteWriter()).unsynced());
         folder.retireIndex();
         folder.suspect(wanted.stream()

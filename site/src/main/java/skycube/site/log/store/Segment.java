@@ -15,8 +15,16 @@ import skycube.site.log.state.Footprint;
  * each 5 s of records, however many batches there were.
  */
 final class Segment {
-    /** What a file must hold. It is named after the position of its first batch. */
-    record Content(long name, long length, long digest) {}
+    /** What a file must hold, in its plain form. It is named after the position of its first batch. */
+    record Content(long name, long length, long digest) {
+        static Content empty(long name) {
+            return new Content(name, BatchFrame.FILE_HEAD.length, 0);
+        }
+
+        Content with(BatchFrame frame) {
+            return new Content(name, length + frame.bytes(), frame.extend(digest));
+        }
+    }
 
     /** From the first to the end of the last frame with records in some slices, and those slices' late records. */
     record Stretch(long from, long to, long late, long lastLatePosition) {
@@ -30,7 +38,9 @@ final class Segment {
     }
 
     private final TreeMap<Long, Stretch> bySlice = new TreeMap<>();
-    private final long begunAt;
+    /** Zero once it has been {@linkplain #end ended}. */
+    private long begunAt;
+
     private Content content;
     /** What {@link #write} last wrote, until the segment changes. Every checkpoint writes every segment. */
     private byte @Nullable [] encoded;
@@ -38,13 +48,13 @@ final class Segment {
     /** @param begunAt the sealed time of its first batch */
     Segment(long name, long begunAt) {
         this.begunAt = begunAt;
-        this.content = new Content(name, BatchFrame.FILE_HEAD.length, 0);
+        this.content = Content.empty(name);
     }
 
     void add(BatchFrame frame, Footprint footprint) {
         encoded = null;
         long from = content.length();
-        content = new Content(content.name(), from + frame.bytes(), frame.extend(content.digest()));
+        content = content.with(frame);
         for (long slice : footprint.slices()) {
             int late = slice == frame.sealedBefore() ? frame.late() : 0;
             bySlice.merge(
@@ -58,6 +68,12 @@ final class Segment {
 
     long begunAt() {
         return begunAt;
+    }
+
+    /** Makes it too old for any further batch. */
+    void end() {
+        encoded = null;
+        begunAt = 0;
     }
 
     SortedMap<Long, Stretch> within(Span span) {

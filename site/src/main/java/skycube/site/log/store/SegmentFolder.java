@@ -3,11 +3,13 @@ package skycube.site.log.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Disk;
 
@@ -36,7 +38,7 @@ public final class SegmentFolder {
     }
 
     public Path file(long name) {
-        return folder.resolve("%016d%s".formatted(name, RECORDS));
+        return path(name, RECORDS);
     }
 
     public synchronized int suspectCount() {
@@ -78,6 +80,25 @@ public final class SegmentFolder {
 
     Path scratchFile() {
         return folder.resolve("pulled");
+    }
+
+    Path sortedDraft() {
+        return folder.resolve("sorted");
+    }
+
+    /** The suspects, and those that were given up. */
+    synchronized Suspects unverified() {
+        return new Suspects(Stream.concat(suspects.stream(), givenUp.stream()).toList(), indexInForce);
+    }
+
+    /**
+     * Gives a synced file the segment's name, unless the segment has been deleted or suspected, or the index replaced, since that list
+     * was made. The folder needs no sync, because either file will do after a crash.
+     */
+    synchronized void replace(long name, Path draft, Suspects earlier) throws IOException {
+        if (indexInForce == earlier.index() && !suspects.contains(name) && Files.exists(file(name))) {
+            Files.move(draft, file(name), StandardCopyOption.ATOMIC_MOVE);
+        }
     }
 
     /**
@@ -190,10 +211,16 @@ public final class SegmentFolder {
     }
 
     private Path lossNote(long name) {
-        return folder.resolve("%016d%s".formatted(name, LOST));
+        return path(name, LOST);
     }
 
     private Path marker(long name) {
-        return folder.resolve("%016d%s".formatted(name, SUSPECT));
+        return path(name, SUSPECT);
+    }
+
+    /** A formatter would take a tenth as long as writing an entry's batches does. */
+    private Path path(long name, String ending) {
+        String digits = Long.toString(name);
+        return folder.resolve("0".repeat(Math.max(0, 16 - digits.length())) + digits + ending);
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,7 +19,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.CorruptException;
 import skycube.cube.Disk;
 
 /**
@@ -170,10 +170,11 @@ public final class SegmentRepairer {
                     result = Result.UNDECIDED;
                 } else if (isSound(scratch, content)) {
                     folder.suspect(List.of(content.name()));
-                    overwrite(scratch, folder.file(content.name()), content.length());
+                    boolean isWhole = install(scratch, content);
+                    store.forgetSorted(content.name());
                     mended++;
                     LOG.info("Copied {} from a peer", folder.file(content.name()));
-                    return Result.SOUND;
+                    return isWhole ? Result.SOUND : Result.UNDECIDED;
                 }
             }
             return result;
@@ -183,9 +184,10 @@ public final class SegmentRepairer {
     }
 
     /** Returns false if the peer fails; throws if this node's disk does. */
-    private static boolean pull(Source source, Segment.Content content, Path target) throws IOException {
+    static boolean pull(Source source, Segment.Content content, Path target) throws IOException {
         try (var out = Files.newOutputStream(target)) {
-            for (long offset = 0; offset < content.length(); offset += CHUNK_BYTES) {
+            // A peer that is ahead has a longer file. Of a plain one the beginning will do.
+            for (long offset = 0; offset < content.length() || SegmentFile.isSorted(target); offset += CHUNK_BYTES) {
                 byte[] chunk;
                 try {
                     chunk = source.read(content.name(), offset);
@@ -202,6 +204,20 @@ public final class SegmentRepairer {
         return true;
     }
 
+    /** Returns false if the file may lack batches that the log has added meanwhile, since none is written to a sorted file. */
+    private boolean install(Path copy, Segment.Content content) throws IOException {
+        Path file = folder.file(content.name());
+        if (!SegmentFile.isSorted(copy) && !SegmentFile.isSorted(file)) {
+            overwrite(copy, file, content.length());
+            return true;
+        }
+        Disk.sync(copy);
+        Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
+        return store.content(content.name())
+                .map(present -> isSound(file, present))
+                .orElse(true);
+    }
+
     /** In place, because the log may be appending to the same file meanwhile. */
     private static void overwrite(Path source, Path target, long length) throws IOException {
         try (var out = new RandomAccessFile(target.toFile(), "rw")) {
@@ -211,13 +227,8 @@ public final class SegmentRepairer {
         }
     }
 
-    private static boolean isSound(Path file, Segment.Content content) {
-        try {
-            FrameReader.verify(file, content);
-            return true;
-        } catch (IOException | CorruptException e) {
-            LOG.debug("Not sound: {}", e.toString());
-            return false;
-        }
+    private boolean isSound(Path file, Segment.Content content) {
+        store.flush();
+        return SegmentFile.isSound(file, content);
     }
 }

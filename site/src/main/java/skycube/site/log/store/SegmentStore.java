@@ -1,18 +1,19 @@
 package skycube.site.log.store;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import skycube.cube.BatchCodec;
 import skycube.cube.Booked;
 import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
@@ -22,10 +23,9 @@ import skycube.site.RecordsBehindException;
 import skycube.site.log.state.Archive;
 import skycube.site.log.state.Footprint;
 import skycube.site.log.store.Segment.Stretch;
-import skycube.site.log.store.StretchReader.Found;
 
 /**
- * The records on disk, in the bytes in which they travelled. A batch is written at the offset that the index gives,
+ * The records on disk, in the bytes in which they travelled until the {@link SegmentSorter} replaces them. A batch is written at the offset that the index gives,
  * whatever the file holds, so a replay after a crash and a repair of the same file both just write the same bytes
  * again. A reader that meets damage waits for the {@link SegmentRepairer}, and goes on.
  */
@@ -38,24 +38,34 @@ public final class SegmentStore implements Archive {
     /** What a checkpoint must sync before it is written, and may delete after. */
     record Chores(List<Long> unsynced, long position, List<Long> expired) {}
 
-    private record Part(long name, Stretch stretch) {}
+    private record Part(Segment.Content content, Stretch stretch) {}
 
     private final SegmentFolder folder;
     private final Schema schema;
+    private final SegmentAppender appender;
     private Index index = new Index();
     private long syncedPosition;
     /** The segments that the index has dropped, and that the last checkpoint may still name. */
     private final NavigableSet<Long> expired = new TreeSet<>();
 
+    /** By the name of each segment that the sorter has seen to, how much smaller its file is than the plain form. */
+    private final Map<Long, Long> savedBySorting = new HashMap<>();
+
+    private long savedBytes;
+
     public SegmentStore(SegmentFolder folder, Schema schema) {
         this.folder = folder;
         this.schema = schema;
+        appender = new SegmentAppender(folder);
     }
 
     /** Goes on from a checkpoint's index. */
     public synchronized void reset(Index newIndex) throws IOException {
+        appender.discard();
         index = newIndex;
         expired.clear();
+        savedBySorting.clear();
+        savedBytes = 0;
         syncedPosition = index.position;
         folder.inspect(index.contents());
     }
@@ -66,16 +76,11 @@ public final class SegmentStore implements Archive {
         var frame = BatchFrame.of(booked, footprint, encoded);
         Segment segment = segmentFor(booked);
         Segment.Content before = segment.content();
-        try (var file = new RandomAccessFile(folder.file(before.name()).toFile(), "rw")) {
-            if (before.name() == booked.position()) {
-                file.write(BatchFrame.FILE_HEAD);
-            }
-            file.seek(before.length());
-            file.write(frame.head());
-            file.write(encoded);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (before.name() == booked.position()) {
+            appender.write(before.name(), 0, BatchFrame.FILE_HEAD);
         }
+        appender.write(before.name(), before.length(), frame.head());
+        appender.write(before.name(), before.length() + BatchFrame.HEAD_BYTES, encoded);
         synchronized (this) {
             index.add(segment, frame, footprint);
             index.seals.countLate(frame.late());
@@ -84,36 +89,40 @@ public final class SegmentStore implements Archive {
     }
 
     @Override
+    public synchronized void endSegment() {
+        Optional.ofNullable(index.segments().lastEntry())
+                .ifPresent(newest -> newest.getValue().end());
+    }
+
+    @Override
+    public void flush() {
+        appender.flush();
+    }
+
+    @Override
     public synchronized void seal(long position, long sealedBefore, Horizon horizon) {
         index.seals.add(position, sealedBefore, horizon);
         index.position = position;
-        expired.addAll(index.dropExpired(horizon.recordsFrom()));
+        for (long name : index.dropExpired(horizon.recordsFrom())) {
+            expired.add(name);
+            forgetSorted(name);
+        }
     }
 
     @Override
     public void scan(Span span, long throughPosition, Consumer<Booked> reader) {
-        pieces(span, throughPosition).forEach(piece -> piece.scan(reader));
+        parts(span, throughPosition).forEach(part -> scan(read(part, span, throughPosition, Optional.empty()), reader));
     }
 
     @Override
-    public List<Piece> pieces(Span span, long throughPosition) {
+    public List<Piece> pieces(Span span, long throughPosition, Interest interest) {
         return parts(span, throughPosition).stream()
-                .<Piece>map(part -> reader -> scan(part, span, throughPosition, reader))
+                .<Piece>map(part -> reader -> scan(read(part, span, throughPosition, Optional.of(interest)), reader))
                 .toList();
     }
 
-    private void scan(Part part, Span span, long throughPosition, Consumer<Booked> reader) {
-        var frames = new StretchReader(folder, part.name(), part.stretch(), throughPosition);
-        for (Found found; (found = frames.next(frame -> frame.mayTouch(span))) != null; ) {
-            if (found.batch() != null) {
-                BatchFrame frame = found.frame();
-                var booked = new Booked(
-                        frame.position(), frame.sealedBefore(), BatchCodec.decodeOnDemand(schema, found.batch()));
-                if (span.contains(frame.firstSlice()) || Footprint.of(booked).touches(span)) {
-                    reader.accept(booked);
-                }
-            }
-        }
+    private static void scan(StretchReader stretch, Consumer<Booked> reader) {
+        stretch.forEach(Section::records, batches -> batches.forEachOrdered(reader));
     }
 
     @Override
@@ -127,18 +136,17 @@ public final class SegmentStore implements Archive {
             parts = parts(kept, throughPosition);
         }
         for (Part part : parts) {
-            if (part.stretch().lastLatePosition() <= throughPosition) {
-                late += part.stretch().late();
-                continue;
-            }
-            var frames = new StretchReader(folder, part.name(), part.stretch(), throughPosition);
-            for (Found found; (found = frames.next(_ -> false)) != null; ) {
-                late += kept.contains(found.frame().sealedBefore())
-                        ? found.frame().late()
-                        : 0;
-            }
+            late += part.stretch().lastLatePosition() <= throughPosition
+                    ? part.stretch().late()
+                    : countLate(part, kept, throughPosition);
         }
         return late;
+    }
+
+    private long countLate(Part part, Span span, long throughPosition) {
+        var late = new LongAdder();
+        read(part, span, throughPosition, Optional.empty()).forEach(Section::late, late::add);
+        return late.sum();
     }
 
     @Override
@@ -165,8 +173,39 @@ public final class SegmentStore implements Archive {
         return index.seals.horizon();
     }
 
+    /** The size of all files. */
     public synchronized long bytes() {
-        return index.bytes();
+        return index.bytes() - savedBytes;
+    }
+
+    /**
+     * The oldest segment that the sorter has not seen to, if a later one had begun by that sealed time. The last checkpoint names
+     * that later one, so no replay will write to this.
+     */
+    synchronized Optional<Segment.Content> dueForSorting(long endedBy, Set<Long> excepted) {
+        Segment before = null;
+        for (Segment segment : index.segments().headMap(syncedPosition, true).values()) {
+            if (before != null
+                    && !savedBySorting.containsKey(before.content().name())
+                    && !excepted.contains(before.content().name())) {
+                return Optional.of(before.content()).filter(_ -> segment.begunAt() <= endedBy);
+            }
+            before = segment;
+        }
+        return Optional.empty();
+    }
+
+    /** Notes that the sorter has seen to a segment, whose file now has that size. */
+    synchronized void noteSorted(Segment.Content content, long fileBytes) {
+        if (index.segments().containsKey(content.name())
+                && savedBySorting.putIfAbsent(content.name(), content.length() - fileBytes) == null) {
+            savedBytes += content.length() - fileBytes;
+        }
+    }
+
+    /** The segment's file has been replaced or dropped. */
+    synchronized void forgetSorted(long name) {
+        savedBytes -= Objects.requireNonNullElse(savedBySorting.remove(name), 0L);
     }
 
     /**
@@ -222,6 +261,13 @@ public final class SegmentStore implements Archive {
         return Set.copyOf(index.segments().keySet());
     }
 
+    private StretchReader read(Part part, Span span, long throughPosition, Optional<Interest> interest) {
+        flush();
+        var scan = new SegmentScan(
+                schema, span, throughPosition, interest, 0, part.content().length());
+        return new StretchReader(folder, part.content().name(), part.stretch(), scan);
+    }
+
     private synchronized Segment segmentFor(Booked booked) {
         Segment last =
                 index.segments().isEmpty() ? null : index.segments().lastEntry().getValue();
@@ -246,7 +292,7 @@ public final class SegmentStore implements Archive {
                 Stretch stretch = segment.within(span).values().stream()
                         .reduce(Stretch::and)
                         .orElseThrow();
-                parts.add(new Part(segment.content().name(), stretch));
+                parts.add(new Part(segment.content(), stretch));
             }
         }
         return parts;

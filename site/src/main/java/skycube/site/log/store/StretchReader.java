@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,63 +13,82 @@ import skycube.cube.CorruptException;
 import skycube.site.LostRecordsException;
 import skycube.site.log.store.Segment.Stretch;
 
-/** Reads a stretch of a segment. On meeting damage it waits for the {@link SegmentRepairer}, and goes on from the same frame. */
+/**
+ * Reads a stretch of a segment. On meeting damage it waits for the {@link SegmentRepairer}, and goes on from the same batch, whichever
+ * form the file then has.
+ */
 final class StretchReader {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Logger LOG = LoggerFactory.getLogger(StretchReader.class);
 
-    private final SegmentFolder folder;
-    private final long name;
-    private final long end;
-    private final long throughPosition;
-    private long offset;
-
-    /** @param batch null if it was not wanted */
-    record Found(BatchFrame frame, byte @Nullable [] batch) {}
-
-    StretchReader(SegmentFolder folder, long name, Stretch stretch, long throughPosition) {
-        this.folder = folder;
-        this.name = name;
-        this.offset = stretch.from();
-        this.end = stretch.to();
-        this.throughPosition = throughPosition;
+    /** Takes from a section what the scan still wants. It may be called again for the same batches. */
+    interface Extractor<T> {
+        T extract(Section section, SegmentScan rest) throws IOException;
     }
 
-    /** Null at the end. */
-    @Nullable
-    Found next(Predicate<BatchFrame> wantsBatch) {
+    private final SegmentFolder folder;
+    private final long name;
+    private final Stretch stretch;
+    private SegmentScan rest;
+    private @Nullable SegmentFile file;
+    private @Nullable Section last;
+
+    StretchReader(SegmentFolder folder, long name, Stretch stretch, SegmentScan scan) {
+        this.folder = folder;
+        this.name = name;
+        this.stretch = stretch;
+        this.rest = scan;
+    }
+
+    /** Call it once. */
+    <T> void forEach(Extractor<T> extractor, Consumer<T> reader) {
         try {
-            try {
-                return read(wantsBatch);
-            } catch (IOException | CorruptException e) {
-                if (folder.isGivenUp(name)) {
-                    throw new LostRecordsException(new IOException(e));
-                }
-                LOG.warn("Waiting for a repair: {}", e.getMessage());
-                folder.suspect(List.of(name));
-                folder.awaitCleared(name, PATIENCE);
-                return read(wantsBatch);
+            while (rest.from() < stretch.to() && !hasPassedPosition()) {
+                reader.accept(nextOrRepaired(extractor));
             }
         } catch (IOException e) {
             throw new UncheckedIOException("the records have expired, or no node has a sound copy", e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CancellationException("interrupted while waiting for a repair");
+        } finally {
+            closeFile();
         }
     }
 
-    private @Nullable Found read(Predicate<BatchFrame> wantsBatch) throws IOException {
-        if (offset >= end) {
-            return null;
-        }
-        try (var frames = new FrameReader(folder.file(name), offset, end)) {
-            BatchFrame frame = frames.head();
-            if (frame.position() > throughPosition) {
-                return null;
+    private boolean hasPassedPosition() {
+        return last != null && last.frames().getLast().position() >= rest.throughPosition();
+    }
+
+    private <T> T nextOrRepaired(Extractor<T> extractor) throws IOException, InterruptedException {
+        try {
+            return next(extractor);
+        } catch (IOException | CorruptException e) {
+            if (folder.isGivenUp(name)) {
+                throw new LostRecordsException(new IOException(e));
             }
-            var found = new Found(frame, wantsBatch.test(frame) ? frames.batch(frame) : null);
-            offset += frame.bytes();
-            return found;
+            LOG.warn("Waiting for a repair: {}", e.getMessage());
+            closeFile();
+            folder.suspect(List.of(name));
+            folder.awaitCleared(name, PATIENCE);
+            return next(extractor);
+        }
+    }
+
+    private <T> T next(Extractor<T> extractor) throws IOException {
+        file = file != null ? file : new SegmentFile(folder.file(name));
+        last = last != null ? last.next() : file.sectionAt(Math.max(stretch.from(), rest.from()));
+        T extracted = extractor.extract(last, rest);
+        rest = rest.resumedAt(last.plainEnd());
+        return extracted;
+    }
+
+    private void closeFile() {
+        try (var _ = file) {
+            file = null;
+            last = null;
+        } catch (IOException e) {
+            LOG.debug("A file that was only read failed to close", e);
         }
     }
 }

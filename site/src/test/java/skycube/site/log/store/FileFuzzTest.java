@@ -92,6 +92,6 @@ class FileFuzzTest {
             out.write(bytes);
             out.setLength(bytes.length);
         }
-        FrameReader.verify(file, new Segment.Content(0, bytes.length, 0));
+        SegmentFile.verify(file, new Segment.Content(0, bytes.length, 0));
     }
 }

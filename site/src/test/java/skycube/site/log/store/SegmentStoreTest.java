@@ -6,96 +6,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
-import skycube.cube.Booked;
 import skycube.cube.CorruptException;
 import skycube.cube.Disk;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.Allocations;
 import skycube.site.LostRecordsException;
-import skycube.site.Records;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.LogState;
 import skycube.site.log.state.SiteSettings;
 
 /** Holds the files to a plain list of what was applied. */
-class SegmentStoreTest {
-    private static final long START = 1_800_000_000_000L;
-    private static final Span ALWAYS = new Span(0, Long.MAX_VALUE);
-
-    @TempDir
-    Path folder;
-
-    private final List<Command> history = new ArrayList<>();
-    private final List<Booked> booked = new ArrayList<>();
-    private long sealed = START;
-
-    /** One node's disk. */
-    private final class Node {
-        final SegmentFolder segments;
-        final SegmentStore store;
-        final CheckpointFile checkpoints;
-        final Path checkpointFile;
-        LogState state;
-        int applied;
-
-        Node(String name) throws IOException {
-            segments = new SegmentFolder(folder.resolve(name).resolve("records"));
-            store = new SegmentStore(segments, Schema.CDN);
-            checkpointFile = folder.resolve(name).resolve("checkpoint");
-            checkpoints = new CheckpointFile(checkpointFile, store, segments);
-            Checkpoint checkpoint = checkpoints.load();
-            state = checkpoint.state();
-            applied = (int) checkpoint.index() + 1;
-        }
-
-        Node catchUp() {
-            for (; applied < history.size(); applied++) {
-                state.apply(history.get(applied));
-            }
-            return this;
-        }
-
-        Node checkpoint() throws IOException {
-            checkpoints.save(checkpoints.draft(1, applied - 1, state));
-            return this;
-        }
-
-        SegmentRepairer menderFrom(Node... peers) {
-            List<SegmentRepairer.Source> sources = Stream.of(peers)
-                    .<SegmentRepairer.Source>map(peer ->
-                            (name, offset) -> Disk.read(peer.segments.file(name), offset, SegmentRepairer.CHUNK_BYTES))
-                    .toList();
-            LongSupplier keptFrom = () -> Stream.of(peers)
-                    .mapToLong(peer -> peer.store.keptFrom())
-                    .max()
-                    .orElse(0);
-            return new SegmentRepairer(store, segments, () -> sources, keptFrom);
-        }
-
-        Path file(int number) {
-            return segments.file(store.contents().get(number).name());
-        }
-    }
-
+class SegmentStoreTest extends SegmentFixture {
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3})
     void answersAsAPlainListWouldAcrossCheckpointsAndRestarts(long seed) throws IOException {
@@ -264,7 +196,7 @@ class SegmentStoreTest {
 
         for (byte[] damaged : damagedCopies(records)) {
             Files.write(copy, damaged);
-            assertThatThrownBy(() -> FrameReader.verify(copy, content)).isInstanceOf(CorruptException.class);
+            assertThatThrownBy(() -> SegmentFile.verify(copy, content)).isInstanceOf(CorruptException.class);
         }
         for (byte[] damaged : damagedCopies(checkpoint)) {
             assertThatThrownBy(() -> Checkpoint.decode(damaged, node.store)).isInstanceOf(CorruptException.class);
@@ -360,12 +292,6 @@ class SegmentStoreTest {
         assertThat(stray).doesNotExist();
     }
 
-    /** An empty node that has just adopted that one's checkpoint. */
-    private Node adopting(Node source) throws IOException {
-        new Node("b").checkpoints.install(Files.readAllBytes(source.checkpointFile));
-        return new Node("b");
-    }
-
     private long bytesToRefresh(Node node) {
         var window = new Span(sealed, sealed + 60_000);
         Allocations.Work refresh = () -> {
@@ -385,64 +311,5 @@ class SegmentStoreTest {
             Batch batch = builder.build();
             history.add(new Command.Save(new SiteLog.Submission(null, batch, List.of(), 0), BatchCodec.encode(batch)));
         }
-    }
-
-    private void extendHistory(SplittableRandom random, int count) {
-        for (int i = 0; i < count; i++) {
-            if (history.isEmpty() || random.nextInt(6) == 0) {
-                history.add(new Command.Seal(sealed += 5_000L * random.nextInt(1, 10), 0));
-                continue;
-            }
-            var builder = new BatchBuilder(Schema.CDN);
-            for (int left = random.nextInt(1, 8); left > 0; left--) {
-                long offset = random.nextInt(20) == 0 ? random.nextLong(600_000) : random.nextLong(-2_000, 12_000);
-                builder.add(sealed + offset, "d" + random.nextInt(9), "/", 200, random.nextInt(1_000), 1);
-            }
-            Batch batch = builder.build();
-            history.add(new Command.Save(new SiteLog.Submission(null, batch, List.of(), 0), BatchCodec.encode(batch)));
-            booked.add(new Booked(history.size(), sealed, batch));
-        }
-    }
-
-    private void assertAnswers(Records records, Span span, long through) {
-        var expected = new LinkedHashSet<String>();
-        var slices = new TreeSet<Long>();
-        long late = 0;
-        for (Booked batch : booked) {
-            for (int i = 0; i < batch.batch().size(); i++) {
-                if (span.contains(batch.time(i))) {
-                    slices.add(Span.sliceOf(batch.time(i)));
-                }
-                if (span.contains(batch.time(i)) && batch.position() <= through) {
-                    expected.add(describe(batch));
-                    late += batch.batch().times()[i] < batch.sealedBefore() ? 1 : 0;
-                }
-            }
-        }
-        var found = new ArrayList<String>();
-        records.scan(span, through, batch -> found.add(describe(batch)));
-        assertThat(found).containsExactlyElementsOf(expected);
-        assertThat(records.late(span, through)).isEqualTo(late);
-        assertThat(Arrays.stream(records.slices(span)).boxed().toList()).isEqualTo(List.copyOf(slices));
-    }
-
-    private static String describe(Booked batch) {
-        return batch.position() + " " + batch.sealedBefore() + " " + Arrays.hashCode(BatchCodec.encode(batch.batch()));
-    }
-
-    private static List<byte[]> damagedCopies(byte[] bytes) {
-        var copies = new ArrayList<byte[]>();
-        for (int i = 0; i < bytes.length; i++) {
-            copies.add(Arrays.copyOf(bytes, i));
-            copies.add(bytes.clone());
-            copies.getLast()[i] ^= (byte) (1 << i % 8);
-        }
-        return copies;
-    }
-
-    private static void flipBit(Path file, int offset) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[offset] ^= 4;
-        Files.write(file, bytes);
     }
 }

@@ -1,0 +1,110 @@
+package skycube.site.log.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.CorruptException;
+import skycube.cube.Disk;
+
+/**
+ * An open segment file, which is either <em>plain</em>, a run of {@link BatchFrame}s, or <em>sorted</em>, a run of {@link SortedGroup}s.
+ * The index knows only the plain form, so a batch is always addressed by its offset in that. The file stays readable when it is
+ * replaced. Any flaw is a {@link CorruptException} that names the place.
+ */
+final class SegmentFile implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
+
+    private final Path path;
+    private final RandomAccessFile file;
+
+    SegmentFile(Path path) throws IOException {
+        this.path = path;
+        this.file = new RandomAccessFile(path.toFile(), "r");
+    }
+
+    static boolean isSorted(Path path) throws IOException {
+        return Files.exists(path) && beginsSorted(Disk.read(path, 0, SortedGroup.FILE_HEAD.length));
+    }
+
+    static boolean beginsSorted(byte[] bytes) {
+        return Arrays.equals(Arrays.copyOf(bytes, SortedGroup.FILE_HEAD.length), SortedGroup.FILE_HEAD);
+    }
+
+    static boolean isSound(Path path, Segment.Content content) {
+        try {
+            verify(path, content);
+            return true;
+        } catch (IOException | CorruptException e) {
+            LOG.debug("Not sound: {}", e.toString());
+            return false;
+        }
+    }
+
+    /** Checks every byte that stands for the content. Batches that follow it are of no account. */
+    static void verify(Path path, Segment.Content content) throws IOException {
+        try (var file = new SegmentFile(path)) {
+            var found = Segment.Content.empty(content.name());
+            for (Section section = file.sectionAt(found.length()); ; section = section.next()) {
+                section.verify();
+                for (BatchFrame frame : section.frames()) {
+                    found = found.length() < content.length() ? found.with(frame) : found;
+                }
+                if (section.plainEnd() >= content.length()) {
+                    break;
+                }
+            }
+            if (!found.equals(content)) {
+                throw file.flaw(0, content + ", found " + found);
+            }
+        }
+    }
+
+    /** The section with the batch that begins at that offset of the plain form. */
+    Section sectionAt(long plainOffset) throws IOException {
+        byte[] head = read(0, BatchFrame.FILE_HEAD.length);
+        if (Arrays.equals(head, BatchFrame.FILE_HEAD)) {
+            return PlainBatch.read(this, plainOffset);
+        }
+        if (!beginsSorted(head)) {
+            throw flaw(0, "a segment of version 1 or 2");
+        }
+        Section section = SortedGroup.read(this, head.length, head.length);
+        while (section.plainEnd() <= plainOffset) {
+            section = section.next();
+        }
+        return section;
+    }
+
+    byte[] read(long at, int length) throws IOException {
+        if (length < 0 || at + length > file.length()) {
+            throw flaw(at, length + " more bytes, found the file's end");
+        }
+        byte[] bytes = new byte[length];
+        file.seek(at);
+        file.readFully(bytes);
+        return bytes;
+    }
+
+    byte[] read(long at, int length, int checksum) throws IOException {
+        byte[] bytes = read(at, length);
+        int found = Disk.checksum(bytes, 0, length);
+        if (found != checksum) {
+            throw flaw(at, "checksum %08x, found %08x".formatted(checksum, found));
+        }
+        return bytes;
+    }
+
+    CorruptException flaw(long at, String expected) {
+        return new CorruptException(path + ", at byte " + at + ": expected " + expected);
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+}
