@@ -9,6 +9,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.ResultStore;
+import skycube.hub.model.Store;
 import skycube.sql.Plan;
 
 /**
@@ -21,6 +22,9 @@ import skycube.sql.Plan;
  * </pre>
  */
 public final class DerivedFinals implements ResultStore {
+    /** More than this beside one answer is not copied, so the other hub computes it again. */
+    private static final int MAX_COPIED_BYTES = 16 << 20;
+
     private final Finals finals;
     private volatile ObjLongConsumer<Span> listener = (_, _) -> {};
 
@@ -65,6 +69,26 @@ public final class DerivedFinals implements ResultStore {
                         .varint(blocks.size() - 1L)
                         .bytes(blocks.getFirst())
                         .toArray());
+    }
+
+    /** All blocks beside that answer, for the other hub: for each, the end of its key and its bytes. It is empty if there are none, or too many. */
+    byte[] export(long plan, Span window) {
+        var out = new ByteWriter();
+        finals.scanDerived(plan, window, (keyEnd, block) -> {
+            if (out.size() <= MAX_COPIED_BYTES) {
+                out.bytes(keyEnd).bytes(block);
+            }
+        });
+        return out.size() <= MAX_COPIED_BYTES ? out.toArray() : new byte[0];
+    }
+
+    /** Stores the other hub's {@link #export} in one write. This hub must lack that answer, and so cannot have shown a result of it. */
+    void adopt(long plan, Span window, byte[] exported) {
+        var blocks = new ArrayList<Store.Change>();
+        for (var in = new ByteReader(exported); in.remaining() > 0; ) {
+            blocks.add(new Store.Put(Finals.derivedKey(plan, window, in.bytes()), in.bytes()));
+        }
+        finals.put(window, blocks);
     }
 
     void announce(long plan, Span window) {

@@ -3,9 +3,11 @@ package skycube.hub.answers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.LongBinaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,12 @@ final class Finals {
 
     byte @Nullable [] derivedBlock(ResultStore.Address address, int block) {
         return store.get(derivedKey(address, block));
+    }
+
+    /** Visits the blocks that lie beside that answer, each with the end of its key. */
+    void scanDerived(long plan, Span window, BiConsumer<byte[], byte[]> visitor) {
+        byte[] prefix = key(plan, window, DERIVED);
+        store.scan(prefix, (key, block) -> visitor.accept(Arrays.copyOfRange(key, prefix.length, key.length), block));
     }
 
     void putDerivedBlock(ResultStore.Address address, int block, byte[] bytes) {
@@ -269,6 +277,13 @@ final class Finals {
 
     private static byte[] givenUpKey(long plan, Span window, long query) {
         return prefixOf(plan, window).fixed(GIVEN_UP).fixed(query).toArray();
+    }
+
+    static byte[] derivedKey(long plan, Span window, byte[] keyEnd) {
+        return prefixOf(plan, window)
+                .fixed(DERIVED)
+                .raw(keyEnd, 0, keyEnd.length)
+                .toArray();
     }
 
     private static byte[] derivedKey(ResultStore.Address address, int block) {

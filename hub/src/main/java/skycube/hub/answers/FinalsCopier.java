@@ -28,6 +28,9 @@ import skycube.wire.LogThrottle;
 final class FinalsCopier {
     private static final Logger LOG = LoggerFactory.getLogger(FinalsCopier.class);
 
+    /** The part that has an answer's {@link DerivedFinals}. It comes unasked before the heading, so that another DuckDB never computes them again. */
+    private static final int DERIVED_PART = Integer.MAX_VALUE - 1;
+
     private static final int LEAST_AT_ONCE = 16;
     /** At a round trip of 300 ms, that is 6,800 small answers a second. */
     private static final int MOST_AT_ONCE = 4_096;
@@ -125,6 +128,9 @@ final class FinalsCopier {
         if (copy != null && copy.part == piece.part()) {
             noteReply(copy, now);
             whole.ifPresent(bytes -> onWholePart(copy, bytes, now));
+        } else if (copy != null && piece.part() == DERIVED_PART && !finals.has(piece.plan(), piece.window())) {
+            noteReply(copy, now);
+            whole.ifPresent(bytes -> finals.derived().adopt(piece.plan(), piece.window(), bytes));
         }
     }
 
@@ -175,13 +181,22 @@ final class FinalsCopier {
         }
         while (!(unsent.isEmpty() && wanted.isEmpty()) && peer.hasSpareRoom()) {
             if (unsent.isEmpty()) {
-                FinalWanted request = wanted.remove();
-                byte[] part = finals.part(request.plan(), request.window(), request.part());
-                unsent.addAll(FinalPieces.split(request, Objects.requireNonNullElse(part, new byte[0])));
+                queueReply(wanted.remove());
             }
             FinalPart piece = unsent.remove();
             peer.offer(piece, piece.bytes().length, now);
         }
+    }
+
+    private void queueReply(FinalWanted request) {
+        byte[] part = finals.part(request.plan(), request.window(), request.part());
+        if (request.part() == 0
+                && part != null
+                && finals.derived().export(request.plan(), request.window()) instanceof byte[] derived
+                && derived.length > 0) {
+            unsent.addAll(FinalPieces.split(new FinalWanted(request.plan(), request.window(), DERIVED_PART), derived));
+        }
+        unsent.addAll(FinalPieces.split(request, Objects.requireNonNullElse(part, new byte[0])));
     }
 
     /** The headings are written last, and synced together before anything can read them. */

@@ -13,7 +13,9 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Span;
+import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
+import skycube.hub.model.ResultStore;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
@@ -59,6 +61,21 @@ class CopiedFinalsTest implements Seams {
                                 && replies.merge(old.window(), 1, Integer::sum) == 1);
 
         assertThat(windowsLostByWest()).containsExactly(lacking.start());
+    }
+
+    @Test
+    void whatOuterSqlHasMadeOfAFinalIsCopiedWithIt() {
+        var hubs = TwoHubs.countingAll();
+        hubs.run(120);
+        Answer answer = hubs.answer(EAST, "all", 20);
+        var address = new ResultStore.Address(answer.rows().plan().orElseThrow().fingerprint(), answer.window(), 7);
+        hubs.hub(EAST).derivedFinals().put(address, List.of(new byte[] {1}, new byte[] {2, 3}));
+
+        hubs.restartOn(WEST, new Disk());
+        hubs.run(60);
+
+        assertThat(hubs.hub(WEST).derivedFinals().get(address).orElseThrow())
+                .containsExactly(new byte[] {1}, new byte[] {2, 3});
     }
 
     private List<Long> windowsLostByWest() {
