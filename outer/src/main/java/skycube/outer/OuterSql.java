@@ -29,6 +29,8 @@ public record OuterSql(Cut cut, List<Plan> plans) {
     /** It stands between the parts' revisions in that of the whole, and in none of theirs. */
     public static final String BETWEEN_REVISIONS = ".";
 
+    /** The revision of an answer that reads only lookups or stored answers. */
+    public static final String REVISION_WITHOUT_RECORDS = "no-records";
     /** A page is rendered a row at a time at least, and as JSON a row can be six times as long. */
     private static final long MAX_ROW_BYTES = 1 << 20;
 
@@ -64,7 +66,7 @@ public record OuterSql(Cut cut, List<Plan> plans) {
         return new Answer(
                 window,
                 parts.isEmpty()
-                        ? "no-records"
+                        ? REVISION_WITHOUT_RECORDS
                         : parts.stream().map(Answer::revision).collect(joining(BETWEEN_REVISIONS)),
                 isExact && parts.stream().allMatch(Answer::isFinal),
                 isExact,

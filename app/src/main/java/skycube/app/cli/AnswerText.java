@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import skycube.outer.OuterSql;
 
 /** An answer for people: what it covers, then its rows, with bounds in the place of any value that is not exact. */
 final class AnswerText {
@@ -22,6 +24,7 @@ final class AnswerText {
         var lines = new ArrayList<>(List.of(
                 headline(answer),
                 table(
+                        timeColumnsOf(answer),
                         answer.get("columns")
                                 .valueStream()
                                 .map(JsonNode::asText)
@@ -45,7 +48,10 @@ final class AnswerText {
                     .filter(name -> !Set.of("_bounds", "_maybe").contains(name))
                     .toList();
             lines.add("Rolled up, listed or not (the " + ROLLUPS_SHOWN + " largest at most):\n"
-                    + table(columns, answer.get("rollups").valueStream().limit(ROLLUPS_SHOWN)));
+                    + table(
+                            timeColumnsOf(answer),
+                            columns,
+                            answer.get("rollups").valueStream().limit(ROLLUPS_SHOWN)));
         }
         return String.join("\n", lines) + "\n";
     }
@@ -54,6 +60,9 @@ final class AnswerText {
         String state = answer.get("final").asBoolean()
                 ? "final"
                 : answer.get("exact").asBoolean() ? "exact so far" : "degraded";
+        if (answer.path("revision").asText().equals(OuterSql.REVISION_WITHOUT_RECORDS)) {
+            return (answer.get("final").asBoolean() ? "final" : "not final") + "; no site was asked";
+        }
         JsonNode sites = answer.get("sites");
         long complete = sites.valueStream()
                 .filter(site -> site.get("complete").asBoolean())
@@ -97,17 +106,30 @@ final class AnswerText {
         return names.isEmpty() ? "" : label + Terminal.joined(names);
     }
 
-    private static String table(List<String> columns, Stream<JsonNode> rows) {
+    /** They are known only if the caller has added {@code column_types} to the answer. */
+    private static Set<String> timeColumnsOf(JsonNode answer) {
+        JsonNode types = answer.path("column_types");
+        return IntStream.range(0, types.size())
+                .filter(place -> types.get(place).asText().matches("DATE|TIMESTAMP[A-Z_ ]*"))
+                .mapToObj(place -> answer.get("columns").path(place).asText())
+                .collect(Collectors.toSet());
+    }
+
+    private static String table(Set<String> times, List<String> columns, Stream<JsonNode> rows) {
         var cells = new ArrayList<List<String>>(
                 List.of(Stream.concat(columns.stream(), Stream.of("")).toList()));
         rows.forEach(row -> cells.add(Stream.concat(
-                        columns.stream().map(column -> cell(row, column)), Stream.of(row.has("_maybe") ? "maybe" : ""))
+                        columns.stream().map(column -> cell(row, column, times.contains(column))),
+                        Stream.of(row.has("_maybe") ? "maybe" : ""))
                 .toList()));
         return Terminal.table(cells);
     }
 
-    private static String cell(JsonNode row, String column) {
+    private static String cell(JsonNode row, String column, boolean isTime) {
         JsonNode bounds = row.path("_bounds").path(column);
+        if (isTime && !bounds.isArray() && row.get(column).isIntegralNumber()) {
+            return Terminal.time(row.get(column));
+        }
         return bounds.isArray() ? range(bounds) : text(row.get(column), RoundingMode.HALF_EVEN);
     }
 

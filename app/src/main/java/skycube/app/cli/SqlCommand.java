@@ -1,6 +1,7 @@
 package skycube.app.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +70,21 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
         try (var _ = new ProgressTicker(terminal, () -> "Waiting for the sites")) {
             answer = SqlErrors.pointingInto(sql, () -> ask(nodes));
         }
-        terminal.printAnswer(answer);
+        terminal.printAnswer(site == null && !terminal.printsJson() ? withColumnTypes(answer, nodes) : answer);
         return answer.get("final").asBoolean() ? 0 : Failure.NOT_FINAL;
+    }
+
+    /** An answer has its times as numbers, so a table needs the hub's word on which columns those are. */
+    private JsonNode withColumnTypes(JsonNode answer, Client hubs) {
+        var question = Json.object().put("sql", sql).put("once", true);
+        try {
+            return ((ObjectNode) answer)
+                    .set(
+                            "column_types",
+                            hubs.send("POST", "/v1/explain", question).json().get("column_types"));
+        } catch (Failure _) {
+            return answer; // The rows matter more than how their times look.
+        }
     }
 
     /** A text that names no time cannot set its own beginning, so the node is not asked whether it does. */

@@ -73,6 +73,10 @@ final class Terminal {
         return names.valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
     }
 
+    boolean printsJson() {
+        return json;
+    }
+
     void useJson() {
         json = true;
     }

@@ -8,6 +8,15 @@ import skycube.app.http.Json;
 
 class AnswerTextTest {
     @Test
+    void aQuestionAboutStoredAnswersShowsItsTimesAndNamesNoSpan() throws IOException {
+        String table = AnswerText.of(Json.MAPPER.readTree("""
+                {"revision": "no-records", "final": true, "exact": true, "sites": {}, "columns": ["t", "n"],
+                 "column_types": ["TIMESTAMP", "BIGINT"], "rows": [{"t": 60000, "n": 60000}], "row_count": 1}"""));
+
+        assertThat(table).startsWith("final; no site was asked").containsPattern("1970-01-01T00:01:00Z +60000");
+    }
+
+    @Test
     void aTableRoundsFractionsAndKeepsEveryDigitOfAWholePart() throws IOException {
         String table = AnswerText.of(Json.MAPPER.readTree("""
                 {"window": {"start": 0, "end": 5000}, "final": false, "exact": false, "sites": {}, "columns": ["kb"],
