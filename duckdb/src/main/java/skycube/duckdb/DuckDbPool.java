@@ -8,6 +8,8 @@ import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -43,8 +45,10 @@ public final class DuckDbPool implements AutoCloseable {
 
     private static final Duration IDLE_LIFE = Duration.ofMinutes(10);
 
-    /** Most sessions take milliseconds and a start takes a second, so a session first waits this long for a busy child. */
+    /** Most sessions take milliseconds, so no further child is started while one comes free this often. */
     private static final long PATIENCE_MILLIS = 250;
+    /** About what a start takes. A session that has waited so long has a child started in any case. */
+    private static final Duration START_TIME = Duration.ofSeconds(1);
 
     private record Idle(ChildProcess child, long sinceNanos) {}
 
@@ -58,6 +62,8 @@ public final class DuckDbPool implements AutoCloseable {
     /** Its holder gets the next child, so that sessions are served in the order of their arrival. */
     private final ReentrantLock queue = new ReentrantLock(true);
 
+    private final AtomicInteger starting = new AtomicInteger();
+    private final AtomicReference<@Nullable IOException> failedStart = new AtomicReference<>();
     private volatile boolean isClosed;
 
     public DuckDbPool(Limits limits) {
@@ -72,27 +78,25 @@ public final class DuckDbPool implements AutoCloseable {
      */
     public DuckDbSession open(long timeoutMillis, BooleanSupplier isAbandoned) throws InterruptedException {
         long began = System.nanoTime();
-        long deadline = began + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
         ChildProcess child = null;
-        boolean mayStart = false;
         if (queue.tryLock(timeoutMillis, TimeUnit.MILLISECONDS)) {
             try {
-                do {
-                    boolean hasWaited = System.nanoTime() - began > TimeUnit.MILLISECONDS.toNanos(PATIENCE_MILLIS);
-                    child = takeIdle(
-                            runningChildren() == 0 || (hasWaited && unstarted.availablePermits() > 0)
-                                    ? 0
-                                    : PATIENCE_MILLIS);
-                    mayStart = child == null && unstarted.tryAcquire();
-                } while (child == null && !mayStart && !isAbandoned.getAsBoolean() && System.nanoTime() - deadline < 0);
+                child = awaitChild(began, timeoutMillis, isAbandoned);
             } finally {
                 queue.unlock();
             }
         }
-        if (child == null && !mayStart) {
+        if (child == null) {
             throw new DuckDbException(UNAVAILABLE, "all " + limits.children() + " processes that run SQL are busy");
         }
-        return new DuckDbSession(this, child != null ? child : start(), limits, timeoutMillis, isAbandoned);
+        return new DuckDbSession(this, child, limits, timeoutMillis, isAbandoned);
+    }
+
+    /** Starts the first child in the background, unless there is one. */
+    public void prestart() {
+        if (runningChildren() == 0) {
+            startChild();
+        }
     }
 
     public int runningChildren() {
@@ -120,6 +124,29 @@ public final class DuckDbPool implements AutoCloseable {
         unstarted.release();
     }
 
+    /** Children start in the background, so a session takes whichever is free first. It never gives up while one is starting. */
+    private @Nullable ChildProcess awaitChild(long beganNanos, long timeoutMillis, BooleanSupplier isAbandoned)
+            throws InterruptedException {
+        failedStart.set(null);
+        while (true) {
+            prestart();
+            ChildProcess child = takeIdle(PATIENCE_MILLIS);
+            long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+            if (child == null && failedStart.get() instanceof IOException failure) {
+                throw new DuckDbException(
+                        UNAVAILABLE, "the process that runs SQL did not start: " + failure.getMessage());
+            }
+            int waiting = queue.getQueueLength() + (child == null ? 1 : 0);
+            if ((child == null || waitedMillis > START_TIME.toMillis()) && starting.get() < waiting) {
+                startChild();
+            }
+            boolean isOneComing = starting.get() > 0 || idleCount.availablePermits() > 0;
+            if (child != null || isAbandoned.getAsBoolean() || (waitedMillis >= timeoutMillis && !isOneComing)) {
+                return child;
+            }
+        }
+    }
+
     private @Nullable ChildProcess takeIdle(long waitMillis) throws InterruptedException {
         while (idleCount.tryAcquire(waitMillis, TimeUnit.MILLISECONDS)) {
             ChildProcess child = idle.removeFirst().child();
@@ -131,16 +158,26 @@ public final class DuckDbPool implements AutoCloseable {
         return null;
     }
 
-    private ChildProcess start() {
+    private void startChild() {
+        if (unstarted.tryAcquire()) {
+            starting.incrementAndGet();
+            Thread.startVirtualThread(this::runChild);
+        }
+    }
+
+    private void runChild() {
         ChildProcess child;
         try {
             child = ChildProcess.start(limits);
+            giveBack(child);
         } catch (IOException e) {
+            failedStart.set(e);
             unstarted.release();
-            throw new DuckDbException(UNAVAILABLE, "the process that runs SQL did not start: " + e.getMessage());
+            return;
+        } finally {
+            starting.decrementAndGet();
         }
-        Thread.startVirtualThread(() -> retireOnceIdle(child));
-        return child;
+        retireOnceIdle(child);
     }
 
     private void retireOnceIdle(ChildProcess child) {

@@ -64,6 +64,7 @@ record HubProcess(HttpServer http) {
         FormatWatch.start(node.data(), () -> hub.fleet().format());
         LongTurnPulse.start(loop);
         alerts.start(loop);
+        SqlWarmUp.start(sql, addresses.postgres().isPresent());
         var pages = AnswerPages.start(
                 hub::schema,
                 Runtime.getRuntime().maxMemory() / 4,

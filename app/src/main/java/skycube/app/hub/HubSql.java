@@ -7,13 +7,10 @@ import java.util.function.Function;
 import skycube.app.Clock;
 import skycube.app.answers.Quotas;
 import skycube.cube.Schema;
-import skycube.cube.Span;
-import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.TypedColumn;
 import skycube.outer.Lookups;
 import skycube.outer.OneTimeSql;
-import skycube.outer.Question;
 import skycube.outer.Scope;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
@@ -22,7 +19,7 @@ import skycube.outer.hub.HubPartSource;
 import skycube.outer.hub.OuterFinalsMaker;
 import skycube.outer.hub.StandingSql;
 
-/** The SQL above the hub, put together. No child process is started until a query needs one, or the hub serves dashboards. */
+/** The SQL above the hub, put together. No child process is started until a query needs one, or {@link SqlWarmUp} expects that. */
 record HubSql(
         HubCaller hubCaller,
         Function<Scope, OneTimeSql> oneTimeByScope,
@@ -33,7 +30,6 @@ record HubSql(
     private static final int CHILDREN_FOR_QUESTIONS = 6;
 
     private static final int CHILDREN_FOR_STANDING_QUERIES = 4;
-    private static final int WARM_UP_ROUNDS = 10;
 
     static HubSql of(HubCaller hubCaller) {
         var questions = new DuckDbPool(DuckDbPool.Limits.of(CHILDREN_FOR_QUESTIONS));
@@ -81,23 +77,5 @@ record HubSql(
                         new TableName(AnswersTable.SCHEMA, query.getKey()),
                         new AnswersTable(hubCaller, standing, query.getValue()).columns()));
         return tables;
-    }
-
-    /** Starts a child and has the JVM compile a question's way, which would cost the first real question two seconds. It asks no site. */
-    void warmUp() {
-        String sql = "SELECT epoch_ms(n * 60000) AS t, sum(n) FROM range(1440) AS minutes(n) GROUP BY t ORDER BY t";
-        String chart = "SELECT floor(epoch(ts) / 60) * 60 AS t, countif(site <> 'a') FROM \"" + schema().table()
-                + "\" GROUP BY t";
-        var span = new Span(0, Span.SLICE_MILLIS);
-        Thread.startVirtualThread(() -> {
-            try {
-                for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-                    oneTime(Scope.EVERYTHING).answer(new Question(sql, span, 0), () -> false);
-                    oneTime(Scope.EVERYTHING).describe(new Question(chart, span, 0), () -> false);
-                }
-            } catch (InterruptedException | DuckDbException _) {
-                // The first question meets the same trouble, and reports it.
-            }
-        });
     }
 }

@@ -57,7 +57,7 @@ record PostgresPort(PostgresServer server) {
             var server = new PostgresServer(
                     address.resolve(), node.credentials().httpsTls().map(Tls::context), login, limits);
             LOG.info("Hub {} serves PostgreSQL's protocol on {}", node.name(), address);
-            sql.warmUp();
+
             return new PostgresPort(server);
         } catch (IOException e) {
             throw new Failure("cannot listen on " + address + " for PostgreSQL's protocol: " + e.getMessage());

@@ -27,8 +27,8 @@ import skycube.wire.Definition;
 public final class AnswersTable implements TableCatalog.Entry {
     public static final String SCHEMA = "answers";
 
-    /** The hub's thread looks this many up in about a millisecond. */
-    private static final int WINDOWS_PER_TURN = 128;
+    /** The hub's thread looks this many up in a few milliseconds. */
+    private static final int WINDOWS_PER_TURN = 512;
 
     private static final List<TypedColumn> OF_THE_WINDOW = List.of(
             new TypedColumn("window_start", "TIMESTAMP"),

@@ -69,6 +69,10 @@ final class OuterEvaluator {
         this.results = results;
     }
 
+    void prestart() {
+        pool.prestart();
+    }
+
     Answer answer(CompiledQuery query, List<Answer> parts) throws InterruptedException {
         var sql = new OuterSql(query.cut(), query.plans());
         Optional<OuterRows> rows = results.get(query, parts);

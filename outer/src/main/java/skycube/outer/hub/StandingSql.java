@@ -123,6 +123,11 @@ public final class StandingSql {
                 parts.get(cut.membership().part()));
     }
 
+    /** Starts a child for the answers, so that their first reader need not wait for one. */
+    public void prestart() {
+        evaluator.prestart();
+    }
+
     /** How a query was prepared when it was added. Its lookups may have changed since. */
     public Prepared preparedAs(Definition query) {
         CompiledQuery known = compile(query);
@@ -174,7 +179,7 @@ public final class StandingSql {
         return query.hasOuterSql() ? evaluator.answer(compile(query), parts) : parts.getFirst();
     }
 
-    CompiledQuery compile(Definition query) {
+    public CompiledQuery compile(Definition query) {
         return compiled.get(query.id(), _ -> CompiledQuery.of(schema.get(), query));
     }
 
