@@ -65,19 +65,18 @@ public final class OneTimeSql {
         long to = question.to().orElseGet(source::newestSealed);
         Optional<Plan> plan = Dialect.planOf(schema, question.sql());
         Cutter.Result result = plan.isPresent() && question.from().isPresent()
-                ? new Cutter.Result(Cut.of(plan.get()), List.of(), Long.MIN_VALUE, Long.MAX_VALUE)
+                ? new Cutter.Result(
+                        Cut.of(plan.get()), List.of(), List.of(Optional.empty()), Long.MIN_VALUE, Long.MAX_VALUE)
                 : cut(question, to, isAbandoned);
         Cut cut = scope.restrict(plan.map(Cut::of).orElse(result.cut()), schema);
         Span span = spanOf(question, result, to);
         List<Plan> plans =
                 cut.parts().stream().map(sql -> Plan.compile(schema, sql)).toList();
-        List<Answer> parts = plans.isEmpty()
-                ? List.of()
-                : source.answer(
-                        plans,
+        List<Answer> parts = new PartRounds(schema, pool, source, new OuterSql(cut, plans), isAbandoned)
+                .answer(
+                        result.keyLists(),
                         question.to().isPresent() ? span : narrowed(span, result),
-                        question.timeoutMillis(),
-                        isAbandoned);
+                        question.timeoutMillis());
         if (!cut.hasOuter()) {
             return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns());
         }

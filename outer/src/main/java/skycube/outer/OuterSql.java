@@ -16,7 +16,6 @@ import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
 import skycube.outer.cut.Cut;
-import skycube.outer.cut.Merge;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.SqlException;
@@ -85,6 +84,12 @@ public record OuterSql(Cut cut, List<Plan> plans) {
         return coverOnePosition(parts) && parts.stream().allMatch(Answer::exact);
     }
 
+    void load(DuckDbSession session, int part, Answer answer) {
+        Iterable<List<?>> values =
+                () -> new PartRows(answer.rows(), cut.merges().get(part));
+        session.load(new Table("", Cut.tableOfPart(part), Cut.columnsOfPart(plans.get(part)), values));
+    }
+
     private Answer mainOf(List<Answer> parts) {
         return parts.get(cut.membership().part());
     }
@@ -95,18 +100,14 @@ public record OuterSql(Cut cut, List<Plan> plans) {
                     "", Cut.NOW_TABLE, List.of(new TypedColumn("now", "TIMESTAMP")), List.of(List.of(window.end()))));
         }
         for (int part = 0; part < parts.size(); part++) {
-            Answer answer = parts.get(part);
-            List<Merge> merges = cut.merges().get(part);
-            List<TypedColumn> columns = Cut.columnsOfPart(plans.get(part));
-            Iterable<List<?>> values = () -> new PartRows(answer.rows(), merges);
-            session.load(new Table("", Cut.tableOfPart(part), columns, values));
+            load(session, part, parts.get(part));
             if (sql.contains(Cut.tableOfWithheld(part))) {
                 // A part that is behind the others says nothing of the records that it has yet to cover.
                 session.load(new Table(
                         "",
                         Cut.tableOfWithheld(part),
-                        columns,
-                        coverOnePosition(parts) ? List.of(withheldOf(answer, plans.get(part))) : List.of()));
+                        Cut.columnsOfPart(plans.get(part)),
+                        coverOnePosition(parts) ? List.of(withheldOf(parts.get(part), plans.get(part))) : List.of()));
             }
         }
         try {

@@ -44,6 +44,7 @@ public final class PlainSites implements PartSource {
 
     final List<Map<String, Object>> records;
     final List<Span> askedSpans = new ArrayList<>();
+    final List<Plan> askedPlans = new ArrayList<>();
     /** If it is set, totals are blurred and some groups are withheld. */
     SplittableRandom blur;
 
@@ -96,6 +97,7 @@ public final class PlainSites implements PartSource {
     @Override
     public List<Answer> answer(List<Plan> plans, Span span, long timeoutMillis, BooleanSupplier isAbandoned) {
         askedSpans.add(span);
+        askedPlans.addAll(plans);
         return plans.stream().map(plan -> answer(plan, span)).toList();
     }
 

@@ -64,7 +64,7 @@ final class AggregationCut {
                 : Folding.none(plainPart, selection.having());
         Optional<List<String>> whole = names.flatMap(known -> outputsOfWhole(folding, known));
         if (whole.isPresent()) {
-            parts.add(folding.part(), whole.get(), List.of(), read.records().place());
+            parts.add(folding.part(), whole.get(), read.records().place());
             return new Replacement(Optional.empty(), List.of(), Cut.Membership.UNKNOWN);
         }
         // Without keys there is nothing to prune, and the outer SQL would make a row of no rows.

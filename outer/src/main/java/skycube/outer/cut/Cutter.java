@@ -36,9 +36,10 @@ import skycube.sql.SqlException;
 public final class Cutter {
     /**
      * @param tables those of {@link Cut#tables}, as they were when the query was cut
+     * @param keyLists one for each part
      * @param from no record that is booked earlier can matter. Likewise none from {@code to} on
      */
-    public record Result(Cut cut, List<TableUse> tables, long from, long to) {}
+    public record Result(Cut cut, List<TableUse> tables, List<Optional<KeyList>> keyLists, long from, long to) {}
 
     /** @param from no row with an earlier time is needed. Likewise none from {@code to} on */
     public record TableUse(TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to) {}
@@ -102,6 +103,7 @@ public final class Cutter {
                     normalizer.tables().entrySet().stream()
                             .map(table -> useOf(table.getKey(), table.getValue(), query))
                             .toList(),
+                    parts.keyLists(),
                     parts.times().from(),
                     parts.times().to());
         } catch (Refusal refusal) {

@@ -141,6 +141,7 @@ final class GroupTable {
                 part,
                 Part.numbered(outputs.stream().map(PartOutput::sql).toList()),
                 merges(),
+                KeyList.of(read, cutSubqueries),
                 read.records().place());
         rows.put(
                 "table_name", Cut.tableOfPart(partNumber)); // The joins may ask for keys, so the part comes after them.

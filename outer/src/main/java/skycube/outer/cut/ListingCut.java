@@ -74,8 +74,8 @@ final class ListingCut {
                 ? List.of("site")
                 : columns.stream().map(RecordColumns::spelled).toList();
         JsonNode table = namedTable(
-                Cut.tableOfPart(parts.add(
-                        part, Part.numbered(outputs), List.of(), read.records().place())),
+                Cut.tableOfPart(
+                        parts.add(part, Part.numbered(outputs), read.records().place())),
                 read.records().alias());
         JsonNode select = selectFrom(items, read.records().joinedTo(table, this::overPart, cutSubqueries));
         return new Replacement(
