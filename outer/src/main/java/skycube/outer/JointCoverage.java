@@ -20,19 +20,23 @@ import skycube.wire.KeptFrom;
 record JointCoverage(List<Answer> parts) {
     /** Whether each site that any part covers is covered up to one position, by all the parts that need it. */
     boolean isShared() {
-        return bySite().values().stream()
-                .allMatch(all -> (all.stream().allMatch(Coverage::complete)
-                                || all.stream()
-                                                .map(Coverage::through)
-                                                .distinct()
-                                                .count()
-                                        == 1)
-                        && parts.stream()
-                                .noneMatch(part -> lacks(part, all.getFirst().site())));
+        return parts.size() == 1
+                || bySite().values().stream()
+                        .allMatch(all -> (all.stream().allMatch(Coverage::complete)
+                                        || all.stream()
+                                                        .map(Coverage::through)
+                                                        .distinct()
+                                                        .count()
+                                                == 1)
+                                && parts.stream()
+                                        .noneMatch(part ->
+                                                lacks(part, all.getFirst().site())));
     }
 
     List<Coverage> sites() {
-        return bySite().values().stream().map(this::merged).toList();
+        return parts.size() == 1
+                ? parts.getFirst().sites()
+                : bySite().values().stream().map(this::merged).toList();
     }
 
     List<String> missing() {

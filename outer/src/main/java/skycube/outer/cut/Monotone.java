@@ -79,7 +79,7 @@ record Monotone(Read read) {
         while (changed - unchanged > 1) {
             long stride = Math.ceilDiv(changed - unchanged, VALUES_PER_SEARCH);
             Optional<ResultTable> found = read.engine()
-                    .query("SELECT min(_v) FROM range(%d, %d, %d) AS _values(_v) WHERE %s IS DISTINCT FROM %s"
+                    .constantQuery("SELECT min(_v) FROM range(%d, %d, %d) AS _values(_v) WHERE %s IS DISTINCT FROM %s"
                             .formatted(unchanged + stride, changed, stride, sql, first));
             if (found.isEmpty()) {
                 return Optional.empty();

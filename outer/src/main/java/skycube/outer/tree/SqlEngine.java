@@ -16,12 +16,15 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.duckdb.DuckDbException;
@@ -40,9 +43,17 @@ public final class SqlEngine {
     private static final int MAX_TEMPLATES = 2_000;
     private static final Map<String, JsonNode> TEMPLATES = new ConcurrentHashMap<>();
 
+    /** By their text, the results of queries that read no table. A dashboard's panels and refreshes ask mostly the same ones. */
+    private static final Cache<String, ResultTable> CONSTANT_RESULTS = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(4 << 20)
+            .weigher((String sql, ResultTable result) -> 512 + sql.length() + (int) result.memoryBytes())
+            .build();
+
     private final DuckDbSession session;
     private final Map<String, ResultTable> results = new HashMap<>();
 
+    private final Map<String, Optional<List<TypedColumn>>> columns = new HashMap<>();
     private int nodesLeft = MAX_SPELLED_OUT_NODES;
 
     public SqlEngine(DuckDbSession session) {
@@ -115,7 +126,8 @@ public final class SqlEngine {
 
     /** The columns of a query. It is empty if the query makes no sense alone, as one that refers to an outer query does not. */
     public Optional<List<TypedColumn>> describe(JsonNode query) {
-        return unlessInvalid(() -> session.describe(print(query)));
+        return unlessInvalid(() -> print(query))
+                .flatMap(sql -> remembered(columns, sql, _ -> unlessInvalid(() -> session.describe(sql))));
     }
 
     public Optional<List<TypedColumn>> columnsOf(JsonNode table) {
@@ -132,22 +144,38 @@ public final class SqlEngine {
                 && expression.get("value").has("value")) {
             return Optional.of(new Constant(type, expression.at("/value/value").asText()));
         }
-        return query("SELECT typeof(v), CAST(v AS VARCHAR) FROM (SELECT try(" + printExpression(expression) + ") AS v)")
+        return constantQuery("SELECT typeof(v), CAST(v AS VARCHAR) FROM (SELECT try(" + printExpression(expression)
+                        + ") AS v)")
                 .map(rows -> new Constant(String.valueOf(rows.getFirst().get(0)), (String)
                         rows.getFirst().get(1)));
     }
 
     /** It is empty if DuckDB finds the text wrong. */
     public Optional<ResultTable> query(String sql) {
-        return unlessInvalid(() -> cached(sql));
+        return unlessInvalid(() -> remembered(results, sql, session::query));
     }
 
-    private ResultTable cached(String sql) {
-        return sql.length() > MAX_CACHED_CHARACTERS ? session.query(sql) : results.computeIfAbsent(sql, session::query);
+    /** As {@link #query}, for a text that reads no table. */
+    public Optional<ResultTable> constantQuery(String sql) {
+        return unlessInvalid(() -> constantResult(sql));
+    }
+
+    /** No lock is held while DuckDB works, so one slow text delays no other session. */
+    private ResultTable constantResult(String sql) {
+        ResultTable result = CONSTANT_RESULTS.getIfPresent(sql);
+        if (result == null) {
+            result = session.query(sql);
+            CONSTANT_RESULTS.put(sql, result);
+        }
+        return result;
+    }
+
+    private static <T> T remembered(Map<String, T> known, String sql, Function<String, T> work) {
+        return sql.length() > MAX_CACHED_CHARACTERS ? work.apply(sql) : known.computeIfAbsent(sql, work);
     }
 
     private String text(String expression) {
-        ResultTable result = cached("SELECT CAST(" + expression + " AS VARCHAR)");
+        ResultTable result = constantResult("SELECT CAST(" + expression + " AS VARCHAR)");
         return String.valueOf(result.getFirst().getFirst());
     }
 
