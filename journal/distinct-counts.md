@@ -21,10 +21,27 @@ two and their sum. At the seal the hub sends the strays to their homes, which sa
 
 ## The decision
 
-**Only strays wins wherever clients keep to their networks and sites, by 13 times, and it is not in the product.** Skycube sends every value, and has a certain lower bound and no
-upper one while sites withhold some. The model in `lab` knows no faults. The product would need these, which were not built:
+**Only strays wins wherever clients keep to their networks and sites, by 13 times, and it is not in the product.** Skycube sends every value, and has [certain bounds](#bounds-and-memory)
+while sites withhold some. The model in `lab` knows no faults. The product would need these, which were not built:
 
 - A count of a window's distinct keys for each group. It does not add up over slices, so it belongs in the status of an outbox, beside the caps, and not in a `Fold`.
 - Homes that both hubs and all sites agree on for each window. A count that was made under other homes is void, so each report must name its version.
 - A round at the seal in which the hub asks by name. `Refinement` has such rounds, but for hundreds of names and not for thousands.
-- A final that stores the count in the place of the part's rows. That would also end the limit that the outer SQL's memory sets on the number of clients.
+- A final that stores the count in the place of the part's rows. Today a final keeps every value for as long as finals are kept.
+
+## Bounds and memory
+
+Sites already report the totals of all that they withhold. Each withheld record adds one distinct value at most, so the hub has an upper bound at no cost in bytes. It cannot rise at equal
+coverage, since a value that arrives takes at least one record from the withheld ones.
+
+| option for the upper bound | verdict |
+| --- | --- |
+| A second part with each group's records | Narrower for small groups. But the costly part falls behind just when sites withhold, and then neither bounds the other. Not built |
+| The part's own withheld totals (chosen) | Every group gets all of them |
+| Also raise the lower bound by the withheld records over the cap | A cap can rise with coverage, so that bound could fall. Not built |
+
+Two sites took 100,000 records a second each, 80% from new addresses, with `"live": "bounded"`. All 211 readings of a distinct count held, 193 of them not exact, and none regressed. The upper bound was the truth for the fleet, and twice it for one site.
+The lower one was 1 to 10,399 where the truth was up to 3.2 million, since sites send frequent values first.
+
+A part's rows are sorted by their keys, so `PartRows` counts each group's run on the way to DuckDB, which never sees a value. One question then counted 8,000,001 addresses exactly in 22 s, with 1 GB of heap
+and all eight nodes on three cores. Values that share a part with other further keys, and those under grouping sets, are still counted by DuckDB.

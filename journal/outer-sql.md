@@ -32,8 +32,8 @@ Folding rests on four rules, each of which replaced a list of cases.
 | choice | why | what it costs |
 | --- | --- | --- |
 | One catalog entry holds the cut, and its parts are derived | Hidden entries for parts could be half stored, half deleted, or lose their name apart | The outer text goes to the sites too |
-| The outer SQL runs when an open answer is read. Its finals are stored beside the first part's, by one thread | A final then rests on its parts' finals by construction, and copying and voting know nothing new. When finals were only cached, a cold chart took 5.5 s | The parts' finals are kept too. A hub that has lost its disk computes the results again, so copy them before DuckDB is upgraded |
-| Parts at different positions give an answer that claims no value | Holding back the last matching answer would break the 15 s whenever a costly part is sent less often | Such an answer is useless until the parts meet; a reader waits up to a second for that |
+| The outer SQL runs when an open answer is read. Its finals are stored beside the first part's, by one thread | A final then rests on its parts' finals by construction, and copying and voting know nothing new. When finals were only cached, a cold chart took 5.5 s | The parts' finals are kept too. The results cross unasked before a copied final's heading, up to 16 MiB, so another DuckDB does not compute them again. Two hubs that each make a final still each run the outer SQL |
+| Parts at different positions give an answer that claims only lower bounds | Holding back the last matching answer would break the 15 s whenever a costly part is sent less often | Such an answer says little until the parts meet; a reader waits up to a second for that |
 | Lookups travel in the catalog, in pieces of 30 KiB, behind all queries | It is the only store that is on two machines with one hub down, and is regained from the sites | Every site stores every lookup. Sending one to the other hub and three sites would do, if sites never evaluate joins |
 
 ## Measured
