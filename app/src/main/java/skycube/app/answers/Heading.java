@@ -47,18 +47,13 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
     }
 
     static Heading of(@Nullable String query, Answer answer, HeadingForm form) {
-        String before = render(json -> {
-            if (form == HeadingForm.FULL) {
-                writeHead(query, answer, answer.revision(), json);
-                json.writeFieldName("sites");
-                json.writeRawValue(SITES_TEXTS.get(
-                        answer.sites(), sites -> "{" + render(entries -> writeSites(sites, entries)) + "}"));
-            } else {
-                writeHead(query, answer, shortened(answer.revision()), json);
-                writeSummary(answer.sites(), json);
-            }
-            writeAbsences(answer, json);
-        });
+        // The revision and the sites are tens of kilobytes that need no escaping, so they bypass the generator.
+boolean isFull = form == HeadingForm.FULL;
+String before = render(json -> writeWindow(query, answer, json))
+ + ",\"revision\":\"" + (isFull ? answer.revision() : shortened(answer.revision())) + "\","
+ + render(json -> writeState(answer, json)) + ","
+ + (isFull ? SITES_TEXTS.get(answer.sites(), Heading::sitesText) : render(json -> writeSummary(answer.sites(), json)))
+ + "," + render(json -> writeAbsences(answer, json));
         String after = render(json -> {
             writeUnlisted(answer, json);
             writeRollups(answer, json);
@@ -102,14 +97,20 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
                 .collect(Collectors.joining(OuterSql.BETWEEN_REVISIONS));
     }
 
-    private static void writeHead(@Nullable String query, Answer answer, String revision, JsonGenerator json)
+    private static String sitesText(List<Answer.Coverage> sites) {
+return "\"sites\":{" + render(json -> writeSites(sites, json)) + "}";
+}
+
+private static void writeWindow(@Nullable String query, Answer answer, JsonGenerator json)
             throws IOException {
         json.writeStringField("query", query);
         json.writeObjectFieldStart("window");
         json.writeNumberField("start", answer.window().start());
         json.writeNumberField("end", answer.window().end());
         json.writeEndObject();
-        json.writeStringField("revision", revision);
+        }
+
+private static void writeState(Answer answer, JsonGenerator json) throws IOException {
         json.writeBooleanField("final", answer.isFinal());
         json.writeBooleanField("exact", answer.exact());
         writeNames("columns", answer.columns(), json);

@@ -1,5 +1,8 @@
 package skycube.hub.catalog;
 
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,8 +28,9 @@ public final class QueryDescriber {
     private final CostlyViews costlyViews;
     private final SiteRoster sites;
     private final Now now;
-    private final Map<Long, Long> bytesByView = new HashMap<>();
+    
     private final Map<Long, Integer> usersByView = new HashMap<>();
+private @Nullable LongUnaryOperator bytesByView;
 
     public QueryDescriber(SharedPlans plans, CostlyViews costlyViews, SiteRoster sites, Now now) {
         this.costlyViews = costlyViews;
@@ -97,16 +101,15 @@ public final class QueryDescriber {
             bytes.put(
                     StandingQuery.ALL_SITES,
                     ids.stream()
-                            .mapToLong(id -> bytesByView.computeIfAbsent(id, this::bytesAtAllSites))
+                            .mapToLong(this::bytesAtAllSites)
                             .sum());
         }
         return bytes;
     }
 
     private long bytesAtAllSites(long view) {
-        return sites.all().stream()
-                .mapToLong(site -> site.traffic().bytesPerMinute(view, now))
-                .sum();
+        bytesByView = bytesByView != null ? bytesByView : sites.bytesPerMinuteByView(now);
+return bytesByView.applyAsLong(view);
     }
 
     private static Set<Long> idsOf(List<SharedPlans.PartView> views) {

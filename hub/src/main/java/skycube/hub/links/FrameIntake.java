@@ -97,7 +97,7 @@ public final class FrameIntake {
         List<SiteReceiver> turn = withFrames.takeDecoded(now);
         owesAcknowledgements = !turn.isEmpty() || connections.hasUnconfirmedBulk();
         List<WindowStore.Arrival> arrivals =
-                workerPool.map(turn, receiver -> receiver.takeDecoded(views, frameLimit, now)).stream()
+                workerPool.map(turn, receiver -> take(receiver, views, now)).stream()
                         .flatMap(List::stream)
                         .toList();
         turn.forEach(withFrames::addIfItHasFrames);
@@ -116,7 +116,12 @@ public final class FrameIntake {
         return news;
     }
 
-    /** Acknowledges what was last received, and returns whether there was any. */
+    private List<WindowStore.Arrival> take(SiteReceiver receiver, KnownViews views, Now now) {
+sites.addUpTraffic(receiver, now);
+return receiver.takeDecoded(views, frameLimit, now);
+}
+
+/** Acknowledges what was last received, and returns whether there was any. */
     public boolean acknowledge(Now now) {
         if (!owesAcknowledgements) {
             return false;

@@ -1,5 +1,7 @@
 package skycube.hub.links;
 
+import java.util.function.LongUnaryOperator;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -34,7 +36,8 @@ public final class SiteRoster {
     /** It also has the sites that only a draft had. An evaluation that is under way may still name them. */
     private final Map<String, SiteReceiver> everKnown = new HashMap<>();
 
-    private Fleet fleet;
+    private final ViewMeters allMeters = new ViewMeters();
+private Fleet fleet;
     private volatile Set<String> voters = Set.of();
     private volatile Set<String> leaving = Set.of();
     private boolean hasCaughtUp;
@@ -74,7 +77,18 @@ public final class SiteRoster {
         all().forEach(receiver -> receiver.recency().expectReports(now));
     }
 
-    public Fleet fleet() {
+    /** Gives a view's bytes a minute from all sites together. Use it at once. */
+public LongUnaryOperator bytesPerMinuteByView(Now now) {
+all().forEach(site -> addUpTraffic(site, now));
+return view -> allMeters.perMinute(view, now);
+}
+
+/** Different sites' traffic may be added at the same time. */
+void addUpTraffic(SiteReceiver site, Now now) {
+site.traffic().viewMeters().addEndedStepsTo(allMeters, now);
+}
+
+public Fleet fleet() {
         return fleet;
     }
 

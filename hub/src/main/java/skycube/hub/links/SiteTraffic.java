@@ -38,7 +38,11 @@ public final class SiteTraffic {
         backlog.retainViews(isInUse);
     }
 
-    Meter meter() {
+    ViewMeters viewMeters() {
+return viewMeters;
+}
+
+Meter meter() {
         return meter;
     }
 
