@@ -1,5 +1,7 @@
 package skycube.cube;
 
+import java.util.Arrays;
+
 import java.util.List;
 
 /** As much of a {@link View} as it takes to hold, merge and code its totals. */
@@ -15,6 +17,8 @@ public record Shape(List<Column.Type> keys, List<Fold> folds, int distributions)
 
     /** The totals of no records. */
     public long[] identities() {
-        return folds.stream().mapToLong(Fold::identity).toArray();
+        long[] identities = new long[folds.size()];
+Arrays.setAll(identities, measure -> folds.get(measure).identity());
+return identities;
     }
 }

@@ -1,5 +1,7 @@
 package skycube.hub.answers;
 
+import skycube.wire.FreshnessBudget;
+
 import java.util.BitSet;
 import java.util.List;
 import skycube.cube.Now;
@@ -36,6 +38,7 @@ final class AnswerScheduler {
     private final Agenda<SharedPlan> agenda;
 
     private long roundAt = Now.LONG_AGO;
+private long frameWaitMillis;
 
     /** These two are as all plans were last visited. */
     private long clockOffset;
@@ -76,6 +79,7 @@ final class AnswerScheduler {
         roundAt = now.elapsed();
         links.sites().time().noteSeals(now);
         publisher.readTime(now);
+frameWaitMillis = links.sites().usualWaitMillis(now);
         noticeGeneralChanges(now);
         List<SharedPlan> plans = agenda
                 .take(POLLED_WINDOWS, plan -> 1 + plan.pendingAnswers().size(), now)
@@ -148,9 +152,7 @@ final class AnswerScheduler {
         }
         pending.poll(now);
         publisher.resumeIfDeferred(pending);
-        long dueAt = pending.schedule().hasNews()
-                ? pending.schedule().dueAt(urgencyOf(pending, now))
-                : EvaluationSchedule.NEVER;
+        long dueAt = pending.schedule().hasNews() ? dueAt(pending, now) : EvaluationSchedule.NEVER;
         if (dueAt <= now.elapsed()) {
             evaluator.enqueue(pending, clock.time());
         } else {
@@ -168,7 +170,17 @@ final class AnswerScheduler {
         }
     }
 
-    private void wakeAtTime(SharedPlan plan, long time, Now now) {
+    /** A hub that is behind revises an open window no more often than frames wait, which leaves it the time to catch up. */
+private long dueAt(PendingAnswer pending, Now now) {
+Urgency urgency = urgencyOf(pending, now);
+long dueAt = pending.schedule().dueAt(urgency);
+if (urgency == Urgency.REPLIES || pending.answer().hasReaders() || pending.window().end() <= clock.time()) {
+return dueAt;
+}
+return Math.max(dueAt, pending.schedule().evaluatedAt() + Math.min(frameWaitMillis, FreshnessBudget.EVALUATION_GAP_MILLIS));
+}
+
+private void wakeAtTime(SharedPlan plan, long time, Now now) {
         agenda.wakeAt(plan, now.elapsed() + time - clock.time());
     }
 

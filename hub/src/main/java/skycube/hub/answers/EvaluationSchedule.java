@@ -118,7 +118,11 @@ final class EvaluationSchedule {
         return hasNews() ? Math.max(due, retryAt) : NEVER;
     }
 
-    /** What the last evaluation took, roughly. */
+    long evaluatedAt() {
+return evaluatedAt;
+}
+
+/** What the last evaluation took, roughly. */
     long workMillis() {
         return workMillis;
     }

@@ -123,7 +123,13 @@ final class OpenAnswer {
         }
     }
 
-    /** Shows the result, or holds it for as long as its blur is worth. */
+    /** Readies a result for {@link #offer}. Workers may call it while the hub's thread waits for them. */
+AnswerVersion inSuccession(AnswerVersion result) {
+AnswerVersion latest = state instanceof Held held ? held.next : shown;
+return latest == null ? result : result.remembering(latest);
+}
+
+/** Shows the result, or holds it for as long as its blur is worth. */
     void offer(AnswerVersion result, Roll roll, Blur blur, boolean isBehindBacklog, Now now) {
         Held earlier = state instanceof Held held ? held : null;
         if (isInArrears() && roll.hasOpenReportAfter(arrearsAt)) {
@@ -135,8 +141,7 @@ final class OpenAnswer {
         }
         delay.onEvaluated(
                 blur, earlier == null || !earlier.next.revision().covers(result.revision()), isBehindBacklog, now);
-        AnswerVersion latest = earlier != null ? earlier.next : shown;
-        state = new Held(latest == null ? result : result.remembering(latest), delay);
+        state = new Held(result, delay);
         // The 15 s come before narrow bounds, but the backlog of a site that has just returned is not under them.
         boolean bringsSitesBack = shown != null
                 && delay.isOutOfTime(now)

@@ -166,8 +166,7 @@ final class PaneEvaluator {
             gate.objectionTo(pending)
                     .ifPresentOrElse(
                             objection -> pending.onKeptBack(objection, workMillis, now),
-                            () -> pending.onEvaluated(
-                                    outcome.open(), roll, outcome.steering().blur(), false, workMillis, now));
+                            () -> pending.onEvaluated(pending.answer().inSuccession(outcome.open()), roll, outcome.steering().blur(), false, workMillis, now));
         }
     }
 

@@ -459,7 +459,12 @@ final class SharedPlan {
     }
 
     boolean isFollowed(Span window) {
-        return followed.stream().anyMatch(query -> query.windows().has(window));
+        for (Query query : followed) {
+if (query.windows().has(window)) {
+return true;
+}
+}
+return false;
     }
 
     /** Thousands of queries may share a plan, and showing an answer concerns only those that are followed. */

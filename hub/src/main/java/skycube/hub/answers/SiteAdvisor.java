@@ -22,7 +22,7 @@ final class SiteAdvisor {
     private static final long YOUNG_MILLIS = 7_000;
 
     /** The maps are by site. */
-    record Advice(Evaluated on, Haste haste, Map<String, Steering.Wish> wishes, Map<String, Ask> asks) {}
+    record Advice(Evaluated on, AnswerVersion result, Haste haste, Map<String, Steering.Wish> wishes, Map<String, Ask> asks) {}
 
     private final WindowStore windowStore;
     private final LinkState links;
@@ -31,6 +31,7 @@ final class SiteAdvisor {
     private long newestChainAt = Now.LONG_AGO;
 
     private List<String> withBacklog = List.of();
+private long clusterTime;
 
     SiteAdvisor(WindowStore windowStore, LinkState links, WorkerPool workerPool) {
         this.windowStore = windowStore;
@@ -40,6 +41,7 @@ final class SiteAdvisor {
 
     /** Comes before each round of advice. */
     void noteSites(Now now) {
+clusterTime = links.sites().time().now(now);
         withBacklog = links.sites().all().stream()
                 .filter(site -> site.progress().backlogKilobytes() > 0)
                 .map(site -> site.site().name())
@@ -58,8 +60,7 @@ final class SiteAdvisor {
         PendingAnswer pending = one.pending();
         boolean overflows = pending.sharedPlan().plan().listsAll() && mergeAsks.isPresent();
         Haste haste = hasteOf(one, now);
-        return new Advice(
-                one,
+        return new Advice(one, pending.answer().inSuccession(one.conclusion().shown()),
                 haste,
                 one.evaluation()
                         .wishes(
@@ -120,7 +121,7 @@ final class SiteAdvisor {
         if (hasBacklog(pending)) {
             return lacksNames && pending.answer().isRunningOut(now) ? Haste.MAKE_WAY : Haste.NONE;
         }
-        if (isOwedUse(pending, links.sites().time().now(now))
+        if (isOwedUse(pending, clusterTime)
                 && one.evaluation().mayLackRows(one.conclusion())) {
             return Haste.LOWER_CAPS;
         }

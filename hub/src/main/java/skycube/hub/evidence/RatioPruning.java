@@ -1,5 +1,7 @@
 package skycube.hub.evidence;
 
+import skycube.hub.ledger.RatioCeilings;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +72,7 @@ final class RatioPruning {
     private static List<Ratio> ratiosIn(List<List<SiteTotals>> totals) {
         return totals.stream()
                 .flatMap(List::stream)
-                .flatMap(site -> site.ratioCeilings().ratios())
+                .map(SiteTotals::ratioCeilings).filter(ceilings -> !ceilings.isEmpty()).flatMap(RatioCeilings::ratios)
                 .distinct()
                 .limit(MAX_RATIOS)
                 .toList();

@@ -24,10 +24,10 @@ import skycube.hub.model.StoreTable;
 final class Entries {
     static final StoreTable TABLE = StoreTable.WINDOW_ENTRIES;
 
-    record Entry(String site, byte[] body) {}
+    record Entry(String site, ByteWriter body) {}
 
     private static final int MAX_KEY_BYTES = 1 << 20;
-    private static final Entry ONLY_KEYS = new Entry("", new byte[0]);
+    private static final Entry ONLY_KEYS = new Entry("", new ByteWriter(0));
 
     private final WindowId id;
     private final Keys keys;
@@ -102,7 +102,7 @@ final class Entries {
     private Store.Put put(List<Entry> entries, int endOfKeys) {
         int expectedBytes = 16;
         for (Entry entry : entries) {
-            expectedBytes += entry.site.length() + entry.body.length + 2;
+            expectedBytes += entry.site.length() + entry.body.size() + 2;
         }
         var out = new ByteWriter(expectedBytes);
         for (Entry entry : entries) {
@@ -110,7 +110,7 @@ final class Entries {
             for (; writtenKeys < endOfKeys; writtenKeys++) {
                 out.bytes(keys.get(writtenKeys));
             }
-            out.raw(entry.body, 0, entry.body.length);
+            out.raw(entry.body.buffer(), 0, entry.body.size());
         }
         bytes += out.size();
         return new Store.Put(keyOf(id, values++), out.toArray());

@@ -111,7 +111,7 @@ final class Posting {
 
     Entries.Entry piece(int piece) {
         ByteWriter out = WindowTotals.Kind.POSTING.body(
-                64 + (int) Math.min(cellsInPiece(), update.cells()) * (2 + 2 * shape.width()));
+                24 + (int) Math.min(cellsInPiece(), update.cells()) * (2 + 2 * shape.width()));
         Status status = piece == 0 ? update.status() : null;
         update.chain().write(out);
         out.varint(update.frame()).flag(piece == 0 && voidsCaps).flag(status != null);
@@ -125,7 +125,7 @@ final class Posting {
             table.write(Math.clamp(first, 0, cells), Math.clamp(first + cellsInPiece(), 0, cells), out);
             first -= cells;
         }
-        return new Entries.Entry(update.site(), out.toArray());
+        return new Entries.Entry(update.site(), out);
     }
 
     private long cellsInPiece() {

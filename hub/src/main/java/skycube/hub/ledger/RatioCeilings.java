@@ -38,7 +38,11 @@ public record RatioCeilings(SiteTotals site, Shape shape, Map<Ratio, Excesses> k
         return Stream.concat(kept.keySet().stream(), caps().map(Ratio::of)).distinct();
     }
 
-    public Excesses over(Ratio ratio) {
+    public boolean isEmpty() {
+return kept.isEmpty() && (!(site.withheld() instanceof Withheld withheld) || withheld.relativeCaps().isEmpty());
+}
+
+public Excesses over(Ratio ratio) {
         int plain = ratio.measure() < shape.width() ? ratio.measure() : 0;
         double cap = caps().filter(one -> Ratio.of(one).bounds(ratio))
                 .mapToDouble(one -> one.proportion().of(0))

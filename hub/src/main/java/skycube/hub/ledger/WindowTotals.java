@@ -269,13 +269,13 @@ public final class WindowTotals {
         bySite.sites().forEach(site -> {
             ByteWriter body = Kind.SITE_TOTALS.body();
             findOrAdd(site).write(body);
-            entries.add(List.of(new Entry(site, body.toArray())), changes);
+            entries.add(List.of(new Entry(site, body)), changes);
         });
     }
 
     private void enter(String site, ByteWriter body, Consumer<Store.Change> changes) {
-        var entry = new Entry(site, body.toArray());
-        replay(site, new ByteReader(entry.body()));
+        var entry = new Entry(site, body);
+        replay(site, new ByteReader(body.toArray()));
         entries.add(List.of(entry), changes);
     }
 

@@ -279,7 +279,11 @@ public final class SiteReceiver {
         return isReachable(now) && recency.isLate(now) && waitedMillis > LONG_WAIT_MILLIS;
     }
 
-    boolean hasFrames() {
+    long waitedMillis() {
+return waitedMillis;
+}
+
+boolean hasFrames() {
         return !inbox.isEmpty();
     }
 

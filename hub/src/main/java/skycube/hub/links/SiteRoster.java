@@ -88,6 +88,12 @@ void addUpTraffic(SiteReceiver site, Now now) {
 site.traffic().viewMeters().addEndedStepsTo(allMeters, now);
 }
 
+/** How long the frames of most sites have lately waited at this hub. */
+public long usualWaitMillis(Now now) {
+long[] waits = active().stream().filter(site -> site.isSpeaking(now)).mapToLong(SiteReceiver::waitedMillis).sorted().toArray();
+return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
+}
+
 public Fleet fleet() {
         return fleet;
     }

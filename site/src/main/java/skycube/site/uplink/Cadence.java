@@ -39,6 +39,9 @@ final class Cadence {
     /** The shortest interval that its work allows, in whole seconds. */
     private long affordableMillis;
 
+/** The shortest that the hubs keep up with, in whole seconds. */
+private long bearableMillis;
+
     private long dueAt = Now.LONG_AGO;
     /** When the cut was taken that it last reported. That may be seconds before the report. */
     private long cutAt = Now.LONG_AGO;
@@ -81,7 +84,12 @@ final class Cadence {
         lastWorkMillis = millis;
     }
 
-    boolean isSlowed() {
+    /** Reports that come more often than frames wait at the hubs make no answer fresher, and keep the hubs from catching up. */
+void onHubWait(long millis) {
+bearableMillis = Math.min(COSTLY_MILLIS, Math.round(millis / 1e3) * 1_000);
+}
+
+boolean isSlowed() {
         return intervalMillis > refreshMillis;
     }
 
@@ -91,7 +99,7 @@ final class Cadence {
         intervalMillis = pressed || heldUp
                 ? Math.clamp(2 * intervalMillis, refreshMillis, Math.max(refreshMillis, PRESSED_MILLIS))
                 : refreshMillis;
-        intervalMillis = Math.max(intervalMillis, affordableMillis);
+        intervalMillis = Math.max(intervalMillis, Math.max(affordableMillis, bearableMillis));
         long sincePhase = Math.floorMod(now.wall() - PHASE_MILLIS + JITTER_MILLIS, intervalMillis) - JITTER_MILLIS;
         dueAt = now.elapsed() + intervalMillis - sincePhase;
         cutAt = reportedCutAt;

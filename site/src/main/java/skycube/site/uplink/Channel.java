@@ -75,7 +75,11 @@ final class Channel {
         return isInCut() && !hasNewSeries && !cadence.isDue(now) && !cadence.isAwaited(now) && windows.isIdle();
     }
 
-    long dueAt() {
+    void onHubWait(long millis) {
+cadence.onHubWait(millis);
+}
+
+long dueAt() {
         return cadence.dueAt();
     }
 

@@ -29,6 +29,8 @@ final class FrameCredit {
     private double provenBytes;
     private long provenAt;
     private boolean areHubsLate;
+private long lastWaitMillis;
+private long waitMillis;
 
     void onSent(int bytes) {
         unacknowledged.add(bytes);
@@ -39,7 +41,9 @@ final class FrameCredit {
         for (; acknowledged < ack.next() && !unacknowledged.isEmpty(); acknowledged++) {
             int bytes = unacknowledged.remove();
             unacknowledgedBytes -= bytes;
-            areHubsLate = ack.waitedMillis() > LATE_MILLIS;
+            waitMillis = Math.min(lastWaitMillis, ack.waitedMillis());
+lastWaitMillis = ack.waitedMillis();
+areHubsLate = ack.waitedMillis() > LATE_MILLIS;
             provenBytes = areHubsLate ? 0 : lastBytes + provenBytes / (1 + 1.0 * now.since(provenAt) / MEMORY_MILLIS);
             provenAt = now.elapsed();
             lastBytes = areHubsLate ? 0 : bytes;
@@ -55,4 +59,9 @@ final class FrameCredit {
     boolean areHubsLate() {
         return areHubsLate;
     }
+
+/** How long both of the last two frames have waited at the quicker hub. */
+long waitMillis() {
+return waitMillis;
+}
 }

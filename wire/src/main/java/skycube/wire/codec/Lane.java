@@ -69,6 +69,8 @@ final class Lane {
     private @Nullable Keys slots;
     /** The size of the largest recent table. */
     private float peakCells;
+
+private int lastCells;
     /** About how many records a table has, with no key counting for very many. */
     private float usualRecords;
     /** A bit for each of the last three tables that is set if it had new keys. */
@@ -184,6 +186,7 @@ final class Lane {
                 () -> rates.fit(listing, known, occasion.isComplete()));
         listing.firstNew = codeKnown(coder, form, listing, known, occasion);
         listing.size = listing.firstNew;
+listing.reserve(coder, listing.size + roster.size() - known);
         for (int slot = known; slot < roster.size(); slot++) {
             listing.slots[listing.size++] = slot;
         }
@@ -196,7 +199,7 @@ final class Lane {
     private int codeKnown(Coder coder, Form form, CellListing listing, int known, Occasion occasion) {
         if (form != Form.GAPS) {
             coder.spend(4L * known);
-            listing.reserve(roster.size());
+            listing.reserve(coder, Math.min(roster.size(), lastCells + lastCells / 8 + ValueBatch.CAPACITY));
         }
         if (form == Form.ALL_COUNTS) {
             return rates.codeAll(coder, listing, known, occasion);
@@ -231,7 +234,8 @@ final class Lane {
         }
         usualRecords += (records - usualRecords) / 4;
         lastFrame = memory.frames();
-        peakCells = Math.max(listing.size, peakCells * 0.98f);
+        lastCells = listing.size;
+peakCells = Math.max(listing.size, peakCells * 0.98f);
         maybeTrim();
     }
 

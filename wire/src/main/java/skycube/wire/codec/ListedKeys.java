@@ -37,7 +37,8 @@ final class ListedKeys {
             int size = Math.max(0, Math.min(11, (grade - release + 24) >> 2));
             int context = ((habit * 3 + moment) * 2 + (lastByHabit >> habit & 1)) * 12 + size;
             if (memory.listingChances.bit(coder, context, cell < listing.size && listing.slots[cell] == slot)) {
-                listing.slots[cell++] = slot;
+                listing.reserve(coder, cell);
+listing.slots[cell++] = slot;
                 lastByHabit |= 1 << habit;
                 if ((history & 1) == 0) {
                     usualRelease.add(grade);
@@ -57,7 +58,7 @@ final class ListedKeys {
         long cells = memory.odds.number(coder, SLOT_GAP, ~SLOT_GAP, listing.size - (roster.size() - known));
         Coder.require(cells >= 0 && cells <= known, "too many keys");
         coder.spend(16 * cells);
-        listing.reserve((int) cells + roster.size() - known);
+        listing.reserve(coder, (int) cells + roster.size() - known);
         long slot = -1;
         for (int cell = 0; cell < cells; cell++) {
             int context = Odds.of(SLOT_GAP, Long.numberOfLeadingZeros(known / cells));

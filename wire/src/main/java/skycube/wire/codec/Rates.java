@@ -76,7 +76,8 @@ final class Rates {
                 batch.values[listing.slots[cell] - first] = listing.columns[0][cell];
             }
             codeBatch(coder, ofAll, size, 0);
-            cell = coder instanceof RangeDecoder ? list(size, listing, cell) : cell;
+            listing.reserve(coder, cell + size);
+cell = coder instanceof RangeDecoder ? list(size, listing, cell) : cell;
         }
         return cell;
     }
