@@ -1,7 +1,6 @@
 package skycube.cube;
 
 import java.util.Arrays;
-
 import java.util.List;
 
 /** As much of a {@link View} as it takes to hold, merge and code its totals. */
@@ -18,7 +17,7 @@ public record Shape(List<Column.Type> keys, List<Fold> folds, int distributions)
     /** The totals of no records. */
     public long[] identities() {
         long[] identities = new long[folds.size()];
-Arrays.setAll(identities, measure -> folds.get(measure).identity());
-return identities;
+        Arrays.setAll(identities, measure -> folds.get(measure).identity());
+        return identities;
     }
 }

@@ -97,8 +97,8 @@ public record FleetSite(
 
     /** Where the site is for the whole of a window that starts at that time. */
     public Place placeAt(long start) {
-for (int index = regionChanges.size() - 1; index >= 0; index--) {
-RegionChange change = regionChanges.get(index);
+        for (int index = regionChanges.size() - 1; index >= 0; index--) {
+            RegionChange change = regionChanges.get(index);
             if (change.from <= start) {
                 return new Place(name(), change.region);
             }

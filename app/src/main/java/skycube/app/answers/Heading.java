@@ -48,12 +48,14 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
 
     static Heading of(@Nullable String query, Answer answer, HeadingForm form) {
         // The revision and the sites are tens of kilobytes that need no escaping, so they bypass the generator.
-boolean isFull = form == HeadingForm.FULL;
-String before = render(json -> writeWindow(query, answer, json))
- + ",\"revision\":\"" + (isFull ? answer.revision() : shortened(answer.revision())) + "\","
- + render(json -> writeState(answer, json)) + ","
- + (isFull ? SITES_TEXTS.get(answer.sites(), Heading::sitesText) : render(json -> writeSummary(answer.sites(), json)))
- + "," + render(json -> writeAbsences(answer, json));
+        boolean isFull = form == HeadingForm.FULL;
+        String before = render(json -> writeWindow(query, answer, json))
+                + ",\"revision\":\"" + (isFull ? answer.revision() : shortened(answer.revision())) + "\","
+                + render(json -> writeState(answer, json)) + ","
+                + (isFull
+                        ? SITES_TEXTS.get(answer.sites(), Heading::sitesText)
+                        : render(json -> writeSummary(answer.sites(), json)))
+                + "," + render(json -> writeAbsences(answer, json));
         String after = render(json -> {
             writeUnlisted(answer, json);
             writeRollups(answer, json);
@@ -98,19 +100,18 @@ String before = render(json -> writeWindow(query, answer, json))
     }
 
     private static String sitesText(List<Answer.Coverage> sites) {
-return "\"sites\":{" + render(json -> writeSites(sites, json)) + "}";
-}
+        return "\"sites\":{" + render(json -> writeSites(sites, json)) + "}";
+    }
 
-private static void writeWindow(@Nullable String query, Answer answer, JsonGenerator json)
-            throws IOException {
+    private static void writeWindow(@Nullable String query, Answer answer, JsonGenerator json) throws IOException {
         json.writeStringField("query", query);
         json.writeObjectFieldStart("window");
         json.writeNumberField("start", answer.window().start());
         json.writeNumberField("end", answer.window().end());
         json.writeEndObject();
-        }
+    }
 
-private static void writeState(Answer answer, JsonGenerator json) throws IOException {
+    private static void writeState(Answer answer, JsonGenerator json) throws IOException {
         json.writeBooleanField("final", answer.isFinal());
         json.writeBooleanField("exact", answer.exact());
         writeNames("columns", answer.columns(), json);

@@ -1,13 +1,12 @@
 package skycube.hub.answers;
 
-import skycube.wire.FreshnessBudget;
-
 import java.util.BitSet;
 import java.util.List;
 import skycube.cube.Now;
 import skycube.hub.answers.EvaluationSchedule.Urgency;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.LinkState;
+import skycube.wire.FreshnessBudget;
 
 /** Keeps every pending answer moving. It visits a plan only when the {@link Agenda} says so, and each visit arranges the next. */
 final class AnswerScheduler {
@@ -38,7 +37,7 @@ final class AnswerScheduler {
     private final Agenda<SharedPlan> agenda;
 
     private long roundAt = Now.LONG_AGO;
-private long frameWaitMillis;
+    private long frameWaitMillis;
 
     /** These two are as all plans were last visited. */
     private long clockOffset;
@@ -79,7 +78,7 @@ private long frameWaitMillis;
         roundAt = now.elapsed();
         links.sites().time().noteSeals(now);
         publisher.readTime(now);
-frameWaitMillis = links.sites().usualWaitMillis(now);
+        frameWaitMillis = links.sites().usualWaitMillis(now);
         noticeGeneralChanges(now);
         List<SharedPlan> plans = agenda
                 .take(POLLED_WINDOWS, plan -> 1 + plan.pendingAnswers().size(), now)
@@ -171,16 +170,20 @@ frameWaitMillis = links.sites().usualWaitMillis(now);
     }
 
     /** A hub that is behind revises an open window no more often than frames wait, which leaves it the time to catch up. */
-private long dueAt(PendingAnswer pending, Now now) {
-Urgency urgency = urgencyOf(pending, now);
-long dueAt = pending.schedule().dueAt(urgency);
-if (urgency == Urgency.REPLIES || pending.answer().hasReaders() || pending.window().end() <= clock.time()) {
-return dueAt;
-}
-return Math.max(dueAt, pending.schedule().evaluatedAt() + Math.min(frameWaitMillis, FreshnessBudget.EVALUATION_GAP_MILLIS));
-}
+    private long dueAt(PendingAnswer pending, Now now) {
+        Urgency urgency = urgencyOf(pending, now);
+        long dueAt = pending.schedule().dueAt(urgency);
+        if (urgency == Urgency.REPLIES
+                || pending.answer().hasReaders()
+                || pending.window().end() <= clock.time()) {
+            return dueAt;
+        }
+        return Math.max(
+                dueAt,
+                pending.schedule().evaluatedAt() + Math.min(frameWaitMillis, FreshnessBudget.EVALUATION_GAP_MILLIS));
+    }
 
-private void wakeAtTime(SharedPlan plan, long time, Now now) {
+    private void wakeAtTime(SharedPlan plan, long time, Now now) {
         agenda.wakeAt(plan, now.elapsed() + time - clock.time());
     }
 

@@ -119,10 +119,10 @@ final class EvaluationSchedule {
     }
 
     long evaluatedAt() {
-return evaluatedAt;
-}
+        return evaluatedAt;
+    }
 
-/** What the last evaluation took, roughly. */
+    /** What the last evaluation took, roughly. */
     long workMillis() {
         return workMillis;
     }

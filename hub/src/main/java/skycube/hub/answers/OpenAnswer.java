@@ -124,12 +124,12 @@ final class OpenAnswer {
     }
 
     /** Readies a result for {@link #offer}. Workers may call it while the hub's thread waits for them. */
-AnswerVersion inSuccession(AnswerVersion result) {
-AnswerVersion latest = state instanceof Held held ? held.next : shown;
-return latest == null ? result : result.remembering(latest);
-}
+    AnswerVersion inSuccession(AnswerVersion result) {
+        AnswerVersion latest = state instanceof Held held ? held.next : shown;
+        return latest == null ? result : result.remembering(latest);
+    }
 
-/** Shows the result, or holds it for as long as its blur is worth. */
+    /** Shows the result, or holds it for as long as its blur is worth. */
     void offer(AnswerVersion result, Roll roll, Blur blur, boolean isBehindBacklog, Now now) {
         Held earlier = state instanceof Held held ? held : null;
         if (isInArrears() && roll.hasOpenReportAfter(arrearsAt)) {

@@ -166,7 +166,13 @@ final class PaneEvaluator {
             gate.objectionTo(pending)
                     .ifPresentOrElse(
                             objection -> pending.onKeptBack(objection, workMillis, now),
-                            () -> pending.onEvaluated(pending.answer().inSuccession(outcome.open()), roll, outcome.steering().blur(), false, workMillis, now));
+                            () -> pending.onEvaluated(
+                                    pending.answer().inSuccession(outcome.open()),
+                                    roll,
+                                    outcome.steering().blur(),
+                                    false,
+                                    workMillis,
+                                    now));
         }
     }
 

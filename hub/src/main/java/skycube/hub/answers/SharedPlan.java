@@ -460,11 +460,11 @@ final class SharedPlan {
 
     boolean isFollowed(Span window) {
         for (Query query : followed) {
-if (query.windows().has(window)) {
-return true;
-}
-}
-return false;
+            if (query.windows().has(window)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Thousands of queries may share a plan, and showing an answer concerns only those that are followed. */

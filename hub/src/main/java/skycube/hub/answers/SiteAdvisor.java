@@ -22,7 +22,12 @@ final class SiteAdvisor {
     private static final long YOUNG_MILLIS = 7_000;
 
     /** The maps are by site. */
-    record Advice(Evaluated on, AnswerVersion result, Haste haste, Map<String, Steering.Wish> wishes, Map<String, Ask> asks) {}
+    record Advice(
+            Evaluated on,
+            AnswerVersion result,
+            Haste haste,
+            Map<String, Steering.Wish> wishes,
+            Map<String, Ask> asks) {}
 
     private final WindowStore windowStore;
     private final LinkState links;
@@ -31,7 +36,7 @@ final class SiteAdvisor {
     private long newestChainAt = Now.LONG_AGO;
 
     private List<String> withBacklog = List.of();
-private long clusterTime;
+    private long clusterTime;
 
     SiteAdvisor(WindowStore windowStore, LinkState links, WorkerPool workerPool) {
         this.windowStore = windowStore;
@@ -41,7 +46,7 @@ private long clusterTime;
 
     /** Comes before each round of advice. */
     void noteSites(Now now) {
-clusterTime = links.sites().time().now(now);
+        clusterTime = links.sites().time().now(now);
         withBacklog = links.sites().all().stream()
                 .filter(site -> site.progress().backlogKilobytes() > 0)
                 .map(site -> site.site().name())
@@ -60,7 +65,9 @@ clusterTime = links.sites().time().now(now);
         PendingAnswer pending = one.pending();
         boolean overflows = pending.sharedPlan().plan().listsAll() && mergeAsks.isPresent();
         Haste haste = hasteOf(one, now);
-        return new Advice(one, pending.answer().inSuccession(one.conclusion().shown()),
+        return new Advice(
+                one,
+                pending.answer().inSuccession(one.conclusion().shown()),
                 haste,
                 one.evaluation()
                         .wishes(
@@ -121,8 +128,7 @@ clusterTime = links.sites().time().now(now);
         if (hasBacklog(pending)) {
             return lacksNames && pending.answer().isRunningOut(now) ? Haste.MAKE_WAY : Haste.NONE;
         }
-        if (isOwedUse(pending, clusterTime)
-                && one.evaluation().mayLackRows(one.conclusion())) {
+        if (isOwedUse(pending, clusterTime) && one.evaluation().mayLackRows(one.conclusion())) {
             return Haste.LOWER_CAPS;
         }
         return (lacksNames || pending.haste() == Haste.SEND_AHEAD) && areLeadersChanging(pending, now)

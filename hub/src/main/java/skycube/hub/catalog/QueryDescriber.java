@@ -1,8 +1,5 @@
 package skycube.hub.catalog;
 
-import java.util.function.LongUnaryOperator;
-import org.jspecify.annotations.Nullable;
-
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,8 +7,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.answers.CostlyViews;
 import skycube.hub.answers.SharedPlans;
@@ -28,9 +27,9 @@ public final class QueryDescriber {
     private final CostlyViews costlyViews;
     private final SiteRoster sites;
     private final Now now;
-    
+
     private final Map<Long, Integer> usersByView = new HashMap<>();
-private @Nullable LongUnaryOperator bytesByView;
+    private @Nullable LongUnaryOperator bytesByView;
 
     public QueryDescriber(SharedPlans plans, CostlyViews costlyViews, SiteRoster sites, Now now) {
         this.costlyViews = costlyViews;
@@ -100,16 +99,14 @@ private @Nullable LongUnaryOperator bytesByView;
         } else {
             bytes.put(
                     StandingQuery.ALL_SITES,
-                    ids.stream()
-                            .mapToLong(this::bytesAtAllSites)
-                            .sum());
+                    ids.stream().mapToLong(this::bytesAtAllSites).sum());
         }
         return bytes;
     }
 
     private long bytesAtAllSites(long view) {
         bytesByView = bytesByView != null ? bytesByView : sites.bytesPerMinuteByView(now);
-return bytesByView.applyAsLong(view);
+        return bytesByView.applyAsLong(view);
     }
 
     private static Set<Long> idsOf(List<SharedPlans.PartView> views) {

@@ -1,12 +1,11 @@
 package skycube.hub.evidence;
 
-import skycube.hub.ledger.RatioCeilings;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import skycube.hub.ledger.Ratio;
+import skycube.hub.ledger.RatioCeilings;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SiteTotals;
 import skycube.sql.Groups;
@@ -72,7 +71,9 @@ final class RatioPruning {
     private static List<Ratio> ratiosIn(List<List<SiteTotals>> totals) {
         return totals.stream()
                 .flatMap(List::stream)
-                .map(SiteTotals::ratioCeilings).filter(ceilings -> !ceilings.isEmpty()).flatMap(RatioCeilings::ratios)
+                .map(SiteTotals::ratioCeilings)
+                .filter(ceilings -> !ceilings.isEmpty())
+                .flatMap(RatioCeilings::ratios)
                 .distinct()
                 .limit(MAX_RATIOS)
                 .toList();

@@ -39,10 +39,12 @@ public record RatioCeilings(SiteTotals site, Shape shape, Map<Ratio, Excesses> k
     }
 
     public boolean isEmpty() {
-return kept.isEmpty() && (!(site.withheld() instanceof Withheld withheld) || withheld.relativeCaps().isEmpty());
-}
+        return kept.isEmpty()
+                && (!(site.withheld() instanceof Withheld withheld)
+                        || withheld.relativeCaps().isEmpty());
+    }
 
-public Excesses over(Ratio ratio) {
+    public Excesses over(Ratio ratio) {
         int plain = ratio.measure() < shape.width() ? ratio.measure() : 0;
         double cap = caps().filter(one -> Ratio.of(one).bounds(ratio))
                 .mapToDouble(one -> one.proportion().of(0))

@@ -52,6 +52,8 @@ final class ViewReportApplier {
     private final Set<Span> pressed = new HashSet<>();
 
     private final List<WindowId> grown = new ArrayList<>();
+    private boolean hasStatuses;
+    private int mostKeys;
 
     ViewReportApplier(long view, Shared shared) {
         this.view = view;
@@ -83,6 +85,7 @@ final class ViewReportApplier {
         var named = new ArrayList<Span>(2);
         boolean isAllPressed = !report.statuses().isEmpty();
         for (Status status : report.statuses()) {
+            hasStatuses = true;
             updateOf(filed, status.window(), status, named);
             isAllPressed &= status.withheld() != null && status.withheld().pressed();
         }
@@ -130,6 +133,7 @@ final class ViewReportApplier {
             updates.add(next.update);
         }
         applyAndCharge(windowTotals, updates);
+        mostKeys = Math.max(mostKeys, windowTotals.keys().size());
         if (windowTotals.isPressed()) {
             pressed.add(id.window());
         }
@@ -173,6 +177,6 @@ final class ViewReportApplier {
     private News newsOf(Gist gist, BitSet sites) {
 
         boolean unfinished = gist.unfinished || (!gist.named.isEmpty() && pressed.containsAll(gist.named));
-        return new News(view, sites, new TreeSet<>(gist.named), unfinished, gist.grownFrom);
+        return new News(view, sites, new TreeSet<>(gist.named), unfinished, gist.grownFrom, hasStatuses, mostKeys);
     }
 }

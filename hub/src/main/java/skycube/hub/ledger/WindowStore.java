@@ -57,8 +57,17 @@ public final class WindowStore {
      *
      * @param sites by their {@link #siteNumbers}
      * @param unfinished whether more of them is on its way
+     * @param hasStatuses false if no window has begun, been sealed, or had anything withheld
+     * @param mostKeys no named window has more keys than this
      */
-    public record News(long view, BitSet sites, Set<Span> named, boolean unfinished, long grownFrom) {}
+    public record News(
+            long view,
+            BitSet sites,
+            Set<Span> named,
+            boolean unfinished,
+            long grownFrom,
+            boolean hasStatuses,
+            int mostKeys) {}
 
     private final Store store;
     private final WorkerPool workerPool;
@@ -214,8 +223,14 @@ public final class WindowStore {
         changes.commit();
         store.sync();
         windowCache.onChanged(windowTotals);
-        return Optional.of(
-                new News(id.view(), siteNumbers.setOf(Stream.of(site)), Set.of(id.window()), false, Long.MAX_VALUE));
+        return Optional.of(new News(
+                id.view(),
+                siteNumbers.setOf(Stream.of(site)),
+                Set.of(id.window()),
+                false,
+                Long.MAX_VALUE,
+                true,
+                windowTotals.keys().size()));
     }
 
     /**

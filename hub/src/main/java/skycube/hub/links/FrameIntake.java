@@ -96,10 +96,9 @@ public final class FrameIntake {
         boolean hasWritten = membership.storePeersLogs();
         List<SiteReceiver> turn = withFrames.takeDecoded(now);
         owesAcknowledgements = !turn.isEmpty() || connections.hasUnconfirmedBulk();
-        List<WindowStore.Arrival> arrivals =
-                workerPool.map(turn, receiver -> take(receiver, views, now)).stream()
-                        .flatMap(List::stream)
-                        .toList();
+        List<WindowStore.Arrival> arrivals = workerPool.map(turn, receiver -> take(receiver, views, now)).stream()
+                .flatMap(List::stream)
+                .toList();
         turn.forEach(withFrames::addIfItHasFrames);
         withFrames.onCommitted(
                 arrivals.stream().mapToLong(one -> one.frame().reports().size()).sum(), now);
@@ -117,11 +116,11 @@ public final class FrameIntake {
     }
 
     private List<WindowStore.Arrival> take(SiteReceiver receiver, KnownViews views, Now now) {
-sites.addUpTraffic(receiver, now);
-return receiver.takeDecoded(views, frameLimit, now);
-}
+        sites.addUpTraffic(receiver, now);
+        return receiver.takeDecoded(views, frameLimit, now);
+    }
 
-/** Acknowledges what was last received, and returns whether there was any. */
+    /** Acknowledges what was last received, and returns whether there was any. */
     public boolean acknowledge(Now now) {
         if (!owesAcknowledgements) {
             return false;

@@ -280,10 +280,10 @@ public final class SiteReceiver {
     }
 
     long waitedMillis() {
-return waitedMillis;
-}
+        return waitedMillis;
+    }
 
-boolean hasFrames() {
+    boolean hasFrames() {
         return !inbox.isEmpty();
     }
 

@@ -1,7 +1,5 @@
 package skycube.hub.links;
 
-import java.util.function.LongUnaryOperator;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -13,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import skycube.cube.Now;
@@ -37,7 +36,7 @@ public final class SiteRoster {
     private final Map<String, SiteReceiver> everKnown = new HashMap<>();
 
     private final ViewMeters allMeters = new ViewMeters();
-private Fleet fleet;
+    private Fleet fleet;
     private volatile Set<String> voters = Set.of();
     private volatile Set<String> leaving = Set.of();
     private boolean hasCaughtUp;
@@ -78,23 +77,27 @@ private Fleet fleet;
     }
 
     /** Gives a view's bytes a minute from all sites together. Use it at once. */
-public LongUnaryOperator bytesPerMinuteByView(Now now) {
-all().forEach(site -> addUpTraffic(site, now));
-return view -> allMeters.perMinute(view, now);
-}
+    public LongUnaryOperator bytesPerMinuteByView(Now now) {
+        all().forEach(site -> addUpTraffic(site, now));
+        return view -> allMeters.perMinute(view, now);
+    }
 
-/** Different sites' traffic may be added at the same time. */
-void addUpTraffic(SiteReceiver site, Now now) {
-site.traffic().viewMeters().addEndedStepsTo(allMeters, now);
-}
+    /** Different sites' traffic may be added at the same time. */
+    void addUpTraffic(SiteReceiver site, Now now) {
+        site.traffic().viewMeters().addEndedStepsTo(allMeters, now);
+    }
 
-/** How long the frames of most sites have lately waited at this hub. */
-public long usualWaitMillis(Now now) {
-long[] waits = active().stream().filter(site -> site.isSpeaking(now)).mapToLong(SiteReceiver::waitedMillis).sorted().toArray();
-return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
-}
+    /** How long the frames of most sites have lately waited at this hub. */
+    public long usualWaitMillis(Now now) {
+        long[] waits = active().stream()
+                .filter(site -> site.isSpeaking(now))
+                .mapToLong(SiteReceiver::waitedMillis)
+                .sorted()
+                .toArray();
+        return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
+    }
 
-public Fleet fleet() {
+    public Fleet fleet() {
         return fleet;
     }
 

@@ -39,10 +39,10 @@ public final class SiteTraffic {
     }
 
     ViewMeters viewMeters() {
-return viewMeters;
-}
+        return viewMeters;
+    }
 
-Meter meter() {
+    Meter meter() {
         return meter;
     }
 

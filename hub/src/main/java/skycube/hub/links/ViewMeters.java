@@ -14,7 +14,7 @@ final class ViewMeters {
 
     private long newestStep;
     private long prunedAtStep;
-private long addedBeforeStep = Long.MIN_VALUE;
+    private long addedBeforeStep = Long.MIN_VALUE;
 
     long perMinute(long view, Now now) {
         advance(now);
@@ -29,22 +29,23 @@ private long addedBeforeStep = Long.MIN_VALUE;
     }
 
     /** Adds the steps that have ended since the last call to the meters of all sites. Several sites may do so at the same time. */
-void addEndedStepsTo(ViewMeters all, Now now) {
-advance(now);
-for (long step = Math.max(addedBeforeStep, newestStep - STEPS + 1); step < newestStep; step++) {
-int slot = Math.floorMod(step, STEPS);
-synchronized (all) {
-all.advance(now);
-columns.long2IntEntrySet().fastForEach(view -> {
-int column = all.columnOf(view.getLongKey());
-all.bytes[slot][column] = Math.clamp((long) all.bytes[slot][column] + bytes[slot][view.getIntValue()], 0, Integer.MAX_VALUE);
-});
-}
-}
-addedBeforeStep = newestStep;
-}
+    void addEndedStepsTo(ViewMeters all, Now now) {
+        advance(now);
+        for (long step = Math.max(addedBeforeStep, newestStep - STEPS + 1); step < newestStep; step++) {
+            int slot = Math.floorMod(step, STEPS);
+            synchronized (all) {
+                all.advance(now);
+                columns.long2IntEntrySet().fastForEach(view -> {
+                    int column = all.columnOf(view.getLongKey());
+                    all.bytes[slot][column] = Math.clamp(
+                            (long) all.bytes[slot][column] + bytes[slot][view.getIntValue()], 0, Integer.MAX_VALUE);
+                });
+            }
+        }
+        addedBeforeStep = newestStep;
+    }
 
-private int columnOf(long view) {
+    private int columnOf(long view) {
         int column = columns.getOrDefault(view, columns.size());
         if (column == columns.size()) {
             columns.put(view, column);

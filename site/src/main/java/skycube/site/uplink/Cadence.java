@@ -39,8 +39,8 @@ final class Cadence {
     /** The shortest interval that its work allows, in whole seconds. */
     private long affordableMillis;
 
-/** The shortest that the hubs keep up with, in whole seconds. */
-private long bearableMillis;
+    /** The shortest that the hubs keep up with, in whole seconds. */
+    private long bearableMillis;
 
     private long dueAt = Now.LONG_AGO;
     /** When the cut was taken that it last reported. That may be seconds before the report. */
@@ -85,11 +85,11 @@ private long bearableMillis;
     }
 
     /** Reports that come more often than frames wait at the hubs make no answer fresher, and keep the hubs from catching up. */
-void onHubWait(long millis) {
-bearableMillis = Math.min(COSTLY_MILLIS, Math.round(millis / 1e3) * 1_000);
-}
+    void onHubWait(long millis) {
+        bearableMillis = Math.min(COSTLY_MILLIS, Math.round(millis / 1e3) * 1_000);
+    }
 
-boolean isSlowed() {
+    boolean isSlowed() {
         return intervalMillis > refreshMillis;
     }
 

@@ -76,10 +76,10 @@ final class Channel {
     }
 
     void onHubWait(long millis) {
-cadence.onHubWait(millis);
-}
+        cadence.onHubWait(millis);
+    }
 
-long dueAt() {
+    long dueAt() {
         return cadence.dueAt();
     }
 

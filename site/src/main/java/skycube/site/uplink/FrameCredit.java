@@ -29,8 +29,8 @@ final class FrameCredit {
     private double provenBytes;
     private long provenAt;
     private boolean areHubsLate;
-private long lastWaitMillis;
-private long waitMillis;
+    private long lastWaitMillis;
+    private long waitMillis;
 
     void onSent(int bytes) {
         unacknowledged.add(bytes);
@@ -42,8 +42,8 @@ private long waitMillis;
             int bytes = unacknowledged.remove();
             unacknowledgedBytes -= bytes;
             waitMillis = Math.min(lastWaitMillis, ack.waitedMillis());
-lastWaitMillis = ack.waitedMillis();
-areHubsLate = ack.waitedMillis() > LATE_MILLIS;
+            lastWaitMillis = ack.waitedMillis();
+            areHubsLate = ack.waitedMillis() > LATE_MILLIS;
             provenBytes = areHubsLate ? 0 : lastBytes + provenBytes / (1 + 1.0 * now.since(provenAt) / MEMORY_MILLIS);
             provenAt = now.elapsed();
             lastBytes = areHubsLate ? 0 : bytes;
@@ -60,8 +60,8 @@ areHubsLate = ack.waitedMillis() > LATE_MILLIS;
         return areHubsLate;
     }
 
-/** How long both of the last two frames have waited at the quicker hub. */
-long waitMillis() {
-return waitMillis;
-}
+    /** How long both of the last two frames have waited at the quicker hub. */
+    long waitMillis() {
+        return waitMillis;
+    }
 }

@@ -94,7 +94,7 @@ final class FrameScheduler {
     private long backlogBytes;
     private long tailBytes;
     private long creditBytes = Long.MAX_VALUE;
-private long hubWaitMillis;
+    private long hubWaitMillis;
 
     /** For a schema that does not grow. */
     FrameScheduler(Uplink.Parts parts, Now now) {
@@ -194,7 +194,7 @@ private long hubWaitMillis;
     /** If the hubs are late, the windows that already have a backlog leave their small groups to their tails. */
     void heed(FrameCredit credit) {
         creditBytes = credit.bytesLeft();
-hubWaitMillis = credit.waitMillis();
+        hubWaitMillis = credit.waitMillis();
         if (credit.areHubsLate()) {
             errands().stream()
                     .filter(errand -> errand.bytes() > MAKING_WAY_BYTES)
@@ -262,7 +262,7 @@ hubWaitMillis = credit.waitMillis();
             hasRefreshed = true;
             long bytes = Math.min(Math.min(fairBytes, openPace.frameBytes()), Math.max(draft.room(), maxBytes / 2));
             Channel channel = due.remove();
-channel.onHubWait(hubWaitMillis);
+            channel.onHubWait(hubWaitMillis);
             channel.refresh(cut, cutAt, withinCredit(bytes), draft, now);
             channels.onRefreshed(channel, now);
         }

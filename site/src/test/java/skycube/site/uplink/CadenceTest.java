@@ -25,6 +25,20 @@ final class CadenceTest {
     }
 
     @Test
+    void aViewIsReportedNoMoreOftenThanFramesWaitAtTheHubs() {
+        cadence.refreshEvery(1_000);
+        cadence.onHubWait(60_000);
+        cadence.onReport(false, 5_000, at(5_000));
+        assertThat(firstDueFrom(5_000)).isEqualTo(10_000);
+        assertThat(cadence.isSlowed()).isTrue();
+
+        cadence.onHubWait(1_200);
+        cadence.onReport(false, 10_000, at(10_000));
+        assertThat(firstDueFrom(10_000)).isEqualTo(11_000);
+        assertThat(cadence.isSlowed()).isFalse();
+    }
+
+    @Test
     void noOrdersLeaveALongerGapThanTheSlowestRefreshDoes() {
         steer(MINUTE, true, 4_500);
         steer(MINUTE, true, 7_000);

@@ -23,16 +23,16 @@ final class CellListing {
     }
 
     /** At a decoder, makes room for the slots and records of so many cells. An encoder has filled them in. */
-void reserve(Coder coder, int cells) {
-if (slots.length <= cells && coder instanceof RangeDecoder) {
-reserve(Math.max(cells, 2 * slots.length));
-}
-}
+    void reserve(Coder coder, int cells) {
+        if (slots.length <= cells && coder instanceof RangeDecoder) {
+            reserve(Math.max(cells, 2 * slots.length));
+        }
+    }
 
-void reserve(int cells) {
-slots = Arrays.copyOf(slots, cells + 1);
-columns[0] = Arrays.copyOf(columns[0], slots.length);
-}
+    void reserve(int cells) {
+        slots = Arrays.copyOf(slots, cells + 1);
+        columns[0] = Arrays.copyOf(columns[0], slots.length);
+    }
 
     /** How many cells from that one on make a batch. Those of new keys begin small, since each teaches what to expect of the next. */
     int batchFrom(int cell) {

@@ -70,7 +70,7 @@ final class Lane {
     /** The size of the largest recent table. */
     private float peakCells;
 
-private int lastCells;
+    private int lastCells;
     /** About how many records a table has, with no key counting for very many. */
     private float usualRecords;
     /** A bit for each of the last three tables that is set if it had new keys. */
@@ -186,7 +186,7 @@ private int lastCells;
                 () -> rates.fit(listing, known, occasion.isComplete()));
         listing.firstNew = codeKnown(coder, form, listing, known, occasion);
         listing.size = listing.firstNew;
-listing.reserve(coder, listing.size + roster.size() - known);
+        listing.reserve(coder, listing.size + roster.size() - known);
         for (int slot = known; slot < roster.size(); slot++) {
             listing.slots[listing.size++] = slot;
         }
@@ -235,7 +235,7 @@ listing.reserve(coder, listing.size + roster.size() - known);
         usualRecords += (records - usualRecords) / 4;
         lastFrame = memory.frames();
         lastCells = listing.size;
-peakCells = Math.max(listing.size, peakCells * 0.98f);
+        peakCells = Math.max(listing.size, peakCells * 0.98f);
         maybeTrim();
     }
 

@@ -38,7 +38,7 @@ final class ListedKeys {
             int context = ((habit * 3 + moment) * 2 + (lastByHabit >> habit & 1)) * 12 + size;
             if (memory.listingChances.bit(coder, context, cell < listing.size && listing.slots[cell] == slot)) {
                 listing.reserve(coder, cell);
-listing.slots[cell++] = slot;
+                listing.slots[cell++] = slot;
                 lastByHabit |= 1 << habit;
                 if ((history & 1) == 0) {
                     usualRelease.add(grade);

@@ -52,7 +52,8 @@ final class Outlines {
                     | Math.min(candidates.size() - rank, 3) << 6
                     | view.lastTraits << 3
                     | candidate.traits();
-            if (fields.flag(Field.OUTLINE, detail, fields.coder() instanceof RangeEncoder && candidate.equals(wanted))) {
+            if (fields.flag(
+                    Field.OUTLINE, detail, fields.coder() instanceof RangeEncoder && candidate.equals(wanted))) {
                 Collections.rotate(candidates.subList(0, rank + 1), 1);
                 return candidate;
             }

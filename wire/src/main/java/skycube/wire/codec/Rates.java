@@ -77,7 +77,7 @@ final class Rates {
             }
             codeBatch(coder, ofAll, size, 0);
             listing.reserve(coder, cell + size);
-cell = coder instanceof RangeDecoder ? list(size, listing, cell) : cell;
+            cell = coder instanceof RangeDecoder ? list(size, listing, cell) : cell;
         }
         return cell;
     }
