@@ -35,3 +35,17 @@ Seeds 201257 and 201693 show the documented wait: a hub on a doubtful disk has h
 
 If the other hub and every voter that has accepted are out of reach, an emptied hub hears what it would hear had nothing been proposed, and there it owes an answer within 15 s.
 It cannot both answer and allow for a proposal that it has no way to know.
+
+## 2,500 more seeds
+
+`--seeds 3000001..3002500`, on bd00625a, checked 4.4 million answers. No final differed or changed, no bound was false, and nothing regressed. Thirteen runs failed otherwise.
+The causes below come from reading their scenarios, and none was replayed with a change.
+
+| seeds | what broke | likely cause |
+| --- | --- | --- |
+| 3000025, 3000644, 3000924, 3001807 | an answer with `region = … OR status = …` lacked all its sites for over 15 s | A new region was proposed, and the quorum went away before the vote. The view's id depends on all regions, so every site is in doubt. An id for each site's own region would mend it. |
+| 3000394 | a deleted query came back | The deletion was on one hub and one site. The hub was emptied, the site written off, and the other hub removed. |
+| 3001103 | a window that never had a final was 410 | Both hubs had rebooted before a write-off reached back over it, and a claim names no query. |
+| 3000890, 3001518 | a hub's removal waited for good | It was asked of a hub that had just been emptied, whose file asks for nothing. The simulated operator does not take the runbook's further step, and the status does not suggest it. |
+| 3000039, 3000750, 3002329, 3002398 | a late answer | Not traced. In each, both hubs had been restarted and at least one emptied. |
+| 3001414 | a deletion never ended | Not traced. Both hubs were emptied half a second after it was asked for. |
