@@ -90,13 +90,7 @@ public record View(
 
     /** The names of the fields that it reads, itself or through a level or an expression. */
     public Set<String> fieldNames() {
-        return Stream.of(
-                        keys.stream(),
-                        filters().flatMap(Filter::columns),
-                        measures.stream().flatMap(one -> Stream.ofNullable(one.column)),
-                        distributions.stream().map(Distribution::column),
-                        scalars().flatMap(scalar -> scalar.columns().stream()))
-                .flatMap(some -> some)
+        return Stream.concat(columns(), scalars().flatMap(scalar -> scalar.columns().stream()))
                 .map(column -> column instanceof Column.Level level ? level.source() : column)
                 .filter(Column.Field.class::isInstance)
                 .map(Column::name)
