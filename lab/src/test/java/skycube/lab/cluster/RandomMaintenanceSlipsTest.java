@@ -206,7 +206,8 @@ class RandomMaintenanceSlipsTest {
     private void fillWriteBuffer(Api hub, String site) throws Exception {
         Path data = cluster.node(hub.name()).data();
         Set<Path> tables = Set.copyOf(Folders.find(data, ".sst"));
-        String sql = "SELECT path, count(*) AS n FROM requests WHERE path <> '/' GROUP BY path";
+        // A query that tests the region is kept window by window, and not as panes that the windows share.
+        String sql = "SELECT path, count(*) AS n FROM requests WHERE path <> '/' AND region <> '' GROUP BY path";
         long since = System.currentTimeMillis() - 280_000;
         var query = Map.of("sql", sql, "window", "5m", "slide", "5s", "refresh", "1s", "since", since);
         Wait.until(
