@@ -37,7 +37,13 @@ public final class RandomSelect {
         String order = " ORDER BY " + draw.one("v0 DESC", "v0", "v0 DESC NULLS FIRST", "-v0", "v0 % 3")
                 + names.stream().map(name -> ", " + name).collect(joining());
         String limit = draw.one("", " LIMIT 3", " LIMIT 1", " LIMIT 2 OFFSET 1");
-        return switch (random.nextInt(4)) {
+        return switch (random.nextInt(6)) {
+            case 4 ->
+                "FROM (SELECT *, row_number() OVER (" + order + ") AS place FROM (" + groups + ")" + where
+                        + ") WHERE place <= 3 ORDER BY place";
+            case 5 ->
+                "SELECT " + (keys.isEmpty() ? "'all'" : "k0") + ", " + draw.one("sum", "max") + "(v0) FROM (" + groups
+                        + ")" + where + " GROUP BY 1 ORDER BY 2, 1" + limit;
             case 0 -> "WITH t AS (" + groups + ") SELECT * FROM t" + where + order + limit;
             case 1 -> "SELECT *, v0 + 1 AS w FROM (" + groups + order + limit + ")" + where + order;
             default -> groups + where.replace("WHERE", "HAVING") + order + limit;
