@@ -48,7 +48,7 @@ The traffic repeated a million records, which favours the codec. A query's bytes
 | the worst of the other 19 | 1,750 | 11,800 |
 
 A later run took 3.5 MB a minute, with 1.3 million records repeated. Its plain partials were one slice's groups as sorted CSV under zstd, times twelve, and had a percentile as buckets of 2.5%.
-No question cost more than those, and eight of the nine top lists took 3.1% or less. **The 20 slowest domains took 530,038 bytes of 3,758,604, which is 14% and misses the aim of a tenth.** I have not looked for the cause.
+No question cost more than those, and nine of the ten top lists took 3.1% or less. **The 20 slowest domains took 530,038 bytes of 3,758,604, which is 14% and misses the aim of a tenth.** I have not looked for the cause.
 
 ## A wrong answer from an inlined lookup
 
