@@ -30,7 +30,8 @@ final class OrderFormat {
             Plain.write(ask.window(), out.fixed(ask.view()));
             writeSieves(ask.sieves(), out.flag(ask.restart()));
             out.list(ask.groups(), name -> out.bytes(name.bytes()))
-                    .list(ask.ranges(), range -> Plain.write(range, out));
+                    .list(ask.ranges(), range -> Plain.write(range, out))
+                    .list(ask.filters(), filter -> filter.write(out));
         });
         out.list(
                 orders.details(),
@@ -60,7 +61,8 @@ final class OrderFormat {
                         in.flag(),
                         readSieves(in),
                         readNames(in),
-                        in.list(() -> Plain.readRange(in)))),
+                        in.list(() -> Plain.readRange(in)),
+                        in.list(() -> KeyFilter.read(in)))),
                 in.list(() -> new Detail(in.fixed(), in.below(Detail.PLAN_MASK + 1), readBands(in))));
     }
 

@@ -69,6 +69,7 @@ public sealed interface OrderMessage extends Message {
      * What to send of one window, which need not be one that the site follows.
      *
      * @param restart whether the hub lacks this chain's earlier reports of the window
+     * @param filters for a sealed window. An empty one asks for a filter of that size over the withheld keys, and any other for the groups that it passes.
      */
     record Ask(
             long view,
@@ -76,7 +77,27 @@ public sealed interface OrderMessage extends Message {
             boolean restart,
             List<SendThreshold> sieves,
             List<Name> groups,
-            List<Range> ranges) {
+            List<Range> ranges,
+            List<KeyFilter> filters) {
+        public Ask(
+                long view,
+                Span window,
+                boolean restart,
+                List<SendThreshold> sieves,
+                List<Name> groups,
+                List<Range> ranges) {
+            this(view, window, restart, sieves, groups, ranges, List.of());
+        }
+
+        /** Whether it asks for anything but a restart. */
+        public boolean hasItems() {
+            return !sieves.isEmpty() || !groups.isEmpty() || !ranges.isEmpty() || !filters.isEmpty();
+        }
+
+        public Ask withRestart(boolean restarts) {
+            return new Ask(view, window, restarts, sieves, groups, ranges, filters);
+        }
+
         public long nameBytes() {
             return Stream.concat(groups.stream(), ranges.stream().map(Range::group))
                     .mapToLong(name -> name.bytes().length)

@@ -67,7 +67,10 @@ public final class Plain {
             Coarse coarse = withheld.coarse();
             out.varint(2L * withheld.relativeCaps().size() + (withheld.pressed() ? 1 : 0));
             withheld.relativeCaps().forEach(cap -> cap.proportion().write(out.varint(cap.measure())));
-            out.flag(coarse != null);
+            out.varint((withheld.keys() != null ? 2 : 0) + (coarse != null ? 1 : 0));
+            if (withheld.keys() != null) {
+                withheld.keys().write(out);
+            }
             if (coarse != null) {
                 write(coarse.cells(), out);
                 write(coarse.caps(), out);
@@ -186,8 +189,11 @@ public final class Plain {
             int measure = in.below(Integer.MAX_VALUE);
             relativeCaps.add(new RelativeCap(measure, Proportion.read(in)));
         }
-        Coarse coarse = in.flag() ? new Coarse(readInto(new Cells(shape.folds()), in), readTotals(shape, in)) : null;
-        return new Withheld(caps, totals, marks % 2 == 1, coarse, List.copyOf(relativeCaps));
+        int parts = in.below(4);
+        KeyFilter keys = parts >= 2 ? KeyFilter.read(in) : null;
+        Coarse coarse =
+                parts % 2 == 1 ? new Coarse(readInto(new Cells(shape.folds()), in), readTotals(shape, in)) : null;
+        return new Withheld(caps, totals, marks % 2 == 1, coarse, List.copyOf(relativeCaps), keys);
     }
 
     private static Split.Piece readPiece(ByteReader in) {

@@ -87,12 +87,13 @@ public record Report(
             this(window, fresh, sealedAt, late, 0, withheld, splits);
         }
 
-        /** About what its splits and coarse groups take. */
+        /** About what its splits, coarse groups and filter take. */
         public long detailBytes() {
             return (splits.isEmpty()
                             ? 0
                             : splits.stream().mapToLong(Split::bytes).sum())
-                    + (withheld == null || withheld.coarse == null ? 0 : withheld.coarse.cells.memoryBytes());
+                    + (withheld == null || withheld.coarse == null ? 0 : withheld.coarse.cells.memoryBytes())
+                    + (withheld == null || withheld.keys == null ? 0 : withheld.keys.memoryBytes());
         }
     }
 
@@ -104,19 +105,29 @@ public record Report(
      * @param pressed whether the link, rather than the hub's wish, set the limit
      * @param coarse the withheld records by the coarser levels of their keys, if that is worth its bytes
      * @param relativeCaps one for each relative {@link SendThreshold}
+     * @param keys passes every group that withholds something; only sent when a hub asks
      */
     public record Withheld(
             long[] caps,
             long[] totals,
             boolean pressed,
             @Nullable Coarse coarse,
-            List<RelativeCap> relativeCaps) {
+            List<RelativeCap> relativeCaps,
+            @Nullable KeyFilter keys) {
         public Withheld(long[] caps, long[] totals, boolean pressed, @Nullable Coarse coarse) {
-            this(caps, totals, pressed, coarse, List.of());
+            this(caps, totals, pressed, coarse, List.of(), null);
         }
 
         public Withheld with(List<RelativeCap> others) {
-            return new Withheld(caps, totals, pressed, coarse, others);
+            return new Withheld(caps, totals, pressed, coarse, others, keys);
+        }
+
+        /** Returns the same bounds, for keys that also pass that filter. */
+        public Withheld within(@Nullable KeyFilter filter) {
+            return filter == null
+                    ? this
+                    : new Withheld(
+                            caps, totals, pressed, coarse, relativeCaps, keys == null ? filter : keys.and(filter));
         }
 
         /** Returns the cap on a group of which this chain has delivered that much. */

@@ -18,6 +18,10 @@ public record SendThreshold(int measure, long floor, float share, Proportion pro
         return Math.max(floor, (long) (share * (double) total));
     }
 
+    public SendThreshold aboveOneRecord() {
+        return new SendThreshold(measure, Math.max(1, floor), share, proportion);
+    }
+
     public boolean isRelative() {
         return !proportion.equals(Proportion.NONE);
     }

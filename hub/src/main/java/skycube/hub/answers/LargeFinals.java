@@ -52,10 +52,7 @@ final class LargeFinals {
             plans.ofView(declined.view()).forEach(plan -> plan.onPaneUnattainable(declined.window()));
             pendingOf(new WindowId(declined.view(), declined.window()))
                     .filter(pending -> !pending.merge().isNeeded() && reliesOn(pending, way.site(), declined))
-                    .forEach(pending -> {
-                        pending.merge().setGroups(1);
-                        pending.touch();
-                    });
+                    .forEach(PendingAnswer::onDeclined);
         } else {
             tails.onMessage(way, message);
         }
@@ -98,6 +95,7 @@ final class LargeFinals {
             return Optional.of(pursueMerge(pending, now));
         }
         pending.merge().setGroups(0);
+        pending.merge().setCanUseFilters(one.evaluation().canUseFilters(one.conclusion()));
         if (one.conclusion().awaitsStoring()) {
             store(pending, one.conclusion().shown().answer().rows(), one.roll(), now);
         }

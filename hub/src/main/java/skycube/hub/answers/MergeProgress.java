@@ -15,6 +15,24 @@ final class MergeProgress {
     private boolean isUnderWay;
     private Set<String> awaited = Set.of();
 
+    private boolean canUseFilters;
+    private boolean usesFilters;
+
+    void setCanUseFilters(boolean can) {
+        canUseFilters = can;
+    }
+
+    /** Whether the hub tries to spare the merge by filters of the withheld keys. */
+    boolean usesFilters() {
+        return usesFilters;
+    }
+
+    /** A site will not send in frames what the answer needs. Filters are tried first, and then the merge. */
+    void onDeclined() {
+        groups = canUseFilters && !usesFilters ? 0 : 1;
+        usesFilters = groups == 0;
+    }
+
     boolean isUnderWay() {
         return isUnderWay;
     }

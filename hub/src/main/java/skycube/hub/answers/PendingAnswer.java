@@ -169,6 +169,13 @@ final class PendingAnswer {
         asks = asks.replacedBy(wanted, sharedPlan.siteNumbers(), now);
     }
 
+    /** A site has declined an ask. The asks are void until the next evaluation, so that the other sites' refusals do not count again. */
+    void onDeclined() {
+        merge.onDeclined();
+        asks = asks.withoutAsks();
+        touch();
+    }
+
     /** The next evaluation waits for the sites that still owe the window something, if they are in reach. */
     void expectSitesOf(Roll roll) {
         asks = asks.alsoOwedBy(roll.open().numbers());

@@ -98,7 +98,7 @@ final class RefinementScheduler {
         pending.asks().bySite().forEach((site, want) -> {
             SiteReceiver receiver = links.sites().get(site);
             if (receiver.isSpeaking(now)
-                    && !isEmpty(want.ask)
+                    && (want.ask.restart() || want.ask.hasItems())
                     && isWorthAsking(receiver, want.ask)
                     && inWork.merge(site, 1, Integer::sum) <= WINDOWS_AT_ONCE) {
                 send(
@@ -113,13 +113,6 @@ final class RefinementScheduler {
 
     private static FinalsCopier.Urgency urgencyOf(PendingAnswer pending) {
         return pending.answer().hasReaders() ? FinalsCopier.Urgency.READER : FinalsCopier.Urgency.OPEN_WINDOW;
-    }
-
-    private static boolean isEmpty(Ask ask) {
-        return !ask.restart()
-                && ask.sieves().isEmpty()
-                && ask.groups().isEmpty()
-                && ask.ranges().isEmpty();
     }
 
     /** Frames that a reader waits for, and that will not come: the other hub has them, or else the sites must send all. */
@@ -184,8 +177,7 @@ final class RefinementScheduler {
         Ask ask = want.ask;
         SiteTotals siteTotals = ask.restart() ? null : siteTotalsOf(receiver, windowIdOf(ask));
         boolean canGoOn = siteTotals != null && siteTotals.follows(receiver.chain());
-        receiver.orders()
-                .ask(new Ask(ask.view(), ask.window(), !canGoOn, ask.sieves(), ask.groups(), ask.ranges()), now);
+        receiver.orders().ask(ask.withRestart(!canGoOn), now);
         want.sentAt = now.elapsed();
     }
 }

@@ -48,6 +48,11 @@ record SiteAsks(Map<String, TimedAsk> bySite, BitSet sites, BitSet sitesToRestar
                 asks.values().stream().mapToLong(Ask::nameBytes).sum());
     }
 
+    /** The same sites owe the window something. */
+    SiteAsks withoutAsks() {
+        return new SiteAsks(Map.of(), sites, sitesToRestart, 0);
+    }
+
     /** Those sites have yet to complete the window, whether they are asked or not. */
     SiteAsks alsoOwedBy(BitSet open) {
         return new SiteAsks(bySite, either(sites, open), either(sitesToRestart, open), nameBytes);

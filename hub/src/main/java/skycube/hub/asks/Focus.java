@@ -11,7 +11,6 @@ import skycube.hub.evidence.Exclusion;
 import skycube.sql.Groups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
-import skycube.wire.Proportion;
 
 /**
  * Which groups an answer turns on, and how little the sites must withhold of all others for those not to matter.
@@ -84,7 +83,7 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
                             : BandPlanner.missesBands(plan, groups, IntStream.range(0, counts.length))
                                     ? Blur.SLIGHT
                                     : Blur.NONE,
-                    Optional.of(new Limit(0, withheld, withheld, withheld, Proportion.NONE)),
+                    Optional.of(Limit.plain(0, withheld, withheld, withheld)),
                     false);
         }
         int shown = Math.min(plan.limit().orElse(MOST_WATCHED), MOST_WATCHED);

@@ -1,5 +1,7 @@
 package skycube.hub.asks;
 
+import java.util.List;
+import skycube.hub.ledger.SiteContribution;
 import skycube.sql.Plan;
 import skycube.wire.Proportion;
 import skycube.wire.SendThreshold;
@@ -11,8 +13,23 @@ import skycube.wire.SendThreshold;
  * @param most what they could share at the very most
  * @param narrow if they share no more than this, any group that enters the answer is narrow without a reply
  * @param proportion what each may withhold on top of its share
+ * @param threshold the ratio from which a group can be in the answer, if there is a proportion
  */
-public record Limit(int measure, long total, long most, long narrow, Proportion proportion) {
+public record Limit(int measure, long total, long most, long narrow, Proportion proportion, double threshold) {
+    /** A site's ratio counts for little until it has many more records than this. */
+    private static final double FEW_RECORDS = 1_000;
+
+    /** How far a site's factor should lie above its usual ratio. */
+    private static final double MARGIN = 1.25;
+
+    static Limit plain(int measure, long total, long most, long narrow) {
+        return new Limit(measure, total, most, narrow, Proportion.NONE, 0);
+    }
+
+    static Limit relative(int measure, long most, Proportion proportion, double threshold) {
+        return new Limit(measure, most / 2, most, most / 2, proportion, threshold);
+    }
+
     boolean isRelative() {
         return !proportion.equals(Proportion.NONE);
     }
@@ -25,6 +42,26 @@ public record Limit(int measure, long total, long most, long narrow, Proportion 
     /** Whether the sites' amounts add up. Each site may have all of a limit on a maximum. */
     boolean isShared(Plan plan) {
         return isRelative() || plan.view().measures().get(measure).fold().isAdditive();
+    }
+
+    /**
+     * Returns the limit for those sites. One whose usual ratio is above the factor would send nearly all its groups, so the factor rises
+     * to that ratio, but no more than half of the way to the threshold.
+     */
+    Limit fittedTo(List<SiteContribution> panel, Plan plan) {
+        if (!isRelative() || measure >= plan.view().measures().size()) {
+            return this;
+        }
+        double greatest = panel.stream()
+                .mapToDouble(site ->
+                        Steering.totalOf(site, measure) / (Steering.totalOf(site, proportion.per()) + FEW_RECORDS))
+                .max()
+                .orElse(0);
+        double room = threshold - proportion.factor();
+        // It goes in steps, so that the orders do not change with each report.
+        double way = Math.clamp(Math.floor(8 * (MARGIN * greatest - proportion.factor()) / room) / 8, 0, 0.5);
+        var steeper = new Proportion(proportion.per(), (float) (proportion.factor() + way * room), 0);
+        return way > 0 ? relative(measure, (long) ((1 - way) * (double) most), steeper, threshold) : this;
     }
 
     /** Returns what a site may withhold that has that part of the total. */
@@ -48,8 +85,9 @@ public record Limit(int measure, long total, long most, long narrow, Proportion 
         return new SendThreshold(measure, floor, 0, new Proportion(measure, (float) growth, 0));
     }
 
-    /** A flood's keys have one record each, so a site is allowed one whenever all sites can be. */
+    /** A flood's keys have one record each, so a site is allowed one whenever all sites can be. A part of one would spare
+     * few reports, and leave more groups in doubt. */
     private double atLeastOne(double usual, double part) {
-        return part * (most + 0.5) >= 1 ? Math.max(1, usual) : usual;
+        return part * (most + 0.5) >= 1 ? Math.max(1, usual) : 0;
     }
 }

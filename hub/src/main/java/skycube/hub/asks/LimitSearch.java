@@ -80,7 +80,7 @@ final class LimitSearch {
                     long most = mostExcluded[measure];
                     long runnerUp = hasRunnerUp ? groups.low()[measure][leaders[leaders.length - 1]] : 0;
                     long total = Math.clamp(most - runnerUp, most / 16, most / 2);
-                    return new Limit(measure, total, most, (long) (Focus.PROMISED_WIDTH * most), Proportion.NONE);
+                    return Limit.plain(measure, total, most, (long) (Focus.PROMISED_WIDTH * most));
                 });
     }
 
@@ -92,12 +92,11 @@ final class LimitSearch {
         long floor = ratio.measure < shape.width() ? mostExcluded[ratio.measure] + 1 : 0;
         double leastMeasure = Math.max(ratio.threshold * (mostExcluded[ratio.per] + 1), floor);
         long most = (long) (lead * leastMeasure);
-        return new Limit(
+        return Limit.relative(
                 ratio.measure,
-                most / 2,
                 most,
-                most / 2,
-                new Proportion(ratio.per, (float) (ratio.threshold * (1 - lead)), 0));
+                new Proportion(ratio.per, (float) (ratio.threshold * (1 - lead)), 0),
+                ratio.threshold);
     }
 
     private Stream<RatioThreshold> ratiosOfMeasures() {

@@ -78,11 +78,11 @@ public final class OrderBook {
                 ask.restart(),
                 ask.sieves().stream().filter(items::add).toList(),
                 ask.groups().stream().filter(items::add).sorted().toList(),
-                ask.ranges().stream().filter(items::add).toList());
-        if (restarts
-                || !news.sieves().isEmpty()
-                || !news.groups().isEmpty()
-                || !news.ranges().isEmpty()) {
+                ask.ranges().stream().filter(items::add).toList(),
+                ask.filters().stream()
+                        .filter(filter -> items.add(filter.hashCode()))
+                        .toList());
+        if (restarts || news.hasItems()) {
             asks.add(news);
             askedBytes += news.nameBytes();
         }

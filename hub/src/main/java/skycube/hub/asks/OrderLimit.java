@@ -3,6 +3,7 @@ package skycube.hub.asks;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import skycube.cube.Name;
+import skycube.wire.KeyFilter;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Detail;
 import skycube.wire.OrderMessage.Orders;
@@ -38,7 +39,8 @@ final class OrderLimit {
                 ask.restart(),
                 ask.sieves(),
                 fitting(ask.groups(), OrderLimit::bytesOf),
-                fitting(ask.ranges(), range -> bytesOf(range.group())));
+                fitting(ask.ranges(), range -> bytesOf(range.group())),
+                fitting(ask.filters(), KeyFilter::memoryBytes));
     }
 
     private Steer cut(Steer steer) {

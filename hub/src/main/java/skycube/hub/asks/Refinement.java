@@ -2,6 +2,7 @@ package skycube.hub.asks;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +26,7 @@ import skycube.hub.ledger.WindowId;
 import skycube.sql.Groups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
+import skycube.wire.KeyFilter;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.SendThreshold;
 
@@ -49,7 +51,7 @@ public final class Refinement {
     private final Map<Tally, Histograms> histograms = new IdentityHashMap<>();
     private long nameBytes;
 
-    private record Draft(Set<SendThreshold> sieves, Set<Name> groups, Set<Range> ranges) {}
+    private record Draft(Set<SendThreshold> sieves, Set<Name> groups, Set<Range> ranges, List<KeyFilter> filters) {}
 
     private Refinement(Plan plan, BoundsMerger evidence, Focus focus) {
         this.plan = plan;
@@ -57,20 +59,39 @@ public final class Refinement {
         this.focus = focus;
     }
 
-    /** By site. It reads the sites' totals as they are now, so that what has come meanwhile is not asked for again. */
-    public static Map<String, Ask> of(WindowId id, Plan plan, BoundsMerger evidence, Result result, Focus focus) {
+    /**
+     * By site. It reads the sites' totals as they are now, so that what has come meanwhile is not asked for again.
+     *
+     * @param usesFilters whether a site has too many single records to send them, so that no cap may go below one
+     */
+    public static Map<String, Ask> of(
+            WindowId id, Plan plan, BoundsMerger evidence, Result result, Focus focus, boolean usesFilters) {
         var refinement = new Refinement(plan, evidence, focus);
-        Groups.Bounds unseen = evidence.groups().unseen();
         if (plan.listsAll()) {
             refinement.askOfEach(_ -> SendThreshold.OPEN);
             refinement.name(focus.watch(), true);
-        } else if (unseen != null && !result.excludes(unseen)) {
-            refinement.ruleOutUnnamed(result.count());
+        } else if (!mayLackRows(evidence, result)) {
+            refinement.settleCandidates(!usesFilters);
+        } else if (usesFilters) {
+            evidence.panels().forEach(panel -> refinement.ruleOutByFilters(panel, result));
         } else {
-            refinement.settleCandidates();
+            refinement.ruleOutUnnamed(result.count());
         }
         refinement.split();
         return refinement.asks(id);
+    }
+
+    /** Whether the answer waits for unnamed groups to be ruled out, and {@link FilterRounds} could do that. */
+    public static boolean canUseFilters(Plan plan, BoundsMerger evidence, Result result) {
+        var refinement = new Refinement(plan, evidence, Focus.NONE);
+        return !plan.listsAll()
+                && mayLackRows(evidence, result)
+                && evidence.panels().stream()
+                        .allMatch(panel -> new FilterRounds(
+                                        plan,
+                                        result,
+                                        refinement.withholding(panel.stream()).toList())
+                                .canRuleOut());
     }
 
     /**
@@ -101,7 +122,8 @@ public final class Refinement {
                         false,
                         List.copyOf(draft.sieves),
                         List.copyOf(draft.groups),
-                        List.copyOf(draft.ranges))));
+                        List.copyOf(draft.ranges),
+                        draft.filters)));
         return asks;
     }
 
@@ -123,11 +145,30 @@ public final class Refinement {
         }
     }
 
+    private static boolean mayLackRows(BoundsMerger evidence, Result result) {
+        return evidence.groups().unseen() instanceof Groups.Bounds unseen && !result.excludes(unseen);
+    }
+
+    private void ruleOutByFilters(List<SiteContribution> panel, Result result) {
+        List<SealedSite> sites = withholding(panel.stream()).toList();
+        List<SealedSite> tooHigh =
+                sites.stream().filter(site -> site.greatestCap(0) > 1).toList();
+        tooHigh.forEach(site -> draft(site.contribution()).sieves.add(new SendThreshold(0, 1, 0)));
+        var rounds = new FilterRounds(plan, result, sites);
+        if (tooHigh.isEmpty() && !rounds.isDone()) {
+            Map<SealedSite, KeyFilter> filters = rounds.next();
+            filters.forEach((site, filter) -> draft(site.contribution()).filters.add(filter));
+            if (filters.isEmpty()) {
+                sites.forEach(site -> draft(site.contribution()).sieves.add(SendThreshold.OPEN));
+            }
+        }
+    }
+
     /** Lower caps rule out many candidates at once. The rest are named, unless all that a site withholds costs less than the names. */
-    private void settleCandidates() {
+    private void settleCandidates(boolean mayLowerCaps) {
         boolean areMany =
                 focus.candidates().length > MOST_NAMES + 4L * plan.limit().orElse(0);
-        if (areMany) {
+        if (areMany && mayLowerCaps) {
             focus.limit().ifPresent(limit -> lowerCaps(limit, 0.5));
         }
         if (drafts.isEmpty()) {
@@ -143,9 +184,10 @@ public final class Refinement {
     }
 
     /** Brings each site's cap down to its part of the limit, and to that fraction of what it is. A site's part follows its traffic. */
-    private void lowerCaps(Limit limit, double fraction) {
-        int by = limit.sizeMeasure();
+    private void lowerCaps(Limit found, double fraction) {
+        int by = found.sizeMeasure();
         for (List<SiteContribution> panel : evidence.panels()) {
+            Limit limit = found.fittedTo(panel, plan);
             double all = Math.max(
                     1,
                     panel.stream().mapToDouble(one -> Steering.totalOf(one, by)).sum());
@@ -258,6 +300,6 @@ public final class Refinement {
     private Draft draft(SiteContribution contribution) {
         return drafts.computeIfAbsent(
                 contribution.site(),
-                _ -> new Draft(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>()));
+                _ -> new Draft(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>(), new ArrayList<>()));
     }
 }

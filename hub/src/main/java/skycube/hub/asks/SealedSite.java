@@ -6,6 +6,7 @@ import java.util.Optional;
 import skycube.cube.Fold;
 import skycube.cube.Shape;
 import skycube.hub.ledger.SiteContribution;
+import skycube.wire.KeyFilter;
 import skycube.wire.Proportion;
 import skycube.wire.RelativeCap;
 import skycube.wire.Report.Withheld;
@@ -19,6 +20,15 @@ record SealedSite(SiteContribution contribution, Shape shape) {
 
     long cap(int measure) {
         return requireNonNull(contribution.caps())[measure];
+    }
+
+    /** The cap that holds for its named groups too. */
+    long greatestCap(int measure) {
+        return withheld().caps()[measure];
+    }
+
+    Optional<KeyFilter> withheldKeys() {
+        return Optional.ofNullable(withheld().keys());
     }
 
     /** How many it withholds. */

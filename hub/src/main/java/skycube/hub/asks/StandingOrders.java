@@ -26,6 +26,7 @@ final class StandingOrders {
     /** A group that is out only while it is exact would be named again in the same window, so a watch lasts a window, up to this. */
     private static final long LONGEST_WATCH_MILLIS = 120_000;
 
+    private static final int MANY_WATCHED = 200;
     private static final long SIEVE_MILLIS = 600_000;
     /** Orders can be lost on the way, so now and then they are all given anew. */
     private static final long RENEW_MILLIS = 600_000;
@@ -112,7 +113,7 @@ final class StandingOrders {
         }
     }
 
-    /** What the site must be told, if anything. Groups are unwatched only along with other news. */
+    /** What the site must be told, if anything. A few groups are unwatched only along with other news. */
     Optional<Steer> news(Now now) {
         byPlan.values().removeIf(basis -> now.since(basis.at) > SIEVE_MILLIS);
         ahead.values().removeIf(basis -> now.since(basis.at) > Steer.AWAITED_MILLIS);
@@ -122,14 +123,11 @@ final class StandingOrders {
         boolean sievesHold = SendThresholds.areClose(sieves, toldSieves);
         waitingAt.values().removeIf(at -> now.since(at) > Steer.AWAITED_MILLIS);
         boolean awaited = !waitingAt.isEmpty();
-        if (!anew && sievesHold && untold.isEmpty() && awaited == toldAwaited) {
+        if (!anew && sievesHold && untold.isEmpty() && awaited == toldAwaited && !isMostlyStale(now)) {
             return Optional.empty();
         }
         toldAwaited = awaited;
-        List<Name> stale = wantedAt.entrySet().stream()
-                .filter(entry -> now.since(entry.getValue()) > Math.clamp(length, WATCH_MILLIS, LONGEST_WATCH_MILLIS))
-                .map(Map.Entry::getKey)
-                .toList();
+        List<Name> stale = stale(now).toList();
         stale.forEach(wantedAt::remove);
         nameBytes -= stale.stream().mapToLong(group -> group.bytes().length).sum();
         anew |= nameBytes < (long) Steer.TAG_BYTES * stale.size();
@@ -152,6 +150,16 @@ final class StandingOrders {
                 watch,
                 anew ? List.of() : stale.stream().map(Steer::tagOf).toList(),
                 awaited));
+    }
+
+    private Stream<Name> stale(Now now) {
+        return wantedAt.entrySet().stream()
+                .filter(entry -> now.since(entry.getValue()) > Math.clamp(length, WATCH_MILLIS, LONGEST_WATCH_MILLIS))
+                .map(Map.Entry::getKey);
+    }
+
+    private boolean isMostlyStale(Now now) {
+        return wantedAt.size() > MANY_WATCHED && stale(now).count() > wantedAt.size() / 2;
     }
 
     private List<SendThreshold> finestSieves() {

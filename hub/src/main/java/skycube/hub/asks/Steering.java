@@ -69,7 +69,7 @@ public final class Steering {
     public static Map<String, Wish> of(
             WindowId id, Plan plan, BoundsMerger evidence, Result result, Focus focus, Haste haste, Gate gate) {
         var names = new HashMap<String, List<Name>>();
-        for (int row : focus.watch()) {
+        for (int row : awaitsRelativeCaps(plan, evidence, focus) ? new int[0] : focus.watch()) {
             names.computeIfAbsent(evidence.contributions(row).getFirst().site(), _ -> new ArrayList<>())
                     .add(evidence.name(row));
         }
@@ -107,6 +107,18 @@ public final class Steering {
             }
         }
         return wishes;
+    }
+
+    /** Until every site reports such a cap, a rule's candidates are all the groups that have a name. The caps will rule out nearly all of them. */
+    private static boolean awaitsRelativeCaps(Plan plan, BoundsMerger evidence, Focus focus) {
+        return plan.limit().isEmpty()
+                && focus.limit().filter(Limit::isRelative).isPresent()
+                && focus.watch().length > MOST_REMINDERS
+                && evidence.panels().stream()
+                        .flatMap(List::stream)
+                        .filter(site -> site.withholds() && !site.isComplete() && !site.isPressed())
+                        .anyMatch(site -> site.siteTotals() instanceof SiteTotals totals
+                                && totals.ratioCeilings().ratios().findAny().isEmpty());
     }
 
     private static long withholdingIn(List<SiteContribution> panel) {
@@ -169,7 +181,7 @@ public final class Steering {
                     ? List.of()
                     : List.of(SendThreshold.OPEN);
         }
-        Limit limit = focus.limit().get();
+        Limit limit = focus.limit().get().fittedTo(panel, plan);
         if (limit.isRelative() || (plan.hasHaving() && plan.limit().isEmpty())) {
             boolean isShared = limit.isShared(plan);
             return List.of(

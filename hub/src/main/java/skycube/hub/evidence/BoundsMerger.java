@@ -138,31 +138,35 @@ public final class BoundsMerger {
         Shape shape = plan.view().shape();
         long[] furthest = shape.identities();
         for (List<SiteContribution> panel : panels) {
-            for (int measure = 0; measure < furthest.length; measure++) {
-                Fold fold = shape.folds().get(measure);
-                long cap = fold.identity();
-                for (SiteContribution contribution : panel) {
-                    long[] caps = contribution.caps();
-                    cap = caps == null ? cap : fold.merge(cap, caps[measure]);
+            long[] caps = shape.identities();
+            for (SiteContribution contribution : panel) {
+                if (contribution.caps() instanceof long[] more) {
+                    Arrays.setAll(caps, measure -> shape.folds().get(measure).merge(caps[measure], more[measure]));
                 }
-                furthest[measure] = fold.furthest(furthest[measure], cap);
             }
+            FilteredCaps.of(shape, panel).ifPresent(filtered -> filtered.narrowUnseen(caps));
+            Arrays.setAll(furthest, measure -> shape.folds().get(measure).furthest(furthest[measure], caps[measure]));
         }
         return furthest[0] == 0 ? null : within(plan, furthest);
     }
 
-    private Intervals merge(Place place, List<SiteContribution> panel) {
-        Shape shape = plan.view().shape();
-        List<SiteTotals> allSiteTotals = panel.stream()
+    static List<SiteTotals> totalsOf(List<SiteContribution> panel) {
+        return panel.stream()
                 .map(SiteContribution::siteTotals)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private Intervals merge(Place place, List<SiteContribution> panel) {
+        Shape shape = plan.view().shape();
+        List<SiteTotals> allSiteTotals = totalsOf(panel);
         long[][] known =
                 Intervals.empty(shape, shape.width() + plan.percentiles().size(), windowKeys.size());
         MergedTotals.addUp(allSiteTotals, known);
         long[][] furthest = allSiteTotals.stream().allMatch(siteTotals -> siteTotals.caps() == null)
                 ? known
                 : furthest(allSiteTotals, shape, known);
+        FilteredCaps.of(shape, panel).ifPresent(filtered -> filtered.narrow(windowKeys, furthest));
         Intervals intervals =
                 Intervals.between(place, shape, known, furthest, largeSums(allSiteTotals, shape, furthest));
         Percentiles.bound(plan, allSiteTotals, windowKeys, intervals);

@@ -3,7 +3,6 @@ package skycube.hub.evidence;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import skycube.hub.ledger.Ratio;
 import skycube.hub.ledger.RatioCeilings;
 import skycube.hub.ledger.SiteContribution;
@@ -27,12 +26,8 @@ final class RatioPruning {
         if (plan.listsAll() || plan.groupBy().isEmpty()) {
             return;
         }
-        List<List<SiteTotals>> totals = panels.stream()
-                .map(panel -> panel.stream()
-                        .map(SiteContribution::siteTotals)
-                        .filter(Objects::nonNull)
-                        .toList())
-                .toList();
+        List<List<SiteTotals>> totals =
+                panels.stream().map(BoundsMerger::totalsOf).toList();
         for (Ratio ratio : ratiosIn(totals)) {
             bounds.put(
                     ratio,

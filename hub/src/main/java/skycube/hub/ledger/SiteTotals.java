@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,6 +27,7 @@ import skycube.cube.Totals;
 import skycube.hub.ledger.RatioCeilings.Excesses;
 import skycube.wire.BucketRun;
 import skycube.wire.Chain;
+import skycube.wire.KeyFilter;
 import skycube.wire.NumberedCells;
 import skycube.wire.Plain;
 import skycube.wire.RelativeCap;
@@ -179,6 +181,11 @@ public final class SiteTotals {
         return lastWithheld;
     }
 
+    /** Passes every group that may have more than is known of it. */
+    public Optional<KeyFilter> withheldKeys() {
+        return Optional.ofNullable(withheld() instanceof Withheld withheld ? withheld.keys() : null);
+    }
+
     /** Over all the window's records, sent or not. */
     public long total(int measure) {
         Withheld withheld = withheld();
@@ -261,7 +268,8 @@ public final class SiteTotals {
         return splitBytes
                 + OBJECT_BYTES * sources.size()
                 + groups.objectBytes()
-                + ratioCeilings().heapBytes();
+                + ratioCeilings().heapBytes()
+                + withheldKeys().map(KeyFilter::memoryBytes).orElse(0L);
     }
 
     /** Whether what {@link #write} writes is surely no more than about that. */
@@ -292,6 +300,9 @@ public final class SiteTotals {
                 news.withheld() != null && !replacesCaps && !news.fresh() && withheld() instanceof Withheld earlier
                         ? news.withheld().with(relativeCapsAfter(earlier, news.withheld()))
                         : news.withheld();
+        withheld = withheld == null || replacesCaps
+                ? withheld
+                : withheld.within(withheldKeys().orElse(null));
         long[] newCaps = withheld == null ? null : withheld.capsOfUnnamed();
         if (replacesCaps) {
             current = newCaps == null ? NO_ROWS : new BitSet(groups.size());
@@ -448,11 +459,14 @@ public final class SiteTotals {
         }
         keptExcesses = ratioCeilings().narrowedTo(other.ratioCeilings(), rows);
         caps = tighter(caps, other.caps);
+        lastWithheld = lastWithheld == null
+                ? null
+                : lastWithheld.within(other.withheldKeys().orElse(null));
         other.splits.values().forEach(this::addSplit);
     }
 
     private boolean knowsTighterCapsThan(Withheld withheld) {
-        return !keptExcesses.isEmpty() || !Arrays.equals(caps, withheld.capsOfUnnamed());
+        return !keptExcesses.isEmpty() || withheld.keys() != null || !Arrays.equals(caps, withheld.capsOfUnnamed());
     }
 
     private long sumOfHistograms(ToLongFunction<Tally> measure) {

@@ -163,8 +163,8 @@ final class RatioCeilingsTest {
         }
         List<RelativeCap> relative =
                 factor == 0 ? List.of() : List.of(new RelativeCap(1, new Proportion(0, factor, (long) offset)));
-        var status =
-                new Status(WINDOW, true, Status.OPEN, 0, new Withheld(caps, totals, false, null, relative), List.of());
+        var status = new Status(
+                WINDOW, true, Status.OPEN, 0, new Withheld(caps, totals, false, null).with(relative), List.of());
         site.begin(new Chain(++chains, 0), 0, advances, status);
         IntStream.of(sent).forEach(group -> send(site, group, truth[group]));
     }

@@ -87,8 +87,16 @@ final class Score {
                 / measured().stream().skip(1).mapToLong(Second::capacity).sum();
     }
 
-    String row() {
+    /** On each site's link, both ways, until all windows were final. */
+    long runKilobytes() {
+        Second first = seconds.getFirst();
         Second last = seconds.getLast();
+        return (last.up + last.down - first.up - first.down)
+                / 1_000
+                / setup.layout().sites().size();
+    }
+
+    String row() {
         Histogram fresh = watch.freshnessMillis;
         return String.format(
                 Locale.ROOT,
@@ -97,9 +105,7 @@ final class Score {
                 perSiteMinute(Second::up),
                 perSiteMinute(Second::down),
                 perSiteMinute(Second::betweenHubs),
-                (last.up + last.down - seconds.getFirst().up - seconds.getFirst().down)
-                        / 1_000
-                        / setup.layout().sites().size(),
+                runKilobytes(),
                 fresh.getValueAtPercentile(50) / 1e3,
                 fresh.getValueAtPercentile(99) / 1e3,
                 stalestMillis() / 1e3,

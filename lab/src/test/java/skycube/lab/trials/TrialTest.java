@@ -85,6 +85,16 @@ class TrialTest {
         assertThat(flooded.siteKilobytes()).isLessThan(1.5 * calmListing.siteKilobytes());
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"count(*) >= 2", "count(*) >= 2 AND count(*) FILTER (WHERE status >= 400) / count(*) > 0.9"})
+    void aFloodsNamesStayUnderAFloorThatOneRecordAtEachSiteWouldReach(String condition) {
+        Score score = run(setup(Design.BUILT, having(condition), USUAL_LINK, 1, "sites:flood=1@0+60"));
+
+        // A name takes over five bytes. A fifth of the 240,000 cross before the flood is noticed.
+        assertThat(score.runKilobytes()).isLessThan(240 * 3);
+    }
+
     @Test
     void theRelaySparesASiteNearlyHalfOfItsBytes() {
         Score relayed = run(setup(Design.BUILT, Queries.HEADLINE, USUAL_LINK, 2));

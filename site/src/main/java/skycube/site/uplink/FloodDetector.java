@@ -32,6 +32,7 @@ final class FloodDetector {
     private final Long2LongOpenHashMap recordsByHash = new Long2LongOpenHashMap(0);
     private int singles;
     private boolean isFlooded;
+    private boolean followsFlood;
 
     /**
      * Whether the groups are mostly combinations of a few names. Frames spell each name once, and pages would spell it again
@@ -58,6 +59,16 @@ final class FloodDetector {
         return isFlooded;
     }
 
+    /** The window before it was flooded. */
+    void expectFlood() {
+        followsFlood = true;
+    }
+
+    /** Whether it is flooded, or the flood of the window before it seems to go on. */
+    boolean isLikelyFlooded() {
+        return isFlooded || (followsFlood && areMostSingle());
+    }
+
     void add(Cells groups) {
         if (isFlooded || groups.size() < LEAST_GROUPS) {
             return;
@@ -71,7 +82,11 @@ final class FloodDetector {
                 singles += (before + groups.get(row, 0) == 1 ? 1 : 0) - (before == 1 ? 1 : 0);
             }
         }
-        boolean areMostSingle = 3 * singles > 2 * recordsByHash.size();
-        isFlooded = (singles > FLOOD_GROUPS / KEYS_PER_SAMPLE && areMostSingle) || recordsByHash.size() > MOST_SAMPLES;
+        isFlooded =
+                (singles > FLOOD_GROUPS / KEYS_PER_SAMPLE && areMostSingle()) || recordsByHash.size() > MOST_SAMPLES;
+    }
+
+    private boolean areMostSingle() {
+        return 3 * singles > 2 * recordsByHash.size();
     }
 }

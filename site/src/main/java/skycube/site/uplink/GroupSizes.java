@@ -1,10 +1,13 @@
 package skycube.site.uplink;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
 import skycube.cube.Fold;
 import skycube.cube.Shape;
@@ -26,6 +29,9 @@ final class GroupSizes {
     /** Taking groups out keeps these offsets true, so replies by name need no pass over the table. */
     private final Map<SendThreshold, Double> offsets = new HashMap<>();
 
+    /** The rows that have crossed since the seal, and so need not be named again. Null until then. */
+    private @Nullable BitSet completed;
+
     /** Nothing is noted until a threshold on growth is applied, since most windows never meet one. */
     private boolean isInUse;
 
@@ -45,6 +51,9 @@ final class GroupSizes {
 
     /** Comes before the row is cleared. */
     void onSending(int row) {
+        if (completed != null) {
+            completed.set(row);
+        }
         if (isInUse) {
             while (sent.size() <= row) {
                 sent.ensure(sent.size());
@@ -68,12 +77,14 @@ final class GroupSizes {
         }
         isInUse |= threshold.limitsGrowth();
         boolean completes = isSealed && threshold.limitsGrowth();
+        completed = completes && completed == null ? new BitSet() : completed;
         long least = threshold.threshold(measure < shape.width() ? totals[measure] : 0);
         IntToLongFunction withheld = withheldOf(measure);
         for (int row = among.nextSetBit(0); row >= 0; row = among.nextSetBit(row + 1)) {
             long amount = withheld.applyAsLong(row);
             if (completes
-                    ? amount > least || sentOf(row, 0) > 0
+                    ? amount > least
+                            || (sentOf(row, 0) > 0 && !requireNonNull(completed).get(row))
                     : amount > least && (!isRelative || amount > proportion.of(sizeOf(row, threshold)))) {
                 rows.set(row);
             }

@@ -138,8 +138,13 @@ final class Outboxes {
     }
 
     Outbox of(Span window) {
-        return outboxes.computeIfAbsent(
-                window, _ -> new Outbox(window, shape, policies.of(window.length()), coarsener));
+        return outboxes.computeIfAbsent(window, _ -> {
+            var outbox = new Outbox(window, shape, policies.of(window.length()), coarsener);
+            if (open().anyMatch(earlier -> earlier.flood().isFlooded())) {
+                outbox.flood().expectFlood();
+            }
+            return outbox;
+        });
     }
 
     void forget(Outbox outbox) {

@@ -8,10 +8,12 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
 import skycube.cube.Coarsener;
+import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Name;
 import skycube.cube.Partial;
@@ -83,6 +85,18 @@ final class Withholding {
             sizes.forgetOffsets(); // They must fall as the groups that found no room are sent.
         }
         return bounds.with(caps);
+    }
+
+    /** Shows the key of each group that withholds something. The reader must not keep it. */
+    void forEachKey(Consumer<Key> reader) {
+        var key = new Key();
+        cells().allRows().stream()
+                .filter(row -> cells().get(row, 0) > 0)
+                .forEach(row -> reader.accept(key.clear().encoded(cells().keys(), row)));
+        cold.lotsAbove(0, 0)
+                .forEach(lot -> lot.rows().stream()
+                        .forEach(row -> reader.accept(
+                                key.clear().encoded(lot.table().groups().keys(), row))));
     }
 
     /** For reading. */
@@ -269,11 +283,11 @@ final class Withholding {
     private void move(int row, Partial target) {
         target.groups().add(cells(), row);
         unsent.moveBuckets(row, target);
+        sizes.onSending(row);
         if (cells().get(row, 0) > 0) {
             if (survey != null) {
                 survey.subtract(row);
             }
-            sizes.onSending(row);
             cells().clear(row);
             groups--;
         }

@@ -38,7 +38,8 @@ final class Fields {
         PIECES,
         TIME_STEPS,
         SILENT_PRODUCERS,
-        RELATIVE_CAP
+        RELATIVE_CAP,
+        KEY_FILTER
     }
 
     private final Odds odds = new Odds(2);

@@ -1,10 +1,14 @@
 package skycube.wire.codec;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 import skycube.cube.Cells;
 import skycube.cube.Shape;
+import skycube.wire.KeyFilter;
 import skycube.wire.Proportion;
 import skycube.wire.RelativeCap;
 import skycube.wire.Report.Coarse;
@@ -58,7 +62,24 @@ final class Statuses {
                 totals(Field.TOTAL, shape, Odds.of(cue, 2), withheld.totals()),
                 fields.flag(Field.PRESSED, 0, withheld.pressed()),
                 fields.flag(Field.COARSE, 0, withheld.coarse() != null) ? coarse(view, cue, withheld.coarse()) : null,
-                relativeCaps(view, withheld.relativeCaps()));
+                relativeCaps(view, withheld.relativeCaps()),
+                fields.flag(Field.KEY_FILTER, 0, withheld.keys() != null) ? keyFilter(withheld.keys()) : null);
+    }
+
+    /** Its millions of slots would take too long one by one, so it crosses as it writes itself. */
+    private KeyFilter keyFilter(@Nullable KeyFilter given) {
+        Coder coder = fields.coder();
+        byte[] written =
+                given == null ? new byte[0] : given.write(new ByteWriter()).toArray();
+        int length = fields.below(Field.KEY_FILTER, 1, (int) Status.MAX_DETAIL_BYTES, written.length);
+        coder.spend(length);
+        byte[] bytes = Arrays.copyOf(written, length);
+        for (int at = 0; at < length; at++) {
+            bytes[at] = (byte) coder.bits(Byte.SIZE, bytes[at]);
+        }
+        KeyFilter filter = KeyFilter.read(new ByteReader(bytes));
+        coder.spend((1 << filter.bits()) / Byte.SIZE);
+        return filter;
     }
 
     /** A view's caps seldom change in anything but their offsets. */
