@@ -23,7 +23,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.ExitUtils;
 import skycube.site.log.LogConfig.Member;
 import skycube.site.log.port.LogPort;
 import skycube.site.log.port.NodeTls;
@@ -80,7 +79,7 @@ public final class Raft implements Closeable {
     }
 
     Raft(Parts parts, EntryId checkpoint, RaftFolder folder) throws IOException {
-        ExitUtils.disableSystemExit();
+        RatisExits.disable();
 
         this.folder = folder;
         user = parts.user();
