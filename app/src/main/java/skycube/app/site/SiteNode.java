@@ -155,7 +155,7 @@ final class SiteNode {
                 this::member,
                 intake,
                 log.attempts(),
-                this::role,
+                this::awaitServing,
                 this::adviseProducer,
                 log::expect,
                 new LaggingSenders(log::expect));
@@ -208,6 +208,11 @@ final class SiteNode {
                 throw new IllegalStateException("nothing may stop the thread " + name, e);
             }
         });
+    }
+
+    private void awaitServing() {
+        log.awaitLeader();
+        var _ = role();
     }
 
     /** @throws Problem if the node cannot serve */

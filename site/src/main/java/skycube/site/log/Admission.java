@@ -14,7 +14,7 @@ final class Admission {
     /** Futures, a call to the leader and the like. */
     private static final int OVERHEAD_BYTES = 2_048;
 
-    private static final Refusal UNCONFIRMED =
+    static final Refusal UNCONFIRMED =
             new Refusal(Trouble.UNAVAILABLE, "the leader did not confirm the batch; send it again");
 
     private final long maxBytes;

@@ -98,6 +98,15 @@ final class Recovery {
                         peers.stream().filter(peer -> peer.name().equals(name)).findFirst());
     }
 
+    /** Whether this node lacks only a leader, and hears another with which it can elect one. */
+    boolean isElecting() {
+        return caughtUp()
+                        .filter(raft ->
+                                raft.leadingTerm().isEmpty() && leader(raft).isEmpty())
+                        .isPresent()
+                && peers.stream().anyMatch(PeerNode::isReachable);
+    }
+
     Health health() {
         Raft raft = caughtUp().orElse(null);
         if (gate.isStalled()) {

@@ -54,7 +54,7 @@ final class Replica {
 
     record Capture(EntryId entry, CheckpointFile.Draft draft) {}
 
-    private static final SiteLog.Refusal NO_EPOCH =
+    static final SiteLog.Refusal NO_EPOCH =
             new SiteLog.Refusal(SiteLog.Trouble.UNAVAILABLE, "the leader has only just been elected");
 
     private final Schema schema;

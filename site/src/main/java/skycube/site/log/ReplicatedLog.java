@@ -59,6 +59,7 @@ public final class ReplicatedLog implements SiteLog {
     private final LogParts parts;
     private final NodeCondition condition;
     private final CommandRouter commands;
+    private final ElectionWait elections;
     private final PeerService service;
     private final Loops loops;
     private volatile Consumer<Tunnel> tunnelServer = tunnel -> tunnel.close("that node is starting");
@@ -67,6 +68,8 @@ public final class ReplicatedLog implements SiteLog {
         parts = new LogParts(config, surroundings, this::serve, tunnel -> tunnelServer.accept(tunnel));
         condition = new NodeCondition(parts);
         commands = new CommandRouter(parts, condition);
+        elections = new ElectionWait(
+                parts.recovery::isElecting, () -> surroundings.now().elapsed());
         service = new PeerService(parts, condition, commands, FieldAgreement.digest(config.schema()));
         loops = new Loops(parts.engine::onFailure);
     }
@@ -107,7 +110,14 @@ public final class ReplicatedLog implements SiteLog {
 
     @Override
     public CompletableFuture<Outcome> append(Submission submission) {
-        return commands.submit(() -> new Command.Save(submission, BatchCodec.encode(submission.batch())));
+        Supplier<CompletableFuture<Outcome>> submit =
+                () -> commands.submit(() -> new Command.Save(submission, BatchCodec.encode(submission.batch())));
+        return submission.sender() == null ? submit.get() : elections.submitUntilLed(submit);
+    }
+
+    /** Waits for a few seconds at most, and only during an election. */
+    public void awaitLeader() {
+        elections.awaitLeader();
     }
 
     /** As {@link #append}, but a request that succeeds gets a {@link LeaseReceipt}. */
