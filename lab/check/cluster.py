@@ -49,6 +49,8 @@ class Cluster:
         self.launcher = launcher
         self.folder = folder
         self.processes = {}
+        self.launchers = {}  # of the nodes that run another build
+        self.homes = {}  # of the nodes that have their own topology and secrets
         self.reservation, self.free_ports = reserve_ports()
         self.names = [*HUBS, *(node for site in REGIONS for node in nodes_of(site))]
         self.http = {name: next(self.free_ports) for name in self.names}
@@ -80,9 +82,12 @@ class Cluster:
     def data(self, name):
         return self.folder / "data" / name
 
+    def command(self, name):
+        return [self.launchers.get(name, self.launcher), "hub" if name in HUBS else "site", "--node", name,
+                "--topology", self.homes.get(name, self.folder) / "topology.json", "--data", self.data(name)]
+
     def start(self, name):
-        command = [self.launcher, "hub" if name in HUBS else "site", "--topology", self.folder / "topology.json",
-                   "--node", name, "--data", self.data(name)]
+        command = self.command(name)
         with open(self.folder / f"{name}.log", "ab") as log:
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL,
                                                     env={"SKYCUBE_JAVA_OPTS": "-Xmx512m", **os.environ})

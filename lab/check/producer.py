@@ -24,6 +24,7 @@ class Habits:
     pause_millis: int = BATCH_MILLIS
     lag_millis: int = 0
     has_lease: bool = False
+    more_members: str = ""  # JSON that each good line begins with
 
 
 class Producer:
@@ -60,7 +61,7 @@ class Producer:
             if self.habits.is_unruly and self.chance.random() < 0.15:
                 ts = traffic.stray_time(self.chance, ts, self.habits.may_be_ahead)
             batch.records.append(traffic.record_of(self.shape, self.chance, self.site, ts, self.serial))
-            lines.append(traffic.line_of(batch.records[-1], self.chance))
+            lines.append("{" + self.habits.more_members + traffic.line_of(batch.records[-1], self.chance)[1:])
             for _ in range(self.bad_lines_due()):
                 lines.append(traffic.bad_line(self.chance, made))
                 batch.bad_lines.append(len(lines))

@@ -16,6 +16,7 @@ from queries import QUERIES, TOP_HUNDREDS
 from record import HOMES, HUBS, REGIONS, Subject, now
 from thresholds import thresholds
 from traffic import drifting, flat, flood, hostile, monolith, risers, rivals, seesaw, skewed, sprawl, terraces
+from upgrade import first_upgrade, upgrade
 
 COSTLY = ("paths", "paths-bounded", "top-paths", "top-bytes", "domains", "domains-bounded", "percentiles",
           "site-percentile", "total", "places", "bottom", "busy", "largest")
@@ -671,4 +672,4 @@ def outage(world):
 USUAL = (features, arrears, lulls, dominoes, handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm,
          partitions, flooded, years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm,
          farewells, thresholds, gaps)
-SCENARIOS = {each.__name__: each for each in (*USUAL, outage)}
+SCENARIOS = {each.__name__: each for each in (*USUAL, outage, upgrade, first_upgrade)}

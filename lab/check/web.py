@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import select
 import threading
 import time
 import zlib
@@ -9,11 +10,19 @@ import zlib
 from record import Reply, now
 
 
+def has_ended(idle):
+    """Like any pool, this one drops a connection that the node has closed since its last use."""
+    poll = select.poll()
+    poll.register(idle, select.POLLRDHUP)
+    return bool(poll.poll(0))
+
+
 class Web:
     def __init__(self, ports, secrets):
         self.ports = ports
         self.tokens = {name: (secrets / f"{name}.token").read_text().strip() for name in ("ingest", "operator")}
         self.local = threading.local()
+        self.tls = None  # an SSLContext, if the nodes serve HTTPS
 
     def call(self, node, method, path, body=None, headers=None, token="operator", timeout=5):
         headers = {**self.authorization(token), **(headers or {})}
@@ -45,7 +54,7 @@ class Web:
         """Yields the server-sent events of one connection, each dated from when the connection was asked for.
         `resumption` holds further headers, and gets the Last-Event-ID that a browser would send next."""
         resumption, pending = {} if resumption is None else resumption, {}
-        connection = http.client.HTTPConnection("127.0.0.1", self.ports[node], timeout=20)
+        connection = self.new_connection(node, timeout=20)
         sent = now()
         try:
             connection.request("GET", path, headers=self.authorization("operator") | resumption)
@@ -65,11 +74,16 @@ class Web:
     def authorization(self, token):
         return {"Authorization": f"Bearer {self.tokens.get(token, token)}"} if token else {}
 
+    def new_connection(self, node, timeout):
+        if self.tls:
+            return http.client.HTTPSConnection("127.0.0.1", self.ports[node], timeout=timeout, context=self.tls)
+        return http.client.HTTPConnection("127.0.0.1", self.ports[node], timeout=timeout)
+
     def connection(self, node, timeout):
         """One kept connection per thread and node."""
         kept = vars(self.local)
-        if node not in kept:
-            kept[node] = http.client.HTTPConnection("127.0.0.1", self.ports[node])
+        if node not in kept or not kept[node].sock or has_ended(kept[node].sock):
+            kept[node] = self.new_connection(node, timeout)
         kept[node].timeout = timeout
         if kept[node].sock:
             kept[node].sock.settimeout(timeout)
