@@ -1,5 +1,9 @@
 package skycube.app.answers;
 
+import java.util.StringJoiner;
+
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -42,7 +46,12 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
             .maximumSize(256)
             .build();
 
-    private interface Members {
+    /** Lists that differ still share most entries. A text stays here until another takes its slot. */
+private static final AtomicReferenceArray<SiteText> SITE_TEXTS = new AtomicReferenceArray<>(1 << 15);
+
+private record SiteText(Answer.Coverage site, String text) {}
+
+private interface Members {
         void writeTo(JsonGenerator json) throws IOException;
     }
 
@@ -100,8 +109,21 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
     }
 
     private static String sitesText(List<Answer.Coverage> sites) {
-        return "\"sites\":{" + render(json -> writeSites(sites, json)) + "}";
-    }
+        var text = new StringJoiner(",", "\"sites\":{", "}");
+sites.forEach(site -> text.add(siteText(site)));
+return text.toString();
+}
+
+@SuppressWarnings("ReferenceEquality")
+private static String siteText(Answer.Coverage site) {
+int slot = System.identityHashCode(site) % SITE_TEXTS.length();
+if (SITE_TEXTS.getPlain(slot) instanceof SiteText known && known.site == site) {
+return known.text;
+}
+String text = render(json -> writeSite(site, json));
+SITE_TEXTS.setPlain(slot, new SiteText(site, text));
+return text;
+}
 
     private static void writeWindow(@Nullable String query, Answer answer, JsonGenerator json) throws IOException {
         json.writeStringField("query", query);
@@ -117,9 +139,7 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
         writeNames("columns", answer.columns(), json);
     }
 
-    private static void writeSites(List<Answer.Coverage> sites, JsonGenerator json) throws IOException {
-
-        for (Answer.Coverage site : sites) {
+    private static void writeSite(Answer.Coverage site, JsonGenerator json) throws IOException {
             json.writeObjectFieldStart(site.site());
             json.writeNumberField("through", site.through());
             json.writeBooleanField("complete", site.complete());
@@ -137,10 +157,9 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
                 writeNames("degraded_by", AnswerPages.words(site.degradedBy()), json);
             }
             json.writeEndObject();
-        }
-    }
+}
 
-    private static void writeSummary(List<Answer.Coverage> sites, JsonGenerator json) throws IOException {
+private static void writeSummary(List<Answer.Coverage> sites, JsonGenerator json) throws IOException {
         var degradations = EnumSet.noneOf(Answer.Degradation.class);
         sites.forEach(site -> degradations.addAll(site.degradedBy()));
         json.writeObjectFieldStart("coverage");

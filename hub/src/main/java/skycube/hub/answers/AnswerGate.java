@@ -66,7 +66,7 @@ final class AnswerGate {
     }
 
     void onEvaluated(PendingAnswer pending, AnswerVersion result, Now now) {
-        pending.setMayLackReports(result.asOf(now).answer().missing().stream()
+        pending.setMayLackReports(isAwaitingNews && result.asOf(now).answer().missing().stream()
                 .anyMatch(site -> links.sites().get(site).isSpeaking(now)));
     }
 

@@ -34,10 +34,11 @@ final class AnswerScheduler {
     private final EvaluationBudget budget;
     private final Evaluator evaluator;
     private final SiteChanges siteChanges;
+private final EvaluationPolicy policy;
     private final Agenda<SharedPlan> agenda;
 
     private long roundAt = Now.LONG_AGO;
-    private long frameWaitMillis;
+    
 
     /** These two are as all plans were last visited. */
     private long clockOffset;
@@ -68,7 +69,8 @@ final class AnswerScheduler {
         this.budget = budget;
         this.evaluator = evaluator;
         siteChanges = new SiteChanges(links.sites(), windowStore.siteNumbers());
-        agenda = sharedPlans.agenda();
+        policy = new EvaluationPolicy(windowStore, links, clock, gate, siteChanges);
+agenda = sharedPlans.agenda();
     }
 
     void poll(Now now) {
@@ -78,7 +80,7 @@ final class AnswerScheduler {
         roundAt = now.elapsed();
         links.sites().time().noteSeals(now);
         publisher.readTime(now);
-        frameWaitMillis = links.sites().usualWaitMillis(now);
+        policy.onRoundBegun(now);
         noticeGeneralChanges(now);
         List<SharedPlan> plans = agenda
                 .take(POLLED_WINDOWS, plan -> 1 + plan.pendingAnswers().size(), now)
@@ -151,16 +153,14 @@ final class AnswerScheduler {
         }
         pending.poll(now);
         publisher.resumeIfDeferred(pending);
-        long dueAt = pending.schedule().hasNews() ? dueAt(pending, now) : EvaluationSchedule.NEVER;
-        if (dueAt <= now.elapsed()) {
-            evaluator.enqueue(pending, clock.time());
-        } else {
-            agenda.wakeAt(plan, dueAt);
-        }
+        scheduleEvaluation(pending, now);
         agenda.wakeAt(plan, pending.answer().changesAt(now));
         if (pending.window().end() > clock.time()) {
-            wakeAtTime(plan, pending.window().end(), now);
-        }
+            pending.onSeenRunning();
+wakeAtTime(plan, pending.window().end(), now);
+} else if (policy.sealsDueBy(pending) > clock.time()) {
+wakeAtTime(plan, policy.sealsDueBy(pending), now);
+}
         if (pending.answer().isKeptBack()
                 || pending.isFinalDeferred()
                 || pending.merge().isPaused()
@@ -169,45 +169,19 @@ final class AnswerScheduler {
         }
     }
 
-    /** A hub that is behind revises an open window no more often than frames wait, which leaves it the time to catch up. */
-    private long dueAt(PendingAnswer pending, Now now) {
-        Urgency urgency = urgencyOf(pending, now);
-        long dueAt = pending.schedule().dueAt(urgency);
-        if (urgency == Urgency.REPLIES
-                || pending.answer().hasReaders()
-                || pending.window().end() <= clock.time()) {
-            return dueAt;
-        }
-        return Math.max(
-                dueAt,
-                pending.schedule().evaluatedAt() + Math.min(frameWaitMillis, FreshnessBudget.EVALUATION_GAP_MILLIS));
-    }
+    private void scheduleEvaluation(PendingAnswer pending, Now now) {
+Urgency urgency = pending.schedule().hasNews() ? policy.urgencyOf(pending, now) : Urgency.ANSWER;
+pending.setDormant(urgency == Urgency.NONE);
+long dueAt = policy.dueAt(pending, urgency, now);
+if (dueAt <= now.elapsed()) {
+evaluator.enqueue(pending, clock.time(), now);
+} else {
+agenda.wakeAt(pending.sharedPlan(), dueAt);
+}
+}
 
     private void wakeAtTime(SharedPlan plan, long time, Now now) {
         agenda.wakeAt(plan, now.elapsed() + time - clock.time());
     }
 
-    /** An open window that nobody reads is still evaluated if the sites withhold from it or could, to steer them. */
-    private Urgency urgencyOf(PendingAnswer pending, Now now) {
-        if (restsOnPeer(pending)) {
-            return Urgency.NONE;
-        }
-        if (pending.isFollowed()
-                || pending.answer().isRead(now)
-                || pending.missedFrames().isSharpened(now)) {
-            return pending.answer().isHeld() ? Urgency.REPLIES : Urgency.ANSWER;
-        }
-        if (pending.window().end() <= clock.time() || gate.awaitsReports(pending)) {
-            return Urgency.ANSWER;
-        }
-        boolean steers = !pending.sharedPlan().plan().listsAll() || windowStore.withholds(pending.windowId());
-        return steers ? Urgency.STEERING : Urgency.NONE;
-    }
-
-    /** Nothing of that window is here or at the sites, so its readers wait for the copy or the denial. */
-    private boolean restsOnPeer(PendingAnswer pending) {
-        return pending.inquiry().isExpiredAtSite()
-                && links.peer().isUp()
-                && windowStore.totalsOf(pending.windowId()) == null;
-    }
 }

@@ -168,7 +168,12 @@ final class EvaluationSchedule {
     }
 
     private boolean isRoundComplete() {
-        return SiteNumbers.both(expected, heard).equals(expected);
+        for (int site = expected.nextSetBit(0); site >= 0; site = expected.nextSetBit(heard.nextClearBit(site))) {
+if (!heard.get(site)) {
+return false;
+}
+}
+return true;
     }
 
     private long restedAt(int factor, long longestMillis) {

@@ -22,7 +22,15 @@ final class OpenAnswer {
     /** A reader waits this long for an answer that is kept back, which covers the sites' next reports or a copy. */
     private static final long READER_WAIT_MILLIS = 5_000;
 
-    private record Reader(@Nullable Revision after, long since, CompletableFuture<Lookup> reply) {}
+    /**
+ * Once an answer names more than a few sites as missing, its streams hear of further ones in batches. A hub that is behind would
+ * otherwise publish each answer anew for every site. A reader who asks is always told at once.
+ */
+private static final int FEW_SITES = 10;
+
+private static final long NAMING_MILLIS_PER_SITE = 100;
+
+private record Reader(@Nullable Revision after, long since, CompletableFuture<Lookup> reply) {}
 
     /** What has become of the newest evaluation. Each new one can lead from any of these states to any other. */
     private sealed interface State {}
@@ -77,7 +85,11 @@ final class OpenAnswer {
         if (isHeld()) {
             return now.elapsed();
         }
-        return shown == null ? Long.MAX_VALUE : shown.freshness().endsAt();
+        if (shown == null || shown.freshness().endsAt() == Long.MAX_VALUE) {
+return Long.MAX_VALUE;
+}
+long delayMillis = NAMING_MILLIS_PER_SITE * (shown.answer().missing().size() - FEW_SITES);
+return shown.freshness().endsAt() + Math.clamp(delayMillis, 0, FreshnessBudget.EVALUATION_GAP_MILLIS);
     }
 
     /** Whether the answer that readers have is exact. */
@@ -179,7 +191,9 @@ final class OpenAnswer {
     }
 
     void poll(Now now) {
-        nameOverdueSites(now);
+if (changesAt(now) <= now.elapsed()) {
+nameOverdueSites(now);
+}
         switch (state) {
             case KeptBack(String reason) -> {
                 while (hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {

@@ -1,5 +1,7 @@
 package skycube.hub.answers;
 
+import skycube.hub.ledger.WindowStore;
+
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
@@ -41,7 +43,13 @@ final class PendingAnswer {
     /** False if its last evaluation since the hub woke named no site as missing whose frames are coming. */
     private boolean mayLackReports = true;
 
-    /** Whether its next evaluation goes by the whole window, although its plan has panes. */
+    /** Whether nobody needs its news for now, so that more of the same does not wake its plan. */
+private boolean isDormant;
+
+/** Whether it was open here before its end, so that the sites probably follow it. */
+private boolean wasSeenRunning;
+
+/** Whether its next evaluation goes by the whole window, although its plan has panes. */
     private boolean isWholeNext;
 
     PendingAnswer(SharedPlan sharedPlan, Span window) {
@@ -107,7 +115,26 @@ final class PendingAnswer {
         return sharedPlan.isFollowed(window);
     }
 
-    boolean isFinalDeferred() {
+    /** Whether somebody follows it, or has lately read it. */
+boolean isWatched(Now now) {
+return isFollowed() || answer.isRead(now) || missedFrames.isSharpened(now);
+}
+
+
+
+void setDormant(boolean isUnneeded) {
+isDormant = isUnneeded;
+}
+
+boolean wasSeenRunning() {
+return wasSeenRunning;
+}
+
+void onSeenRunning() {
+wasSeenRunning = true;
+}
+
+boolean isFinalDeferred() {
         return isFinalDeferred;
     }
 
@@ -145,14 +172,15 @@ final class PendingAnswer {
      * @param isTrickle whether they bring only a little more of a backlog
      * @param deadline until when the other sites' reports are waited for
      */
-    void onReports(BitSet sites, boolean isTrickle, long deadline) {
+void onReports(WindowStore.News news, boolean isTrickle, long deadline) {
         if (isTrickle) {
             schedule.onTrickle();
         } else {
-            schedule.onReports(sites, deadline);
-        }
-        sharedPlan.wakeAt(schedule.dueAt(
-                answer.isHeld() ? EvaluationSchedule.Urgency.REPLIES : EvaluationSchedule.Urgency.ANSWER));
+            schedule.onReports(news.sites(), deadline);
+}
+if (!isDormant || news.hasStatuses()) {
+sharedPlan.wakeAt(schedule.dueAt(answer.isHeld() ? EvaluationSchedule.Urgency.REPLIES : EvaluationSchedule.Urgency.ANSWER));
+}
     }
 
     /** See {@link SiteChanges}. A site that owes the window nothing more makes no difference to it. */
@@ -180,7 +208,7 @@ final class PendingAnswer {
     void expectSitesOf(Roll roll) {
         asks = asks.alsoOwedBy(roll.open().numbers());
         var expected = (BitSet) asks.sites().clone();
-        expected.andNot(sharedPlan.siteNumbers().setOf(roll.unreachable().stream()));
+expected.andNot(sharedPlan.siteNumbers().setOf(roll.unreachable().stream()));
         schedule.expect(expected);
     }
 

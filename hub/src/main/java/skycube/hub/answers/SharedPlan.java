@@ -359,14 +359,14 @@ final class SharedPlan {
         }
         for (Span window : news.named()) {
             if (window.start() < news.grownFrom() && pendingAnswers.get(window) instanceof PendingAnswer pending) {
-                pending.onReports(news.sites(), news.unfinished(), deadline);
+                pending.onReports(news, news.unfinished(), deadline);
             }
         }
         for (PendingAnswer pending : pendingAnswers
                 .tailMap(new Span(Long.MIN_VALUE, news.grownFrom()))
                 .values()) {
             if (pending.window().start() >= news.grownFrom()) {
-                pending.onReports(news.sites(), false, deadline);
+                pending.onReports(news, false, deadline);
             }
         }
     }
@@ -376,7 +376,7 @@ final class SharedPlan {
         for (PendingAnswer pending : pendingAnswers.values()) {
             if (pending.window().end() > news.grownFrom()
                     || news.named().stream().anyMatch(named -> encloses(pending.window(), named))) {
-                pending.onReports(news.sites(), false, deadline);
+                pending.onReports(news, false, deadline);
             }
         }
     }

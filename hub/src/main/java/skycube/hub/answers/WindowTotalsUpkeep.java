@@ -14,6 +14,9 @@ import skycube.wire.Definition;
 final class WindowTotalsUpkeep {
     private static final long WEIGH_MILLIS = 250;
 
+/** A window with no more keys is not worth weighing. */
+private static final int FEW_KEYS = 64;
+
     /** No record is booked further ahead of the time, or of a seal, than this. */
     private static final long MAX_AHEAD_MILLIS = 7_200_000;
 
@@ -41,7 +44,9 @@ final class WindowTotalsUpkeep {
     }
 
     void onNews(WindowStore.News news) {
-        news.named().forEach(window -> grown.add(new WindowId(news.view(), window)));
+        if (news.mostKeys() > FEW_KEYS) {
+news.named().forEach(window -> grown.add(new WindowId(news.view(), window)));
+}
     }
 
     void markFullIfDue(Now now) {

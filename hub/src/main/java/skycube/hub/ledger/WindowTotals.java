@@ -95,7 +95,12 @@ public final class WindowTotals {
         return bySite.get(Sum.WITHHOLDING_SITES) > 0;
     }
 
-    /** Whether some site that has reported the window has yet to seal it. */
+    /** How many sites have sealed it. */
+public int sealedSites() {
+return bySite.size() - (int) bySite.get(Sum.OPEN_SITES);
+}
+
+/** Whether some site that has reported the window has yet to seal it. */
     public boolean isOpen() {
         return bySite.get(Sum.OPEN_SITES) > 0;
     }

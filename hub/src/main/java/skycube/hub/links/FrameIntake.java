@@ -1,5 +1,7 @@
 package skycube.hub.links;
 
+import skycube.wire.Messages;
+
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -136,18 +138,17 @@ public final class FrameIntake {
     public void reply(Now now) {
         List<SiteReceiver> due =
                 sites.active().stream().filter(SiteReceiver::hasReplies).toList();
-        Iterator<List<Message.ToSite>> replies =
-                workerPool.map(due, receiver -> receiver.takeReplies(now)).iterator();
-        for (SiteReceiver receiver : due) {
-            for (Message.ToSite reply : replies.next()) {
-                if (receiver.isRelayed()) {
-                    peer.send(new Relayed(receiver.site().name(), reply), now);
-                } else {
-                    connections.sendTo(receiver.site().name(), reply, now);
-                }
-            }
-        }
-    }
+        Iterator<List<byte[]>> replies = workerPool.map(due, receiver -> encodeReplies(receiver, now)).iterator();
+for (SiteReceiver receiver : due) {
+Optional<Session> way = receiver.isRelayed() ? Optional.ofNullable(peer.session()) : connections.sessionOf(receiver.site().name());
+replies.next().forEach(reply -> way.ifPresent(session -> session.sendEncoded(reply, now)));
+}
+}
+
+private static List<byte[]> encodeReplies(SiteReceiver receiver, Now now) {
+return receiver.takeReplies(now).stream()
+.map(reply -> Messages.encode(receiver.isRelayed() ? new Relayed(receiver.site().name(), reply) : reply)).toList();
+}
 
     /** Whether acknowledgements are owed, or some frame can be applied or its decoding begun. */
     public boolean hasWork() {

@@ -1,0 +1,96 @@
+package skycube.hub.answers;
+
+import skycube.wire.FreshnessBudget;
+import skycube.hub.links.LinkState;
+import skycube.cube.Now;
+import skycube.hub.model.SiteNumbers;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.ledger.WindowTotals;
+
+import skycube.hub.answers.EvaluationSchedule.Urgency;
+
+/**
+ * Decides how soon a window's news is worth an evaluation. Each one visits all the window's sites, so a hub makes only those that a
+ * reader, the steering or a final answer needs, and fewer while it is behind with the sites' frames.
+ */
+final class EvaluationPolicy {
+    /** By this long after a window's end, a site with the usual lateness and refresh has reported its seal. */
+    private static final long SEALS_MILLIS = 7_000;
+
+    private final WindowStore windowStore;
+    private final LinkState links;
+    private final AnswerClock clock;
+    private final AnswerGate gate;
+    private final SiteChanges siteChanges;
+    private long frameWaitMillis;
+
+    EvaluationPolicy(WindowStore windowStore, LinkState links, AnswerClock clock, AnswerGate gate, SiteChanges siteChanges) {
+        this.windowStore = windowStore;
+        this.links = links;
+        this.clock = clock;
+        this.gate = gate;
+        this.siteChanges = siteChanges;
+    }
+
+    void onRoundBegun(Now now) {
+        frameWaitMillis = links.sites().usualWaitMillis(now);
+    }
+
+    /** An open window that nobody reads is still evaluated if the sites withhold from it or could, to steer them. */
+    Urgency urgencyOf(PendingAnswer pending, Now now) {
+        if (restsOnPeer(pending)) {
+            return Urgency.NONE;
+        }
+        if (pending.isWatched(now)) {
+            return pending.answer().isHeld() ? Urgency.REPLIES : Urgency.ANSWER;
+        }
+        if (gate.awaitsReports(pending)) {
+return Urgency.ANSWER;
+}
+if (pending.window().end() <= clock.time()) {
+return areSealsComing(pending, now) ? Urgency.NONE : Urgency.ANSWER;
+}
+        boolean steers = !pending.sharedPlan().plan().listsAll() || windowStore.withholds(pending.windowId());
+        return steers ? Urgency.STEERING : Urgency.NONE;
+    }
+
+    /** Until it is sealed, a window is revised no more often than frames wait. That leaves a hub which is behind the time to catch up. */
+    long dueAt(PendingAnswer pending, Urgency urgency, Now now) {
+        long dueAt = pending.schedule().dueAt(urgency);
+        long longest = pending.isWatched(now) ? FreshnessBudget.EVALUATION_GAP_MILLIS : FreshnessBudget.REPORT_GAP_MILLIS;
+        long restedAt = pending.schedule().evaluatedAt() + Math.min(frameWaitMillis, longest);
+        boolean mayRest = restedAt > dueAt
+                && urgency != Urgency.REPLIES
+                && !pending.answer().hasReaders()
+                && (pending.window().end() > clock.time() || awaitsSeals(pending));
+        return mayRest ? restedAt : dueAt;
+    }
+
+    /** The time until which a window that has ended, and that nobody reads, waits for the sites to seal it unasked. */
+    long sealsDueBy(PendingAnswer pending) {
+        return pending.window().end() + SEALS_MILLIS + frameWaitMillis;
+    }
+
+    /** After a change, such as a new chain, a site may have to be asked for the window. Only an evaluation finds that out. */
+    private boolean areSealsComing(PendingAnswer pending, Now now) {
+        return pending.wasSeenRunning()
+                && clock.time() < sealsDueBy(pending)
+                && now.since(siteChanges.changedAt()) > FreshnessBudget.LIMIT_MILLIS
+                && awaitsSeals(pending);
+    }
+
+    private boolean awaitsSeals(PendingAnswer pending) {
+        WindowId id = pending.windowId();
+        int sealed = windowStore.isInMemory(id) && windowStore.totalsOf(id) instanceof WindowTotals totals ? totals.sealedSites() : 0;
+        return pending.sharedPlan().panes().isEmpty()
+                && sealed < SiteNumbers.both(pending.sharedPlan().siteSet(), siteChanges.speaking()).cardinality();
+    }
+
+    /** Nothing of that window is here or at the sites, so its readers wait for the copy or the denial. */
+    private boolean restsOnPeer(PendingAnswer pending) {
+        return pending.inquiry().isExpiredAtSite()
+                && links.peer().isUp()
+                && windowStore.totalsOf(pending.windowId()) == null;
+    }
+}
