@@ -148,11 +148,11 @@ public final class Session {
     }
 
     /** Sends what {@link Messages#encode} has given, perhaps on another thread. */
-public void sendEncoded(byte[] message, Now now) {
-transmit(message, now);
-}
+    public void sendEncoded(byte[] message, Now now) {
+        transmit(message, now);
+    }
 
-/** Returns whether the message was the session's own business. */
+    /** Returns whether the message was the session's own business. */
     public boolean handle(Message message) {
         switch (message) {
             case Hello hello -> onHello(hello);

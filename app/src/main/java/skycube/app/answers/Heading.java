@@ -1,9 +1,5 @@
 package skycube.app.answers;
 
-import java.util.StringJoiner;
-
-import java.util.concurrent.atomic.AtomicReferenceArray;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -16,7 +12,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -47,11 +45,11 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
             .build();
 
     /** Lists that differ still share most entries. A text stays here until another takes its slot. */
-private static final AtomicReferenceArray<SiteText> SITE_TEXTS = new AtomicReferenceArray<>(1 << 15);
+    private static final AtomicReferenceArray<SiteText> SITE_TEXTS = new AtomicReferenceArray<>(1 << 15);
 
-private record SiteText(Answer.Coverage site, String text) {}
+    private record SiteText(Answer.Coverage site, String text) {}
 
-private interface Members {
+    private interface Members {
         void writeTo(JsonGenerator json) throws IOException;
     }
 
@@ -110,20 +108,20 @@ private interface Members {
 
     private static String sitesText(List<Answer.Coverage> sites) {
         var text = new StringJoiner(",", "\"sites\":{", "}");
-sites.forEach(site -> text.add(siteText(site)));
-return text.toString();
-}
+        sites.forEach(site -> text.add(siteText(site)));
+        return text.toString();
+    }
 
-@SuppressWarnings("ReferenceEquality")
-private static String siteText(Answer.Coverage site) {
-int slot = System.identityHashCode(site) % SITE_TEXTS.length();
-if (SITE_TEXTS.getPlain(slot) instanceof SiteText known && known.site == site) {
-return known.text;
-}
-String text = render(json -> writeSite(site, json));
-SITE_TEXTS.setPlain(slot, new SiteText(site, text));
-return text;
-}
+    @SuppressWarnings("ReferenceEquality")
+    private static String siteText(Answer.Coverage site) {
+        int slot = System.identityHashCode(site) % SITE_TEXTS.length();
+        if (SITE_TEXTS.getPlain(slot) instanceof SiteText known && known.site == site) {
+            return known.text;
+        }
+        String text = render(json -> writeSite(site, json));
+        SITE_TEXTS.setPlain(slot, new SiteText(site, text));
+        return text;
+    }
 
     private static void writeWindow(@Nullable String query, Answer answer, JsonGenerator json) throws IOException {
         json.writeStringField("query", query);
@@ -140,26 +138,26 @@ return text;
     }
 
     private static void writeSite(Answer.Coverage site, JsonGenerator json) throws IOException {
-            json.writeObjectFieldStart(site.site());
-            json.writeNumberField("through", site.through());
-            json.writeBooleanField("complete", site.complete());
-            if (site.late() > 0) {
-                json.writeNumberField("late", site.late());
-            }
-            if (site.silentProducers() > 0) {
-                json.writeNumberField("silent_producers", site.silentProducers());
-            }
-            writeKeptFrom(site.keptFrom().millisByField(), json);
-            if (site.dataLoss()) {
-                json.writeBooleanField("data_loss", true);
-            }
-            if (!site.degradedBy().isEmpty()) {
-                writeNames("degraded_by", AnswerPages.words(site.degradedBy()), json);
-            }
-            json.writeEndObject();
-}
+        json.writeObjectFieldStart(site.site());
+        json.writeNumberField("through", site.through());
+        json.writeBooleanField("complete", site.complete());
+        if (site.late() > 0) {
+            json.writeNumberField("late", site.late());
+        }
+        if (site.silentProducers() > 0) {
+            json.writeNumberField("silent_producers", site.silentProducers());
+        }
+        writeKeptFrom(site.keptFrom().millisByField(), json);
+        if (site.dataLoss()) {
+            json.writeBooleanField("data_loss", true);
+        }
+        if (!site.degradedBy().isEmpty()) {
+            writeNames("degraded_by", AnswerPages.words(site.degradedBy()), json);
+        }
+        json.writeEndObject();
+    }
 
-private static void writeSummary(List<Answer.Coverage> sites, JsonGenerator json) throws IOException {
+    private static void writeSummary(List<Answer.Coverage> sites, JsonGenerator json) throws IOException {
         var degradations = EnumSet.noneOf(Answer.Degradation.class);
         sites.forEach(site -> degradations.addAll(site.degradedBy()));
         json.writeObjectFieldStart("coverage");

@@ -66,8 +66,9 @@ final class AnswerGate {
     }
 
     void onEvaluated(PendingAnswer pending, AnswerVersion result, Now now) {
-        pending.setMayLackReports(isAwaitingNews && result.asOf(now).answer().missing().stream()
-                .anyMatch(site -> links.sites().get(site).isSpeaking(now)));
+        pending.setMayLackReports(isAwaitingNews
+                && result.asOf(now).answer().missing().stream()
+                        .anyMatch(site -> links.sites().get(site).isSpeaking(now)));
     }
 
     void onCaughtUp(Now now) {

@@ -6,7 +6,6 @@ import skycube.cube.Now;
 import skycube.hub.answers.EvaluationSchedule.Urgency;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.LinkState;
-import skycube.wire.FreshnessBudget;
 
 /** Keeps every pending answer moving. It visits a plan only when the {@link Agenda} says so, and each visit arranges the next. */
 final class AnswerScheduler {
@@ -34,11 +33,10 @@ final class AnswerScheduler {
     private final EvaluationBudget budget;
     private final Evaluator evaluator;
     private final SiteChanges siteChanges;
-private final EvaluationPolicy policy;
+    private final EvaluationPolicy policy;
     private final Agenda<SharedPlan> agenda;
 
     private long roundAt = Now.LONG_AGO;
-    
 
     /** These two are as all plans were last visited. */
     private long clockOffset;
@@ -70,7 +68,7 @@ private final EvaluationPolicy policy;
         this.evaluator = evaluator;
         siteChanges = new SiteChanges(links.sites(), windowStore.siteNumbers());
         policy = new EvaluationPolicy(windowStore, links, clock, gate, siteChanges);
-agenda = sharedPlans.agenda();
+        agenda = sharedPlans.agenda();
     }
 
     void poll(Now now) {
@@ -157,10 +155,10 @@ agenda = sharedPlans.agenda();
         agenda.wakeAt(plan, pending.answer().changesAt(now));
         if (pending.window().end() > clock.time()) {
             pending.onSeenRunning();
-wakeAtTime(plan, pending.window().end(), now);
-} else if (policy.sealsDueBy(pending) > clock.time()) {
-wakeAtTime(plan, policy.sealsDueBy(pending), now);
-}
+            wakeAtTime(plan, pending.window().end(), now);
+        } else if (policy.sealsDueBy(pending) > clock.time()) {
+            wakeAtTime(plan, policy.sealsDueBy(pending), now);
+        }
         if (pending.answer().isKeptBack()
                 || pending.isFinalDeferred()
                 || pending.merge().isPaused()
@@ -170,18 +168,17 @@ wakeAtTime(plan, policy.sealsDueBy(pending), now);
     }
 
     private void scheduleEvaluation(PendingAnswer pending, Now now) {
-Urgency urgency = pending.schedule().hasNews() ? policy.urgencyOf(pending, now) : Urgency.ANSWER;
-pending.setDormant(urgency == Urgency.NONE);
-long dueAt = policy.dueAt(pending, urgency, now);
-if (dueAt <= now.elapsed()) {
-evaluator.enqueue(pending, clock.time(), now);
-} else {
-agenda.wakeAt(pending.sharedPlan(), dueAt);
-}
-}
+        Urgency urgency = pending.schedule().hasNews() ? policy.urgencyOf(pending, now) : Urgency.ANSWER;
+        pending.setDormant(urgency == Urgency.NONE);
+        long dueAt = policy.dueAt(pending, urgency, now);
+        if (dueAt <= now.elapsed()) {
+            evaluator.enqueue(pending, clock.time(), now);
+        } else {
+            agenda.wakeAt(pending.sharedPlan(), dueAt);
+        }
+    }
 
     private void wakeAtTime(SharedPlan plan, long time, Now now) {
         agenda.wakeAt(plan, now.elapsed() + time - clock.time());
     }
-
 }

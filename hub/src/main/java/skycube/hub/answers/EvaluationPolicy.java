@@ -1,14 +1,13 @@
 package skycube.hub.answers;
 
-import skycube.wire.FreshnessBudget;
-import skycube.hub.links.LinkState;
 import skycube.cube.Now;
-import skycube.hub.model.SiteNumbers;
+import skycube.hub.answers.EvaluationSchedule.Urgency;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
-
-import skycube.hub.answers.EvaluationSchedule.Urgency;
+import skycube.hub.links.LinkState;
+import skycube.hub.model.SiteNumbers;
+import skycube.wire.FreshnessBudget;
 
 /**
  * Decides how soon a window's news is worth an evaluation. Each one visits all the window's sites, so a hub makes only those that a
@@ -25,7 +24,8 @@ final class EvaluationPolicy {
     private final SiteChanges siteChanges;
     private long frameWaitMillis;
 
-    EvaluationPolicy(WindowStore windowStore, LinkState links, AnswerClock clock, AnswerGate gate, SiteChanges siteChanges) {
+    EvaluationPolicy(
+            WindowStore windowStore, LinkState links, AnswerClock clock, AnswerGate gate, SiteChanges siteChanges) {
         this.windowStore = windowStore;
         this.links = links;
         this.clock = clock;
@@ -46,11 +46,11 @@ final class EvaluationPolicy {
             return pending.answer().isHeld() ? Urgency.REPLIES : Urgency.ANSWER;
         }
         if (gate.awaitsReports(pending)) {
-return Urgency.ANSWER;
-}
-if (pending.window().end() <= clock.time()) {
-return areSealsComing(pending, now) ? Urgency.NONE : Urgency.ANSWER;
-}
+            return Urgency.ANSWER;
+        }
+        if (pending.window().end() <= clock.time()) {
+            return areSealsComing(pending, now) ? Urgency.NONE : Urgency.ANSWER;
+        }
         boolean steers = !pending.sharedPlan().plan().listsAll() || windowStore.withholds(pending.windowId());
         return steers ? Urgency.STEERING : Urgency.NONE;
     }
@@ -58,7 +58,8 @@ return areSealsComing(pending, now) ? Urgency.NONE : Urgency.ANSWER;
     /** Until it is sealed, a window is revised no more often than frames wait. That leaves a hub which is behind the time to catch up. */
     long dueAt(PendingAnswer pending, Urgency urgency, Now now) {
         long dueAt = pending.schedule().dueAt(urgency);
-        long longest = pending.isWatched(now) ? FreshnessBudget.EVALUATION_GAP_MILLIS : FreshnessBudget.REPORT_GAP_MILLIS;
+        long longest =
+                pending.isWatched(now) ? FreshnessBudget.EVALUATION_GAP_MILLIS : FreshnessBudget.REPORT_GAP_MILLIS;
         long restedAt = pending.schedule().evaluatedAt() + Math.min(frameWaitMillis, longest);
         boolean mayRest = restedAt > dueAt
                 && urgency != Urgency.REPLIES
@@ -82,9 +83,13 @@ return areSealsComing(pending, now) ? Urgency.NONE : Urgency.ANSWER;
 
     private boolean awaitsSeals(PendingAnswer pending) {
         WindowId id = pending.windowId();
-        int sealed = windowStore.isInMemory(id) && windowStore.totalsOf(id) instanceof WindowTotals totals ? totals.sealedSites() : 0;
+        int sealed = windowStore.isInMemory(id) && windowStore.totalsOf(id) instanceof WindowTotals totals
+                ? totals.sealedSites()
+                : 0;
         return pending.sharedPlan().panes().isEmpty()
-                && sealed < SiteNumbers.both(pending.sharedPlan().siteSet(), siteChanges.speaking()).cardinality();
+                && sealed
+                        < SiteNumbers.both(pending.sharedPlan().siteSet(), siteChanges.speaking())
+                                .cardinality();
     }
 
     /** Nothing of that window is here or at the sites, so its readers wait for the copy or the denial. */

@@ -2,7 +2,6 @@ package skycube.hub.answers;
 
 import java.util.BitSet;
 import skycube.cube.Now;
-import skycube.hub.model.SiteNumbers;
 import skycube.wire.FreshnessBudget;
 
 /**
@@ -169,11 +168,11 @@ final class EvaluationSchedule {
 
     private boolean isRoundComplete() {
         for (int site = expected.nextSetBit(0); site >= 0; site = expected.nextSetBit(heard.nextClearBit(site))) {
-if (!heard.get(site)) {
-return false;
-}
-}
-return true;
+            if (!heard.get(site)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private long restedAt(int factor, long longestMillis) {

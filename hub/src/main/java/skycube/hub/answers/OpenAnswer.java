@@ -23,14 +23,14 @@ final class OpenAnswer {
     private static final long READER_WAIT_MILLIS = 5_000;
 
     /**
- * Once an answer names more than a few sites as missing, its streams hear of further ones in batches. A hub that is behind would
- * otherwise publish each answer anew for every site. A reader who asks is always told at once.
- */
-private static final int FEW_SITES = 10;
+     * Once an answer names more than a few sites as missing, its streams hear of further ones in batches. A hub that is behind would
+     * otherwise publish each answer anew for every site. A reader who asks is always told at once.
+     */
+    private static final int FEW_SITES = 10;
 
-private static final long NAMING_MILLIS_PER_SITE = 100;
+    private static final long NAMING_MILLIS_PER_SITE = 100;
 
-private record Reader(@Nullable Revision after, long since, CompletableFuture<Lookup> reply) {}
+    private record Reader(@Nullable Revision after, long since, CompletableFuture<Lookup> reply) {}
 
     /** What has become of the newest evaluation. Each new one can lead from any of these states to any other. */
     private sealed interface State {}
@@ -86,10 +86,10 @@ private record Reader(@Nullable Revision after, long since, CompletableFuture<Lo
             return now.elapsed();
         }
         if (shown == null || shown.freshness().endsAt() == Long.MAX_VALUE) {
-return Long.MAX_VALUE;
-}
-long delayMillis = NAMING_MILLIS_PER_SITE * (shown.answer().missing().size() - FEW_SITES);
-return shown.freshness().endsAt() + Math.clamp(delayMillis, 0, FreshnessBudget.EVALUATION_GAP_MILLIS);
+            return Long.MAX_VALUE;
+        }
+        long delayMillis = NAMING_MILLIS_PER_SITE * (shown.answer().missing().size() - FEW_SITES);
+        return shown.freshness().endsAt() + Math.clamp(delayMillis, 0, FreshnessBudget.EVALUATION_GAP_MILLIS);
     }
 
     /** Whether the answer that readers have is exact. */
@@ -191,9 +191,9 @@ return shown.freshness().endsAt() + Math.clamp(delayMillis, 0, FreshnessBudget.E
     }
 
     void poll(Now now) {
-if (changesAt(now) <= now.elapsed()) {
-nameOverdueSites(now);
-}
+        if (changesAt(now) <= now.elapsed()) {
+            nameOverdueSites(now);
+        }
         switch (state) {
             case KeptBack(String reason) -> {
                 while (hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {

@@ -27,6 +27,9 @@ final class OwedWindows {
         var unsentByWindow = new HashMap<WindowId, BitSet>();
         for (PendingAnswer pending : ended) {
             BitSet due = dueByEnd.computeIfAbsent(pending.window().end(), dueSites::apply);
+            if (due.isEmpty()) {
+                continue;
+            }
             countBySites.merge(SiteNumbers.both(pending.asks().sites(), due), 1, Integer::sum);
             unsentByWindow
                     .computeIfAbsent(pending.windowId(), _ -> new BitSet())

@@ -1,7 +1,5 @@
 package skycube.hub.answers;
 
-import skycube.hub.ledger.WindowStore;
-
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +11,7 @@ import skycube.hub.asks.Focus.Blur;
 import skycube.hub.asks.Steering.Haste;
 import skycube.hub.asks.SteeringGate;
 import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Lookup;
 import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Ask;
@@ -44,12 +43,12 @@ final class PendingAnswer {
     private boolean mayLackReports = true;
 
     /** Whether nobody needs its news for now, so that more of the same does not wake its plan. */
-private boolean isDormant;
+    private boolean isDormant;
 
-/** Whether it was open here before its end, so that the sites probably follow it. */
-private boolean wasSeenRunning;
+    /** Whether it was open here before its end, so that the sites probably follow it. */
+    private boolean wasSeenRunning;
 
-/** Whether its next evaluation goes by the whole window, although its plan has panes. */
+    /** Whether its next evaluation goes by the whole window, although its plan has panes. */
     private boolean isWholeNext;
 
     PendingAnswer(SharedPlan sharedPlan, Span window) {
@@ -116,25 +115,23 @@ private boolean wasSeenRunning;
     }
 
     /** Whether somebody follows it, or has lately read it. */
-boolean isWatched(Now now) {
-return isFollowed() || answer.isRead(now) || missedFrames.isSharpened(now);
-}
+    boolean isWatched(Now now) {
+        return isFollowed() || answer.isRead(now) || missedFrames.isSharpened(now);
+    }
 
+    void setDormant(boolean isUnneeded) {
+        isDormant = isUnneeded;
+    }
 
+    boolean wasSeenRunning() {
+        return wasSeenRunning;
+    }
 
-void setDormant(boolean isUnneeded) {
-isDormant = isUnneeded;
-}
+    void onSeenRunning() {
+        wasSeenRunning = true;
+    }
 
-boolean wasSeenRunning() {
-return wasSeenRunning;
-}
-
-void onSeenRunning() {
-wasSeenRunning = true;
-}
-
-boolean isFinalDeferred() {
+    boolean isFinalDeferred() {
         return isFinalDeferred;
     }
 
@@ -172,15 +169,16 @@ boolean isFinalDeferred() {
      * @param isTrickle whether they bring only a little more of a backlog
      * @param deadline until when the other sites' reports are waited for
      */
-void onReports(WindowStore.News news, boolean isTrickle, long deadline) {
+    void onReports(WindowStore.News news, boolean isTrickle, long deadline) {
         if (isTrickle) {
             schedule.onTrickle();
         } else {
             schedule.onReports(news.sites(), deadline);
-}
-if (!isDormant || news.hasStatuses()) {
-sharedPlan.wakeAt(schedule.dueAt(answer.isHeld() ? EvaluationSchedule.Urgency.REPLIES : EvaluationSchedule.Urgency.ANSWER));
-}
+        }
+        if (!isDormant || news.hasStatuses()) {
+            sharedPlan.wakeAt(schedule.dueAt(
+                    answer.isHeld() ? EvaluationSchedule.Urgency.REPLIES : EvaluationSchedule.Urgency.ANSWER));
+        }
     }
 
     /** See {@link SiteChanges}. A site that owes the window nothing more makes no difference to it. */
@@ -208,7 +206,7 @@ sharedPlan.wakeAt(schedule.dueAt(answer.isHeld() ? EvaluationSchedule.Urgency.RE
     void expectSitesOf(Roll roll) {
         asks = asks.alsoOwedBy(roll.open().numbers());
         var expected = (BitSet) asks.sites().clone();
-expected.andNot(sharedPlan.siteNumbers().setOf(roll.unreachable().stream()));
+        expected.andNot(sharedPlan.siteNumbers().setOf(roll.unreachable().stream()));
         schedule.expect(expected);
     }
 

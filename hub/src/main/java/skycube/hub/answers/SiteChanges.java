@@ -22,8 +22,8 @@ final class SiteChanges {
     private final SiteRoster sites;
     private final SiteNumbers numbers;
     private final Map<String, State> states = new HashMap<>();
-private final BitSet speaking = new BitSet();
-private long changedAt = Now.LONG_AGO;
+    private final BitSet speaking = new BitSet();
+    private long changedAt = Now.LONG_AGO;
 
     SiteChanges(SiteRoster sites, SiteNumbers numbers) {
         this.sites = sites;
@@ -31,16 +31,16 @@ private long changedAt = Now.LONG_AGO;
     }
 
     /** The sites whose frames are coming. The caller must not change it. */
-BitSet speaking() {
-return speaking;
-}
+    BitSet speaking() {
+        return speaking;
+    }
 
-/** When any site last changed. */
-long changedAt() {
-return changedAt;
-}
+    /** When any site last changed. */
+    long changedAt() {
+        return changedAt;
+    }
 
-/** Those that have changed since the last call. */
+    /** Those that have changed since the last call. */
     BitSet take(Now now) {
         var changed = new BitSet();
         for (SiteReceiver site : sites.active()) {
@@ -54,8 +54,8 @@ return changedAt;
             if (!state.equals(states.get(site.site().name()))) {
                 states.put(site.site().name(), state);
                 changed.set(numbers.of(site.site().name()));
-speaking.set(numbers.of(site.site().name()), state.isSpeaking);
-changedAt = now.elapsed();
+                speaking.set(numbers.of(site.site().name()), state.isSpeaking);
+                changedAt = now.elapsed();
             }
         }
         return changed;

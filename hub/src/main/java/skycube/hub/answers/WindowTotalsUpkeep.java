@@ -14,8 +14,8 @@ import skycube.wire.Definition;
 final class WindowTotalsUpkeep {
     private static final long WEIGH_MILLIS = 250;
 
-/** A window with no more keys is not worth weighing. */
-private static final int FEW_KEYS = 64;
+    /** A window with no more keys is not worth weighing. */
+    private static final int FEW_KEYS = 64;
 
     /** No record is booked further ahead of the time, or of a seal, than this. */
     private static final long MAX_AHEAD_MILLIS = 7_200_000;
@@ -45,8 +45,8 @@ private static final int FEW_KEYS = 64;
 
     void onNews(WindowStore.News news) {
         if (news.mostKeys() > FEW_KEYS) {
-news.named().forEach(window -> grown.add(new WindowId(news.view(), window)));
-}
+            news.named().forEach(window -> grown.add(new WindowId(news.view(), window)));
+        }
     }
 
     void markFullIfDue(Now now) {

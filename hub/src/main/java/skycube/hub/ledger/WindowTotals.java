@@ -96,11 +96,11 @@ public final class WindowTotals {
     }
 
     /** How many sites have sealed it. */
-public int sealedSites() {
-return bySite.size() - (int) bySite.get(Sum.OPEN_SITES);
-}
+    public int sealedSites() {
+        return bySite.size() - (int) bySite.get(Sum.OPEN_SITES);
+    }
 
-/** Whether some site that has reported the window has yet to seal it. */
+    /** Whether some site that has reported the window has yet to seal it. */
     public boolean isOpen() {
         return bySite.get(Sum.OPEN_SITES) > 0;
     }

@@ -1,7 +1,5 @@
 package skycube.hub.links;
 
-import skycube.wire.Messages;
-
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +14,7 @@ import skycube.wire.FrameMessage;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.FrameMessage.Role;
 import skycube.wire.Message;
+import skycube.wire.Messages;
 import skycube.wire.PeerMessage.Relayed;
 import skycube.wire.Session;
 
@@ -138,17 +137,22 @@ public final class FrameIntake {
     public void reply(Now now) {
         List<SiteReceiver> due =
                 sites.active().stream().filter(SiteReceiver::hasReplies).toList();
-        Iterator<List<byte[]>> replies = workerPool.map(due, receiver -> encodeReplies(receiver, now)).iterator();
-for (SiteReceiver receiver : due) {
-Optional<Session> way = receiver.isRelayed() ? Optional.ofNullable(peer.session()) : connections.sessionOf(receiver.site().name());
-replies.next().forEach(reply -> way.ifPresent(session -> session.sendEncoded(reply, now)));
-}
-}
+        Iterator<List<byte[]>> replies =
+                workerPool.map(due, receiver -> encodeReplies(receiver, now)).iterator();
+        for (SiteReceiver receiver : due) {
+            Optional<Session> way = receiver.isRelayed()
+                    ? Optional.ofNullable(peer.session())
+                    : connections.sessionOf(receiver.site().name());
+            replies.next().forEach(reply -> way.ifPresent(session -> session.sendEncoded(reply, now)));
+        }
+    }
 
-private static List<byte[]> encodeReplies(SiteReceiver receiver, Now now) {
-return receiver.takeReplies(now).stream()
-.map(reply -> Messages.encode(receiver.isRelayed() ? new Relayed(receiver.site().name(), reply) : reply)).toList();
-}
+    private static List<byte[]> encodeReplies(SiteReceiver receiver, Now now) {
+        return receiver.takeReplies(now).stream()
+                .map(reply -> Messages.encode(
+                        receiver.isRelayed() ? new Relayed(receiver.site().name(), reply) : reply))
+                .toList();
+    }
 
     /** Whether acknowledgements are owed, or some frame can be applied or its decoding begun. */
     public boolean hasWork() {
