@@ -56,6 +56,7 @@ final class EvaluationSchedule {
     private long ripeAt = Now.LONG_AGO;
 
     private boolean hasTrickle;
+private boolean awaitsSplits;
     private long workMillis;
     private long evaluatedAt = Now.LONG_AGO;
     private long retryAt = Now.LONG_AGO;
@@ -83,6 +84,11 @@ final class EvaluationSchedule {
     void expect(BitSet sites) {
         expected = sites;
         ripeAt = ripeAt != NEVER && isRoundComplete() ? Now.LONG_AGO : ripeAt;
+    }
+
+    /** An exact percentile takes a few rounds of splits, one after another. Their number is bounded, so they need no least gap. */
+    void onAsked(boolean isForSplits) {
+        awaitsSplits = isForSplits;
     }
 
     /** Whether the last evaluation has ended, and nothing of weight has happened since it began. */
@@ -176,6 +182,6 @@ final class EvaluationSchedule {
     }
 
     private long restedAt(int factor, long longestMillis) {
-        return evaluatedAt + Math.clamp(factor * workMillis, LEAST_GAP_MILLIS, longestMillis);
+        return evaluatedAt + Math.clamp(factor * workMillis, awaitsSplits ? 0 : LEAST_GAP_MILLIS, longestMillis);
     }
 }
