@@ -12,6 +12,8 @@ public final class TextDictionary {
     private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
 
     private static final int FETCHED_AT_ONCE = 64;
+    /** The texts of a dictionary up to this size are still in the cache from when they were added. */
+    private static final int MAX_CACHED_ENTRIES = 8_192;
 
     /** Open addressing, at most a quarter full. A slot is 0, or half of the hash above the entry's number plus 1. */
     private long[] slots = new long[64];
@@ -21,7 +23,7 @@ public final class TextDictionary {
     private int entries;
     /** For each text that is being looked up, first its hash and then its entry. */
     private int[] found = {};
-    /** Reading slots into it has the processor fetch them side by side. */
+    /** Java has no prefetch, so what is fetched ahead is summed into this, which keeps the reads. */
     @SuppressWarnings("unused")
     private long fetched;
 
@@ -37,14 +39,31 @@ public final class TextDictionary {
                 found[text] = (int)
                         HASHER.hashBytesToLong(texts, textOffsets[text], textOffsets[text + 1] - textOffsets[text]);
             }
-            for (int text = from; text < to; text++) {
-                fetched += slots[found[text] & (slots.length - 1)];
-            }
+            fetchAhead(from, to);
             for (int text = from; text < to; text++) {
                 found[text] = entryOf(found[text], texts, textOffsets[text], textOffsets[text + 1]);
             }
         }
         return found;
+    }
+
+    /** Reads what looking those texts up will read, step by step, so that the misses of the cache overlap. */
+    private void fetchAhead(int from, int to) {
+        long sum = 0;
+        for (int text = from; text < to; text++) {
+            sum += likelyEntry(text);
+        }
+        for (int text = from; text < to && entries > MAX_CACHED_ENTRIES; text++) {
+            sum += offsets[likelyEntry(text)];
+        }
+        for (int text = from; text < to && entries > MAX_CACHED_ENTRIES; text++) {
+            sum += bytes[Math.min(offsets[likelyEntry(text)], bytes.length - 1)];
+        }
+        fetched = sum;
+    }
+
+    private int likelyEntry(int text) {
+        return Math.max(0, (int) slots[found[text] & (slots.length - 1)] - 1);
     }
 
     private int entryOf(int hash, byte[] text, int from, int to) {

@@ -27,6 +27,9 @@ final class TextCodec {
     private final int[] writtenAs;
 
     private int written;
+    /** Summing a byte of each entry into this has the processor fetch them side by side. */
+    @SuppressWarnings("unused")
+    private int fetched;
 
     TextCodec(Batch.Texts source) {
         this.source = source;
@@ -79,6 +82,9 @@ final class TextCodec {
         int length = count;
         for (int i = 0; i < count; i++) {
             length += offsets[entries[i] + 1] - offsets[entries[i]];
+        }
+        for (int i = 0; i < count && length > count; i++) {
+            fetched += source.bytes()[Math.max(0, offsets[entries[i] + 1] - 1)];
         }
         byte[] bytes = new byte[length];
         for (int i = 0, at = 0; i < count; i++) {
