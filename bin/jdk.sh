@@ -18,3 +18,9 @@ find_jdk() {
   exit 2
 }
 find_jdk
+
+# Prints where a distribution's ahead-of-time cache belongs. The JVM would run the old code in a stale cache without a word, so
+# the name depends on the JDK and on all the code.
+site_cache_of() {
+  echo "$1/lib/site-$(cd "$1/lib" && { cat "$JAVA_HOME/release" skycube-*.jar; echo ./*.jar; } | cksum | tr ' ' -).aot"
+}

@@ -95,7 +95,10 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
             for (Phase phase : phases) {
                 System.out.println("phase " + measure(cluster, pool, phase, seconds));
             }
-            return checkCount(cluster, startMillis);
+            int exitCode = checkCount(cluster, startMillis);
+            cluster.nodesOf(SITE)
+                    .forEach(NodeProcess::stop); // A JVM that is killed writes no recording for bin/train-site.
+            return exitCode;
         } finally {
             Folders.delete(out.resolve("data"));
         }
