@@ -92,7 +92,7 @@ final class Conditions {
     }
 
     /**
-     * Tests each entry of the column's dictionary at most once for each batch, and only if a selected record has it.
+     * Tests each entry of the column's dictionary at most once for each batch. Of few selected records, it tests only theirs.
      */
     private static final class OnText implements Condition {
         private static final byte UNTESTED = -1;
@@ -111,13 +111,13 @@ final class Conditions {
 
         @Override
         public void narrow(Selection selection) {
-            prepare();
+            prepare(selection.size);
             int[] records = selection.records;
             int kept = 0;
             for (int i = 0; i < selection.size; i++) {
                 int entry = column.codes[records[i]];
                 if (verdicts[entry] == UNTESTED) {
-                    verdicts[entry] = (byte) (column.passes(test, entry) ? 1 : 0);
+                    test(entry);
                 }
                 records[kept] = records[i];
                 kept += verdicts[entry];
@@ -125,12 +125,19 @@ final class Conditions {
             selection.size = kept;
         }
 
-        private void prepare() {
+        private void test(int entry) {
+            verdicts[entry] = (byte) (column.passes(test, entry) ? 1 : 0);
+        }
+
+        private void prepare(int records) {
             if (verdictsTurn != columns.turn()) {
                 verdictsTurn = columns.turn();
                 column.prepare();
                 verdicts = verdicts.length >= column.entries ? verdicts : new byte[column.entries];
                 Arrays.fill(verdicts, 0, column.entries, UNTESTED);
+                for (int entry = 0; entry < column.entries && records >= column.entries; entry++) {
+                    test(entry); // Most would be tested anyway, and in their order it is quicker.
+                }
             }
         }
     }
