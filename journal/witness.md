@@ -70,6 +70,12 @@ one that lasts as long as the link is down.
 | A counter in the machine's TPM or firmware | It needs privileges and hardware, and a virtual machine's snapshot can include it. |
 | A fourth machine at the site that stores the in-sync set | It escapes the argument above, since it stays in reach. It costs a machine at every site, and the slowest node still sets the tail. Try this first if the wait proves too dear. |
 
+## The sites' votes change nothing
+
+Sites now vote, so the other sites could be the witness in place of the hubs. They would be harder to lose than two hubs, and could agree on an in-sync set. But they are behind the same link.
+In the second history above, the site is cut off from noon, so a quorum of sites holds the same bytes in both histories, just as the hubs do. Every row of the table stands with "the other sites" for "the hubs".
+The model already gives the witness a perfect memory, so it was not run again. Only a witness on the site's side of the link escapes the argument.
+
 ## What was built instead
 
 - `/health` gives the remedies, the safest first. It used to offer only `accept-data-loss`, and not the empty third node.

@@ -56,7 +56,7 @@ final class EvaluationSchedule {
     private long ripeAt = Now.LONG_AGO;
 
     private boolean hasTrickle;
-private boolean awaitsSplits;
+    private boolean awaitsSplits;
     private long workMillis;
     private long evaluatedAt = Now.LONG_AGO;
     private long retryAt = Now.LONG_AGO;

@@ -192,7 +192,7 @@ final class PendingAnswer {
     void want(Map<String, Ask> wanted, Haste wantedHaste, Now now) {
         sharedPlan.wake();
         haste = wantedHaste;
-schedule.onAsked(wanted.values().stream().anyMatch(ask -> !ask.ranges().isEmpty()));
+        schedule.onAsked(wanted.values().stream().anyMatch(ask -> !ask.ranges().isEmpty()));
         asks = asks.replacedBy(wanted, sharedPlan.siteNumbers(), now);
     }
 
