@@ -23,8 +23,15 @@ back: the site sends each new run with all that the window has had in it. Cells 
 A band is as wide as a percentile strays in a window's first report. One that is missed grows by the whole gap, the answer is held for the round trip, and 8 s later it narrows again.
 A site that has heard nothing sends every bucket. A final never depends on those orders: it asks for all buckets of any site that leaves its rank in doubt.
 
+Bands for 1.5 deviations in place of 2.5 cost 5 kB more, in misses. Bands for 3.5 cost the same.
+
+## Rankings and thresholds by a percentile
+
+These need no orders of their own. A site that is told to send the groups with many values above some bucket sends all that lies 16 to 32 buckets below that as one run. Watched groups cross whole.
+The 20 slowest of 10,000 domains by their 99th percentile fell from 218 kB to 111. Most of the rest is some 600 groups a report that have one slow request.
+
 ## What has no bands
 
 - Percentiles over whole sites. They are promised 3% also while a site cannot reply. That costs 4 kB.
-- Views that a ranking or a threshold uses, since those may turn on any bucket, and groups beyond a window's first 32.
+- A listing's groups beyond a window's first 32.
 - Sliding windows. They share their blocks, but each would have to keep its own buckets.

@@ -10,6 +10,14 @@ public record Range(int distribution, Name group, long low, long high) implement
             .thenComparingLong(Range::low)
             .thenComparingLong(Range::high);
 
+    public static Range all(int distribution, Name group) {
+        return new Range(distribution, group, 0, Column.MAX_INTEGER);
+    }
+
+    public boolean isAll() {
+        return low == 0 && high == Column.MAX_INTEGER;
+    }
+
     @Override
     public int compareTo(Range other) {
         return ORDER.compare(this, other);

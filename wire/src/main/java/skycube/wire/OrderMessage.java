@@ -69,6 +69,7 @@ public sealed interface OrderMessage extends Message {
      * What to send of one window, which need not be one that the site follows.
      *
      * @param restart whether the hub lacks this chain's earlier reports of the window
+     * @param ranges to split. One that {@linkplain Range#isAll has all values} asks for each of the group's buckets instead.
      * @param filters for a sealed window. An empty one asks for a filter of that size over the withheld keys, and any other for the groups that it passes.
      */
     record Ask(

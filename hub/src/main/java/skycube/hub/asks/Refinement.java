@@ -278,8 +278,8 @@ public final class Refinement {
                 .filter(site -> !histogramsOf(site, distribution).resolves(evidence.windowRow(row), bucket))
                 .toList();
         if (!coarse.isEmpty()) {
-            coarse.forEach(site -> draft(site).sieves.add(SendThreshold.OPEN));
-            return 0;
+            coarse.forEach(site -> draft(site).ranges.add(Range.all(distribution, name)));
+            return 1;
         }
         for (SiteContribution contribution : contributions) {
             for (Piece piece : Percentiles.pieces(

@@ -10,7 +10,7 @@ import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 
 /**
- * Each seed has the faults of that {@link Scenario}, under percentiles of so few groups that their histograms cross in bands. Some of the queries
+ * Each seed has the faults of that {@link Scenario}, under percentiles whose histograms cross in bands. Some of the queries
  * share a view. {@code -Dbands.from=100 -Dbands.to=200} runs other seeds.
  */
 class PercentileBandsTest {
@@ -19,7 +19,9 @@ class PercentileBandsTest {
             StandingQuery.of(Question.by("site section", Value.P99), 10),
             StandingQuery.of(Question.by("region status_class", Value.P50, Value.P99), 20),
             StandingQuery.of(Question.by("parent_domain", Value.P50), 5),
-            StandingQuery.of(Question.by("domain", Value.P50), 15));
+            StandingQuery.of(Question.by("domain", Value.P50), 15),
+            StandingQuery.of(Question.by("path", Value.P99, Value.P50).first(5, Question.Order.DESC), 20),
+            StandingQuery.of(Question.by("domain section", Value.P99, Value.P50).havingAtLeast(40_000), 15));
 
     @Test
     void everyPromiseHoldsThroughRandomFaults() {

@@ -3,10 +3,13 @@ package skycube.site.uplink;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
@@ -19,11 +22,12 @@ import skycube.wire.Bands;
 import skycube.wire.OrderMessage.Detail;
 
 /**
- * Turns the histograms that leave one window into runs, as the {@link WantedBands} say. It keeps their buckets, so that after a change of the
- * bands each new run can be sent with all that the window has had in it. Only a window's first few groups are kept, and others cross as they are.
+ * Turns the histograms that leave one window into runs, as its {@link SendPolicy} says. It keeps their buckets, so that after a change of the
+ * bands each new run can be sent with all that the window has had in it. Only a window's first groups are kept, and others cross as they are.
  */
 final class BandedHistograms {
     private static final long CELL_BYTES = 24;
+    private static final long GROUP_BYTES = 400;
 
     /** Wider bands are mostly empty, and soon narrowed. */
     private static final int MAX_LISTED_BUCKETS = 200;
@@ -36,37 +40,49 @@ final class BandedHistograms {
     private static final class Group {
         final List<Histogram> histograms;
         Bands sentIn = Bands.ALL;
+        int cells;
 
         Group(int distributions) {
-            histograms = Stream.generate(() -> new Histogram(new Int2LongOpenHashMap(), new Int2LongOpenHashMap()))
+            histograms = Stream.generate(() -> new Histogram(new Int2LongOpenHashMap(2), new Int2LongOpenHashMap(2)))
                     .limit(distributions)
                     .toList();
+        }
+
+        /** Returns how many cells it has gained since the last call. */
+        int takeGrowth() {
+            int before = cells;
+            cells = histograms.stream()
+                    .mapToInt(one -> one.byBucket.size() + one.sentByRun.size())
+                    .sum();
+            return cells - before;
         }
     }
 
     private final Shape shape;
-    private final WantedBands wanted;
+    private final SendPolicy wish;
     private final Map<Name, Group> groups = new LinkedHashMap<>();
 
     /** False once a group has crossed without being kept, since it must not be kept from halfway. */
     private boolean keepsMore = true;
 
-    private boolean sendsAll;
+    private final Set<Name> asked = new HashSet<>();
+    private long memoryBytes;
 
-    BandedHistograms(Shape shape, WantedBands wanted) {
+    BandedHistograms(Shape shape, SendPolicy wish) {
         this.shape = shape;
-        this.wanted = wanted;
+        this.wish = wish;
     }
 
-    /** From now on this window's buckets all cross by themselves. */
-    void sendAll() {
-        sendsAll = true;
+    /** From now on all the buckets of those groups cross by themselves. */
+    void onAsked(List<Name> names) {
+        asked.addAll(names);
     }
 
     /** Returns the groups of which a wanted bucket has crossed only within a longer run. They catch up when they next cross. */
     List<Name> lackingDetail() {
+        Function<Name, Bands> bands = bands();
         return groups.entrySet().stream()
-                .filter(group -> !group.getValue().sentIn.includes(bandsOf(group.getKey())))
+                .filter(group -> !group.getValue().sentIn.includes(bands.apply(group.getKey())))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -74,10 +90,14 @@ final class BandedHistograms {
     /** Takes note of a block that is about to cross, and returns whether it must then go through {@link #cellsOf}. */
     boolean admits(Partial block) {
         Keys keys = block.groups().keys();
-        keepsMore &= shape.distributions() > 0 && wanted.isEnabled() && keys.size() <= Detail.MAX_GROUPS;
+        int most = keepsMore && shape.distributions() > 0 ? wish.mostBandedGroups(shape) : 0;
+        keepsMore &= keys.size() <= most && keys.keyBytes() <= (long) Detail.MAX_NAME_BYTES * keys.size();
         for (int row = 0; keepsMore && row < keys.size(); row++) {
-            groups.computeIfAbsent(new Name(keys.get(row)), _ -> new Group(shape.distributions()));
-            keepsMore = groups.size() < Detail.MAX_GROUPS;
+            groups.computeIfAbsent(new Name(keys.get(row)), name -> {
+                memoryBytes += GROUP_BYTES * shape.distributions() + name.bytes().length;
+                return new Group(shape.distributions());
+            });
+            keepsMore = groups.size() < most;
         }
         return !groups.isEmpty() && groups.keySet().stream().anyMatch(name -> keys.find(name.bytes()) != Keys.ABSENT);
     }
@@ -93,10 +113,12 @@ final class BandedHistograms {
         for (int distribution = 0; distribution < shape.distributions(); distribution++) {
             keepOrPassOn(block, distribution, kept, cells);
         }
+        Function<Name, Bands> bands = bands();
         for (int row = 0; row < kept.length; row++) {
             if (kept[row] instanceof Group group) {
-                group.sentIn = bandsOf(new Name(keys.get(row)));
+                group.sentIn = bands.apply(new Name(keys.get(row)));
                 takeUnsent(group, row, block.groups().get(row, 0) > 0, cells);
+                memoryBytes += CELL_BYTES * group.takeGrowth();
             }
         }
         return cells;
@@ -119,17 +141,12 @@ final class BandedHistograms {
     }
 
     long memoryBytes() {
-        long cells = 0;
-        for (Group group : groups.values()) {
-            for (Histogram histogram : group.histograms) {
-                cells += histogram.byBucket.size() + histogram.sentByRun.size();
-            }
-        }
-        return CELL_BYTES * cells;
+        return memoryBytes;
     }
 
-    private Bands bandsOf(Name group) {
-        return sendsAll ? Bands.ALL : wanted.of(group);
+    private Function<Name, Bands> bands() {
+        Function<Name, Bands> wished = groups.isEmpty() ? _ -> Bands.ALL : wish.bandsByGroup(shape);
+        return group -> asked.contains(group) ? Bands.ALL : wished.apply(group);
     }
 
     private void keepOrPassOn(Partial block, int distribution, @Nullable Group[] kept, List<Cell> cells) {

@@ -4,15 +4,24 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import skycube.cube.Buckets;
 import skycube.cube.Demand;
 import skycube.cube.Name;
+import skycube.cube.Shape;
+import skycube.wire.Bands;
+import skycube.wire.OrderMessage.Detail;
 import skycube.wire.OrderMessage.Steer;
 import skycube.wire.SendThreshold;
+import skycube.wire.ValuesAbove;
 
 /** What is wanted of one view's windows of one length: first by the queries' demands, then as the hub steers. */
 final class SendPolicy {
     private static final int MAX_WATCHED = 20_000;
+
+    /** A band begins one or two such steps below a threshold, so that it seldom has to follow it. */
+    private static final int STEP_BUCKETS = 16;
 
     private final WantedBands bands;
     private final Set<Name> watched = new LinkedHashSet<>();
@@ -26,8 +35,20 @@ final class SendPolicy {
         this.bands = bands;
     }
 
-    WantedBands bands() {
-        return bands;
+    /** How many groups of a window should be kept so that their histograms can cross in bands. */
+    int mostBandedGroups(Shape shape) {
+        if (bands.isEnabled()) {
+            return Detail.MAX_GROUPS;
+        }
+        return bands.areWindowsApart() && !highBuckets(shape).equals(Bands.ALL) ? MAX_WATCHED : 0;
+    }
+
+    Function<Name, Bands> bandsByGroup(Shape shape) {
+        if (bands.isEnabled()) {
+            return bands::of;
+        }
+        Bands high = highBuckets(shape);
+        return group -> watched.contains(group) ? Bands.ALL : high;
     }
 
     void demand(List<Demand> demands) {
@@ -64,6 +85,17 @@ final class SendPolicy {
 
     Collection<Name> watched() {
         return watched;
+    }
+
+    /** Where groups cross only for their high values, the hub needs no more than a count of the others to rule them out. */
+    private Bands highBuckets(Shape shape) {
+        int lowest = sieves(true).stream()
+                .mapToInt(sieve -> ValuesAbove.of(sieve.measure(), shape)
+                        .map(ValuesAbove::bucket)
+                        .orElse(0))
+                .min()
+                .orElse(0);
+        return Bands.between((lowest / STEP_BUCKETS - 1) * STEP_BUCKETS, Buckets.COUNT);
     }
 
     /** How many of the largest groups to send when there is no send threshold. */

@@ -19,11 +19,18 @@ final class WantedBands {
     private final Map<Integer, Order> byPlan = new TreeMap<>();
     private boolean isEnabled;
 
-    /** A ranking or a threshold may turn on any bucket. Sliding windows would each have to keep what they share. */
+    private boolean areWindowsApart;
+
+    /** A ranking or a threshold may turn on any bucket. */
     void demand(List<Demand> demands) {
-        isEnabled = demands.stream()
-                .allMatch(demand -> demand.listsAll()
-                        && demand.windows().slide() == demand.windows().length());
+        areWindowsApart = demands.stream()
+                .allMatch(demand -> demand.windows().slide() == demand.windows().length());
+        isEnabled = areWindowsApart && demands.stream().allMatch(Demand::listsAll);
+    }
+
+    /** Windows that overlap get no bands, since each would have to keep the buckets that they share. */
+    boolean areWindowsApart() {
+        return areWindowsApart;
     }
 
     boolean isEnabled() {

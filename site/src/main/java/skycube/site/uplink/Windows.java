@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import skycube.cube.Demand;
 import skycube.cube.Now;
+import skycube.cube.Range;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.Split;
@@ -267,8 +268,10 @@ final class Windows {
         if (outbox.isSealed()) {
             unchecked.add(outbox);
         }
-        if (outbox.isSealed() && !ask.ranges().isEmpty()) {
-            splittings.add(new Splitting(outbox, cube.split(view, outbox.window(), ask.ranges())));
+        List<Range> ranges =
+                ask.ranges().stream().filter(range -> !range.isAll()).toList();
+        if (outbox.isSealed() && !ranges.isEmpty()) {
+            splittings.add(new Splitting(outbox, cube.split(view, outbox.window(), ranges)));
         }
     }
 }
