@@ -5,6 +5,7 @@ import skycube.cube.Now;
 import skycube.hub.fleet.FleetKeeper;
 import skycube.hub.fleet.FleetVoting;
 import skycube.hub.links.Links;
+import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.CatalogKeys;
 
 /**
@@ -21,6 +22,9 @@ final class CatchUp {
 
     /** The largest catalog crosses the thinnest link well within this time. A site that takes longer may never finish. */
     private static final long CATALOG_MILLIS = 300_000;
+
+    /** A thousand sites take about this long to begin their new chains in turn. */
+    private static final long RENEWALS_MILLIS = 120_000;
 
     /** A turn counts as at most this long. */
     private static final long LONG_TURN_MILLIS = 500;
@@ -100,7 +104,7 @@ final class CatchUp {
             return Optional.of("the sites' vote on a change of the fleet");
         }
         return links.sites().inService(now).stream()
-                .filter(receiver -> patient
+                .filter(receiver -> (patient || isBeingRenewed(receiver, now))
                         && !(receiver.isSpeaking(now)
                                 && receiver.recency().hasFreshNews()
                                 && (links.hasPeersCatalog()
@@ -117,6 +121,11 @@ final class CatchUp {
                 .filter(_ -> !keeper.hasFleet()
                         || (!voting.isSure() && !links.catalogs().hasAnySitesCatalog()))
                 .map("a catalog that it can believe, since "::concat);
+    }
+
+    private boolean isBeingRenewed(SiteReceiver site, Now now) {
+        return now.since(startedAt) < RENEWALS_MILLIS
+                && links.intake().renewals().contains(site);
     }
 
     private boolean hasNobodyToHear(Now now) {

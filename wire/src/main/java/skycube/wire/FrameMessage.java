@@ -136,6 +136,12 @@ public sealed interface FrameMessage extends Message {
     record Lost(Chain chain) implements FrameMessage, ToSite {}
 
     /**
+     * The site has found that the hub cannot follow that chain. The other hub can, so the site goes on with it until this one
+     * has room for a new chain, and says {@link Lost}.
+     */
+    record RenewalOffer(Chain chain) implements FrameMessage {}
+
+    /**
      * A hub sends this before it refuses a log that lacks what it has heard.
      *
      * @param sealedBefore how far the lost history had sealed, so that answers up to there can be final. It is the greatest long

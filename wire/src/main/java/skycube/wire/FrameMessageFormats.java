@@ -31,6 +31,11 @@ final class FrameMessageFormats {
                     in -> new Ack(Chain.read(in), in.varint(), in.flag(), in.varint())),
             format(7, Lost.class, (m, out) -> m.chain().write(out), in -> new Lost(Chain.read(in))),
             format(
+                    124,
+                    FrameMessage.RenewalOffer.class,
+                    (m, out) -> m.chain().write(out),
+                    in -> new FrameMessage.RenewalOffer(Chain.read(in))),
+            format(
                     95,
                     LogWentBack.class,
                     (m, out) -> out.signed(m.sealedBefore()),

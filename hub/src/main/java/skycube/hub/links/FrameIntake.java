@@ -33,6 +33,7 @@ public final class FrameIntake {
     private final LogWitnesses witnesses;
     private final FrameLimit frameLimit;
     private final DecodeQueue withFrames;
+    private final RenewalQueue renewals;
     private boolean owesAcknowledgements;
     private long syncedAt;
 
@@ -52,8 +53,13 @@ public final class FrameIntake {
         this.witnesses = witnesses;
         store = parts.store();
         peer = connections.peer();
+        renewals = new RenewalQueue(connections);
         frameLimit = new FrameLimit(parts.capacity().heapBytes(), windowStore);
         withFrames = new DecodeQueue(parts.decoders());
+    }
+
+    public RenewalQueue renewals() {
+        return renewals;
     }
 
     /** Queues the frame. Returns why the site's frames are refused, if they are. */

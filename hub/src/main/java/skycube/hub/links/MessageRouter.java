@@ -15,6 +15,7 @@ import skycube.wire.Connection;
 import skycube.wire.CopyMessage.FinalPart;
 import skycube.wire.CopyMessage.SiteTotalsPart;
 import skycube.wire.FleetMessage;
+import skycube.wire.FrameMessage;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.LogThrottle;
 import skycube.wire.Message;
@@ -138,6 +139,8 @@ final class MessageRouter {
                                         catalog.signedFleet().stream().toList(), true),
                                 now);
             case EncodedFrame frame -> onFrame(from, frame, now);
+            case FrameMessage.RenewalOffer(var chain) ->
+                sites.find(from.site()).ifPresent(site -> intake.renewals().onOffer(site, chain, now));
             case TailMessage about -> {
                 from.pages()
                         .onArrived(

@@ -41,8 +41,8 @@ final class Channel {
     private final Windows windows;
     private final Cadence cadence = new Cadence();
     private final ListingSchedule listings = new ListingSchedule();
-    private final SizeEstimator refreshPrice = new SizeEstimator();
-    private final SizeEstimator topUpPrice = new SizeEstimator();
+    private SizeEstimator refreshPrice = new SizeEstimator();
+    private SizeEstimator topUpPrice = new SizeEstimator();
     /** By slice, the increments of the cuts since the last refresh. */
     private final SortedMap<Long, List<Partial>> pending = new TreeMap<>();
 
@@ -238,6 +238,27 @@ final class Channel {
                         .sum();
     }
 
+    /** Moves the view to that cut without a report, and readies its open windows to be reported from nothing. */
+    void startOver(Cube.Cut cut, Now now) {
+        SeriesFollower follower = windows.follower();
+        boolean goesOn = isInCut() && !view.listsRecords();
+        follower.unfollowIfSealHasLeapt(cut.sealedBefore());
+        if (goesOn) {
+            var _ = handOutIncrements(0);
+            follower.seal(cut.sealedBefore());
+        }
+        windows.startOver();
+        if (goesOn) {
+            position = cut.position();
+            follower.follow(cut.sealedBefore(), now);
+        }
+        follower.forgetUnfollowed();
+        cadence.hurry();
+        refreshPrice = new SizeEstimator();
+        topUpPrice = new SizeEstimator();
+        hasReportedSeries = false;
+    }
+
     /** Returns about how many bytes it took. */
     long topUp(List<Outbox> chosen, long maxBytes, Draft draft, Now now) {
         // A flood's names are cheap where another window has sent them, and nothing tells where that ends.
@@ -345,8 +366,8 @@ final class Channel {
         if (increments.size() > 1) {
             increments.forEach(pane::addAll);
         }
-        long[] totals = new Increment(pane, shape).totals();
-        outboxes.forEach(outbox -> outbox.passOn(totals));
+        var shared = new Increment(pane, shape);
+        outboxes.forEach(outbox -> outbox.passOn(shared));
         var alike = new LinkedHashMap<Optional<List<Cell>>, List<Span>>();
         outboxes.forEach(outbox -> alike.computeIfAbsent(outbox.inBands(pane), _ -> new ArrayList<>())
                 .add(outbox.window()));

@@ -73,6 +73,11 @@ final class Channels {
         }
     }
 
+    void changeAll(Consumer<Channel> action) {
+        all.forEach(action);
+        active.addAll(all);
+    }
+
     void onCut(Cube.Cut cut) {
         for (Channel channel : all) {
             channel.onCut(cut);

@@ -19,7 +19,7 @@ import skycube.wire.Session;
 /**
  * Gets one chain's frames to both hubs. They go to one hub, the lead, which relays them. While the relay is cut or
  * slow they go to each hub directly. Either way both hubs read the same chain, so a change of route costs only the
- * frames that were in flight. A hub that falls further behind than the frames kept here needs a new chain.
+ * frames that were in flight. A hub that falls further behind than the frames kept here needs a new chain, and gets nothing until it has room for one.
  *
  * <p>Both hubs share the link's budget, so one that is slow, or slow to reach, would hold up the other. It is passed over
  * for a while, and gets only what the other relays.
@@ -46,6 +46,14 @@ final class Delivery {
     /** Half the thinnest link that is promised anything. The way to the other hub is not tested against a faster one. */
     private static final long SLOW_WAY_BYTES_PER_SECOND = 125_000;
 
+    enum State {
+        RUNNING,
+        /** One hub wants a new chain, and the other has been following this one. */
+        RENEWAL_DUE,
+        /** No hub that can be reached is able to go on, or one has found a frame damaged. */
+        BROKEN
+    }
+
     private static final class Reader {
         final HubConnection line;
         /** It tests the other reader's way while this one's is stalled. */
@@ -61,6 +69,10 @@ final class Delivery {
         long stirredAt;
         long advancedAt;
         boolean hasGap;
+
+        /** Present once it has lost its place in the chain. */
+        @Nullable
+        RenewalWait renewal;
         /** How long its last frame waited at the hub. */
         long waitedMillis;
 
@@ -87,7 +99,7 @@ final class Delivery {
     private @Nullable PassedOver passedOver;
     private long probedAt = Now.LONG_AGO;
     private long heardAt;
-    private boolean broken;
+    private State state = State.RUNNING;
 
     Delivery(Chain chain, Origin origin, List<HubConnection> lines, LinkControl budget, Now now) {
         this.chain = chain;
@@ -115,9 +127,8 @@ final class Delivery {
         return readers.stream().anyMatch(reader -> reader.line == hub && reader.acknowledged > 0);
     }
 
-    /** Whether a hub that can be reached is unable to go on with this chain. */
-    boolean isBroken() {
-        return broken;
+    State state() {
+        return state;
     }
 
     /** Whether the link can take a new frame, and none is waiting for it. */
@@ -140,8 +151,7 @@ final class Delivery {
     }
 
     void onAck(HubConnection from, Ack ack, Now now) {
-        Reader reader =
-                readers.stream().filter(one -> one.line == from).findFirst().orElseThrow();
+        Reader reader = readerOf(from);
         heardAt = now.elapsed();
         if (ack.next() > reader.acknowledged && ack.next() <= next) {
             reader.acknowledged = ack.next();
@@ -153,13 +163,12 @@ final class Delivery {
         reader.hasGap = ack.gap() && ack.next() <= reader.acknowledged;
         // A hub that has restarted has lost its place. But so it seems, too, when a relayed reply has been overtaken.
         if (ack.gap() && ack.next() < reader.acknowledged && now.since(reader.advancedAt) > RELAY_LAG_MILLIS) {
-            broken = true;
-            from.abandon(chain);
+            leaveBehind(reader, now);
         }
     }
 
-    void onLost() {
-        broken = true;
+    void onLost(HubConnection from) {
+        state = readerOf(from).renewal == null || state == State.BROKEN ? State.BROKEN : State.RENEWAL_DUE;
     }
 
     void poll(Now now) {
@@ -171,16 +180,41 @@ final class Delivery {
             if (reader.hasGap && now.since(reader.stirredAt) >= PROBE_MILLIS) {
                 rewind(reader, now);
             }
-            broken |= reader.way != null && !canGoOn(reader);
+            if (reader.way != null && !canGoOn(reader)) {
+                leaveBehind(reader, now);
+            }
             while (canGoOn(reader) && reader.sent < next && budget.hasRoom()) {
                 send(reader, now);
             }
         }
         probe(now);
+        awaitRenewals(now);
+    }
+
+    private Reader readerOf(HubConnection line) {
+        return readers.stream().filter(one -> one.line == line).findFirst().orElseThrow();
+    }
+
+    private void leaveBehind(Reader reader, Now now) {
+        reader.line.abandon(chain);
+        reader.renewal = reader.renewal != null ? reader.renewal : new RenewalWait(reader.line, chain, now);
+    }
+
+    private void awaitRenewals(Now now) {
+        for (Reader reader : readers) {
+            if (state == State.RUNNING && reader.renewal instanceof RenewalWait wait) {
+                boolean isFollowed = readers.stream().anyMatch(Delivery::canLead);
+                state = !isFollowed ? State.BROKEN : wait.poll(now) ? State.RUNNING : State.RENEWAL_DUE;
+            }
+        }
+    }
+
+    private static boolean canLead(Reader reader) {
+        return reader.line.isUp() && reader.renewal == null;
     }
 
     private void reviewSlowHub(Now now) {
-        if (readers.size() < 2 || !readers.stream().allMatch(reader -> reader.line.isUp())) {
+        if (readers.size() < 2 || !readers.stream().allMatch(Delivery::canLead)) {
             passedOver = null;
         } else if (passedOver instanceof PassedOver slow) {
             Reader other = otherThan(slow.reader);
@@ -240,6 +274,9 @@ final class Delivery {
     }
 
     private @Nullable Session wayOf(Reader reader, Reader lead, Now now) {
+        if (reader.renewal != null) {
+            return null;
+        }
         if (passedOver != null && passedOver.reader == reader) {
             return lead.line.relays() ? lead.line.session() : null;
         }
@@ -343,7 +380,7 @@ final class Delivery {
     }
 
     private boolean hasJustReturned(Reader reader) {
-        return readers.stream().anyMatch(other -> reader.line.hasJustReturned(other.line));
+        return readers.stream().anyMatch(other -> canLead(other) && reader.line.hasJustReturned(other.line));
     }
 
     /** The home hub, if it can: the other would have to wait for one that is catching up. */
@@ -352,7 +389,7 @@ final class Delivery {
             return otherThan(passedOver.reader);
         }
         return readers.stream()
-                .filter(reader -> reader.line.isUp() && !hasJustReturned(reader))
+                .filter(reader -> canLead(reader) && !hasJustReturned(reader))
                 .findFirst()
                 .orElse(readers.getFirst());
     }

@@ -71,7 +71,7 @@ final class FrameScheduler {
 
     private final Uplink.Parts parts;
     private final Supplier<Schema> presentSchema;
-    private final FrameCodec.Encoder encoder;
+
     private final WorkTimer timer;
     private final Channels channels = new Channels();
     private final Deque<Channel> due = new ArrayDeque<>();
@@ -84,6 +84,8 @@ final class FrameScheduler {
     private final PositionTimes logPositions = new PositionTimes();
 
     private Map<Long, List<Demand>> demanded = Map.of();
+    private FrameCodec.Encoder encoder;
+    private boolean isStartingOver;
     private Cube.Cut cut;
     private long cutAt = Now.LONG_AGO;
     private long builtAt = Now.LONG_AGO;
@@ -202,6 +204,16 @@ final class FrameScheduler {
         }
     }
 
+    /** The next frame is the first of a new chain. The hubs' orders stay, and so do the windows that know what they have sent. */
+    void startOver() {
+        encoder = parts.codec().encoder();
+        isStartingOver = true;
+        ranOutOfTime = false;
+        due.clear();
+        cutAt = Now.LONG_AGO;
+        breakSilence();
+    }
+
     /** The next frame is built even if it is empty. */
     void breakSilence() {
         builtAt = Now.LONG_AGO;
@@ -288,6 +300,10 @@ final class FrameScheduler {
         cutAt = now.elapsed();
         timer.beginRound(cutAgeMillis(now));
         channels.onCut(cut);
+        if (isStartingOver) {
+            isStartingOver = false;
+            channels.changeAll(channel -> channel.startOver(cut, now));
+        }
         parts.outboxes().enforce(channels.mayHoldMuch());
         // Sorting by magnitude alone keeps the order much the same from frame to frame, which the codec can predict.
         channels.all().stream()

@@ -264,7 +264,7 @@ final class SeriesFollower {
     }
 
     /** An open window that is not followed would miss its increments. */
-    private void forgetUnfollowed() {
+    void forgetUnfollowed() {
         List.copyOf(outboxes.all()).stream()
                 .filter(outbox -> !outbox.isSealed() && !isFollowed(outbox.window()))
                 .forEach(outboxes::forget);

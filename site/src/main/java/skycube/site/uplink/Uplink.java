@@ -410,7 +410,7 @@ public final class Uplink implements Endpoint {
             }
             case Lost(Chain chain) -> {
                 hub.abandon(chain);
-                inChain(chain).ifPresent(current -> current.delivery().onLost());
+                inChain(chain).ifPresent(current -> current.delivery().onLost(hub));
             }
             case FleetMessage.ToVoter _ ->
                 throw new IllegalArgumentException("a request for a vote is not about a chain");
@@ -444,29 +444,37 @@ public final class Uplink implements Endpoint {
 
     private void renewChain(long leadingTerm, Now now) {
         if (broadcast != null) {
-            boolean broken = broadcast.delivery().isBroken() && now.since(broadcast.beganAt()) >= CHAIN_GAP_MILLIS;
+            Delivery.State state = now.since(broadcast.beganAt()) < CHAIN_GAP_MILLIS
+                    ? Delivery.State.RUNNING
+                    : broadcast.delivery().state();
             // Only a chain's first frame tells the hubs from when the site has kept a field.
             boolean isOutdated = !toldKeptFrom.equals(parts.catalog().keptFrom());
-            if (broken || isOutdated || now.since(broadcast.delivery().heardAt()) > ABANDON_MILLIS) {
+            if (state == Delivery.State.BROKEN
+                    || isOutdated
+                    || now.since(broadcast.delivery().heardAt()) > ABANDON_MILLIS) {
                 endChain();
+            } else if (state == Delivery.State.RENEWAL_DUE) {
+                broadcast.feed().startOver();
+                beginChain(broadcast.feed(), leadingTerm, now);
             }
         }
         if (broadcast == null && lines.stream().anyMatch(HubConnection::isUp)) {
-            var chain = new Chain(leadingTerm, chainsBegun++);
-            LOG.info("Beginning {}", chain);
-            toldKeptFrom = parts.catalog().keptFrom();
-            var origin = new Origin(
-                    SchemaFormat.digest(schema.get().founding(), parts.site().name()),
-                    history.abridged(Origin.EPOCHS),
-                    storedCheckedEpoch,
-                    toldKeptFrom);
-            broadcast = new Broadcast(
-                    new FrameScheduler(parts, schema, now),
-                    new Delivery(chain, origin, lines, budget, now),
-                    new FrameCredit(),
-                    now.elapsed());
-            passOnDemands(broadcast.feed(), now);
+            beginChain(new FrameScheduler(parts, schema, now), leadingTerm, now);
         }
+    }
+
+    private void beginChain(FrameScheduler feed, long leadingTerm, Now now) {
+        var chain = new Chain(leadingTerm, chainsBegun++);
+        LOG.info("Beginning {}", chain);
+        toldKeptFrom = parts.catalog().keptFrom();
+        var origin = new Origin(
+                SchemaFormat.digest(schema.get().founding(), parts.site().name()),
+                history.abridged(Origin.EPOCHS),
+                storedCheckedEpoch,
+                toldKeptFrom);
+        broadcast =
+                new Broadcast(feed, new Delivery(chain, origin, lines, budget, now), new FrameCredit(), now.elapsed());
+        passOnDemands(feed, now);
     }
 
     private void passOnDemands(FrameScheduler feed, Now now) {

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -92,9 +93,19 @@ final class Windows {
     }
 
     void close() {
+        startOver(_ -> false);
+    }
+
+    /** Forgets all that a new chain cannot use. The caller must follow the series again before the next increment. */
+    void startOver() {
+        startOver(outbox -> !outboxes.isLoading(outbox.window()) && outbox.startOver());
+        splittings.clear();
+    }
+
+    private void startOver(Predicate<Outbox> isKept) {
         follower.clear();
         waiting.clear();
-        List.copyOf(outboxes.all()).forEach(outboxes::forget);
+        List.copyOf(outboxes.all()).stream().filter(isKept.negate()).forEach(outboxes::forget);
     }
 
     /** Whether past windows are waiting to be loaded. */

@@ -28,9 +28,16 @@ import skycube.wire.SendThreshold;
  */
 final class Withholding {
 
+    /** Even a window that will be flooded sends its first few groups whole. */
+    private static final int FEW_SENT_CELLS = 1_000;
+
     private final Shape shape;
     private final Coarsener coarsener;
     private IndexedPartial unsent;
+
+    /** What has crossed. Beyond {@link #FEW_SENT_CELLS} it is kept only while something is withheld, so it may lack some. */
+    private Partial sent;
+
     private GroupSizes sizes;
     private ColdGroups cold;
     private boolean isSpillShort;
@@ -47,6 +54,7 @@ final class Withholding {
         this.shape = shape;
         this.coarsener = coarsener;
         this.unsent = new IndexedPartial(Partial.empty(shape), shape);
+        this.sent = Partial.empty(shape);
         this.sizes = new GroupSizes(shape, unsent);
         this.cold = new ColdGroups(shape, coarsener, this::merge);
     }
@@ -122,7 +130,9 @@ final class Withholding {
     }
 
     long memoryBytes() {
-        return isSummarized() ? 0 : unsent.memoryBytes() + sizes.memoryBytes() + cold.memoryBytes();
+        return isSummarized()
+                ? 0
+                : unsent.memoryBytes() + sent.memoryBytes() + sizes.memoryBytes() + cold.memoryBytes();
     }
 
     boolean isSummarized() {
@@ -206,7 +216,22 @@ final class Withholding {
         if (groups() == 0) {
             clear();
         }
+        noteSent(taken);
         return taken;
+    }
+
+    void noteSent(Partial totals) {
+        if (groups() > 0 || sent.size() + totals.size() <= FEW_SENT_CELLS) {
+            sent.addAll(totals);
+        }
+    }
+
+    /** Withholds again what has been taken out, and returns whether it then has all of so many records. */
+    boolean takeBackSent(long records) {
+        add(new Increment(sent, shape), false);
+        sent = Partial.empty(shape);
+        sizes = new GroupSizes(shape, unsent);
+        return groups() > 0 && survey(false).bounds(false, false).totals()[0] == records;
     }
 
     /**
@@ -271,6 +296,7 @@ final class Withholding {
     }
 
     private void clear() {
+        sent = sent.size() <= FEW_SENT_CELLS ? sent : Partial.empty(shape);
         unsent = new IndexedPartial(Partial.empty(shape), shape);
         sizes = new GroupSizes(shape, unsent);
         cold = new ColdGroups(shape, coarsener, this::merge);

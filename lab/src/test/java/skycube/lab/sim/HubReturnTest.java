@@ -1,0 +1,87 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import skycube.cube.Span;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.Timeline;
+import skycube.site.Cube;
+import skycube.site.uplink.Uplink;
+import skycube.wire.FrameMessage;
+import skycube.wire.Messages;
+
+/** A hub returns while the other has been following the sites. The simulator checks every answer, and the 15 s. */
+@Execution(ExecutionMode.CONCURRENT)
+class HubReturnTest {
+    @ParameterizedTest
+    @EnumSource(names = {"KILL_HUB", "WIPE_HUB"})
+    void aFloodedOpenWindowIsNotLoadedAgain(Fault.Kind fault) {
+        Scenario scenario = Scenario.calm(
+                        new Load(200, 3_000, 1.1, false, 12),
+                        StandingQuery.of(
+                                Question.by("domain", Value.TOTAL_BYTES).first(20, Question.Order.DESC), 60))
+                .with(Fault.Kind.FLOOD, 0, 55, 45, 1_000)
+                .with(fault, 0, 80, 10, 0);
+        var loads = new CountedLoads();
+
+        Recording.of(scenario, loads);
+
+        assertThat(loads.ofSecondMinute).isZero();
+    }
+
+    @Test
+    void theSitesOfALargeFleetBeginTheirNewChainsInTurns() {
+        Scenario scenario = new Scenario(
+                        0,
+                        40,
+                        new Load(5, 30, 1.1, false, 12),
+                        64 << 20,
+                        List.of(StandingQuery.of(Question.by("domain", Value.HITS), 30)),
+                        List.of(),
+                        List.of())
+                .with(Fault.Kind.KILL_HUB, 0, 20, 5, 0);
+        var chains = new ChainStarts();
+
+        Recording.of(scenario, chains);
+
+        List<Long> times = chains.newestBySite.values().stream().sorted().toList();
+        assertThat(times).hasSize(40).allMatch(time -> time > Timeline.EPOCH + 25_000);
+        assertThat(times.get(16) - times.getFirst()).isGreaterThan(1_000);
+    }
+
+    private static final class CountedLoads implements Seams {
+        int ofSecondMinute;
+
+        @Override
+        public Uplink.Parts uplink(Uplink.Parts parts) {
+            return Tampering.replace(
+                    parts, Cube.class, Tampering.around(Cube.class, parts.cube(), "load", (arguments, load) -> {
+                        boolean counts = parts.site().name().equals("s0")
+                                && ((Span) arguments[1]).start() == Timeline.EPOCH + 60_000;
+                        ofSecondMinute += counts ? 1 : 0;
+                        return load.get();
+                    }));
+        }
+    }
+
+    private static final class ChainStarts implements Seams {
+        final Map<String, Long> newestBySite = new HashMap<>();
+
+        @Override
+        public void onSend(String from, String to, byte[] message, long now) {
+            if (Messages.decode(message) instanceof FrameMessage.EncodedFrame frame && frame.number() == 0) {
+                newestBySite.put(from, now);
+            }
+        }
+    }
+}
