@@ -12,6 +12,7 @@ import skycube.wire.FlowMessage.FlowControl;
 /** Tells each site how fast it may send, which windows are full, and what it must keep. */
 final class FlowController {
     private final Capacity capacity;
+    private final BacklogPace pace;
     private final WindowStore windowStore;
     private final SiteRoster sites;
     private final Connections connections;
@@ -19,11 +20,13 @@ final class FlowController {
 
     FlowController(
             Capacity capacity,
+            BacklogPace pace,
             WindowStore windowStore,
             SiteRoster sites,
             Connections connections,
             CatalogExchange catalogs) {
         this.capacity = capacity;
+        this.pace = pace;
         this.windowStore = windowStore;
         this.sites = sites;
         this.connections = connections;
@@ -43,6 +46,7 @@ final class FlowController {
         List<FlowMessage.Full> full = windowStore.full().stream()
                 .map(id -> new FlowMessage.Full(id.view(), id.window()))
                 .toList();
+        long granted = pace.bytesPerSecond(now);
         for (SiteSession session : connections.siteSessions()) {
             if (sites.find(session.site()).orElse(null) instanceof SiteReceiver receiver) {
                 long shares = sharesFor(receiver, behind, now);
@@ -51,8 +55,8 @@ final class FlowController {
                                 connections.peer().relays(now),
                                 neededFrom.applyAsLong(session.site()),
                                 hasWholeCatalog && catalogs.hasCaughtUp(session, catalog, now),
-                                capacity.backlogBytesPerSecond() / shares,
-                                capacity.openBytesPerSecond() / shares,
+                                granted / shares,
+                                Math.min(granted, capacity.openBytesPerSecond()) / shares,
                                 full),
                         now);
             }

@@ -34,6 +34,7 @@ public final class FrameIntake {
     private final FrameLimit frameLimit;
     private final DecodeQueue withFrames;
     private final RenewalQueue renewals;
+    private final BacklogPace pace;
     private boolean owesAcknowledgements;
     private long syncedAt;
 
@@ -54,12 +55,17 @@ public final class FrameIntake {
         store = parts.store();
         peer = connections.peer();
         renewals = new RenewalQueue(connections);
+        pace = new BacklogPace(parts.capacity(), store::freeBytes);
         frameLimit = new FrameLimit(parts.capacity().heapBytes(), windowStore);
         withFrames = new DecodeQueue(parts.decoders());
     }
 
     public RenewalQueue renewals() {
         return renewals;
+    }
+
+    BacklogPace pace() {
+        return pace;
     }
 
     /** Queues the frame. Returns why the site's frames are refused, if they are. */
@@ -133,7 +139,7 @@ public final class FrameIntake {
             return false;
         }
         owesAcknowledgements = false;
-        sites.active().forEach(receiver -> receiver.acknowledge(now));
+        sites.active().forEach(receiver -> receiver.acknowledge(pace, now));
         connections.confirmBulk(now);
         reply(now);
         return true;

@@ -346,9 +346,12 @@ public final class SiteReceiver {
      * Call it when the frames that were taken are on disk, and before the next. Each has its own reply, since the site learns
      * its link's rate from how long each has waited here. Any other replies are about later frames.
      */
-    void acknowledge(Now now) {
+    void acknowledge(BacklogPace pace, Now now) {
         for (Waiting frame : unacknowledged.reversed()) {
             waitedMillis = now.since(frame.since());
+            if (frame.encoded().progress().backlogKilobytes() > 0) {
+                pace.onStored(frame.encoded().frame().length, waitedMillis);
+            }
             replies.addFirst(new Ack(frame.encoded().chain(), frame.encoded().number() + 1, false, waitedMillis));
         }
         unacknowledged = List.of();

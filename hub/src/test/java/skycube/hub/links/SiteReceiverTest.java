@@ -46,7 +46,7 @@ class SiteReceiverTest {
         assertThat(receiver.decoding(Runnable::run)).isDone();
         assertThat(receiver.takeDecoded(new NoViews(), limit, later)).hasSize(3);
 
-        receiver.acknowledge(later);
+        receiver.acknowledge(new BacklogPace(Capacity.USUAL, () -> 0), later);
         assertThat(receiver.takeReplies(later))
                 .containsExactly(
                         new FrameMessage.Ack(new Chain(1, 0), 1, false, 3_000),
