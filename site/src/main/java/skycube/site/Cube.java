@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import skycube.cube.Partial;
 import skycube.cube.Range;
 import skycube.cube.Span;
@@ -37,6 +38,14 @@ public interface Cube {
         long maxBytes();
 
         void take(Partial totals);
+
+        /**
+         * Returns whether it takes the totals of one large chunk by themselves. If not, they are merged with the rest. Other loads
+         * may share them, so nobody may write to them.
+         */
+        default boolean takeLargeChunk(Supplier<Partial> totals) {
+            return false;
+        }
 
         /** The load begins anew, so all that it has handed over is void. */
         void startOver();

@@ -133,7 +133,13 @@ final class Outboxes {
     }
 
     Outbox load(Span window, long roomBytes) {
-        loads.put(window, new WindowLoad(shape, roomBytes, overflow -> loader.apply(window, overflow)));
+        SendPolicy policy = policies.of(window.length());
+        loads.put(
+                window,
+                new WindowLoad(
+                        () -> new Outbox(window, shape, policy, coarsener),
+                        roomBytes,
+                        overflow -> loader.apply(window, overflow)));
         return of(window);
     }
 
@@ -150,7 +156,7 @@ final class Outboxes {
     void forget(Outbox outbox) {
         outboxes.remove(outbox.window());
         if (loads.remove(outbox.window()) instanceof WindowLoad load) {
-            load.totals().cancel(false);
+            load.cancel();
         }
     }
 
@@ -178,7 +184,7 @@ final class Outboxes {
     @Nullable
     WindowLoad takeFinishedLoad(Span window, Now now) {
         WindowLoad load = loads.get(window);
-        if (load == null || !load.totals().isDone()) {
+        if (load == null || !load.result().isDone()) {
             return null;
         }
         loads.remove(window);

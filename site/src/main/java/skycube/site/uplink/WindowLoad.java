@@ -2,12 +2,14 @@ package skycube.site.uplink;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import skycube.cube.Partial;
-import skycube.cube.Shape;
 import skycube.site.Cube;
-import skycube.wire.Report.Withheld;
 
-/** The loading of one window from the cube. If the window outgrows its room on the way, only bounds on its groups are kept. */
+/**
+ * The loading of one window. The cube's threads fill an outbox of its own, so that a flood costs the uplink's thread nothing.
+ * If the window outgrows its room on the way, only bounds on its groups are kept.
+ */
 final class WindowLoad implements Cube.Overflow {
     /** The room of a window that is to be kept whole. */
     static final long ANY_SIZE = Long.MAX_VALUE;
@@ -15,17 +17,20 @@ final class WindowLoad implements Cube.Overflow {
     /** A window of up to this size is always kept whole. */
     private static final long LEAST_ROOM_BYTES = 1 << 18;
 
-    private final Shape shape;
+    private final Supplier<Outbox> blank;
     private final long roomBytes;
-    private final CompletableFuture<Partial> totals;
-    /** Only the cube touches it until the load is done. */
-    private WithheldSummary dropped;
+    private final CompletableFuture<Partial> reading;
+    private final CompletableFuture<Outbox> result;
 
-    WindowLoad(Shape shape, long roomBytes, Function<Cube.Overflow, CompletableFuture<Partial>> loader) {
-        this.shape = shape;
+    /** Only the cube touches it until the load is done. */
+    private Outbox loaded;
+
+    WindowLoad(Supplier<Outbox> blank, long roomBytes, Function<Cube.Overflow, CompletableFuture<Partial>> loader) {
+        this.blank = blank;
         this.roomBytes = roomBytes;
-        dropped = new WithheldSummary(shape);
-        totals = loader.apply(this);
+        loaded = blank.get();
+        reading = loader.apply(this);
+        result = reading.thenApply(rest -> add(rest, true));
     }
 
     @Override
@@ -35,16 +40,26 @@ final class WindowLoad implements Cube.Overflow {
 
     @Override
     public void take(Partial part) {
-        dropped.add(part.groups());
+        add(part, true);
+    }
+
+    @Override
+    public boolean takeLargeChunk(Supplier<Partial> totals) {
+        add(totals.get(), false);
+        return true;
     }
 
     @Override
     public void startOver() {
-        dropped = new WithheldSummary(shape);
+        loaded = blank.get();
     }
 
-    CompletableFuture<Partial> totals() {
-        return totals;
+    CompletableFuture<Outbox> result() {
+        return result;
+    }
+
+    void cancel() {
+        reading.cancel(false);
     }
 
     boolean isWhole() {
@@ -53,16 +68,16 @@ final class WindowLoad implements Cube.Overflow {
 
     /** Call it once the load is done. A failure may have been for lack of room. */
     boolean wasLarge() {
-        return totals.isCompletedExceptionally()
-                || dropped.bounds() != null
-                || totals.resultNow().memoryBytes() >= LoadAdmission.SMALL_BYTES;
+        return result.isCompletedExceptionally()
+                || loaded.isSummarized()
+                || loaded.memoryBytes() >= LoadAdmission.SMALL_BYTES;
     }
 
-    /** Call it once the load has succeeded. */
-    void giveTo(Outbox outbox) {
-        if (dropped.bounds() instanceof Withheld bounds) {
-            outbox.summarizeWith(bounds);
+    private Outbox add(Partial part, boolean isOwned) {
+        if (loaded.memoryBytes() + part.memoryBytes() > maxBytes()) {
+            loaded.summarize();
         }
-        outbox.adopt(totals.resultNow());
+        loaded.addLoaded(part, isOwned);
+        return loaded;
     }
 }

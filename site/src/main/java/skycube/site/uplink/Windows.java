@@ -226,7 +226,7 @@ final class Windows {
     private void finishLoad(Span window, Consumer<Span> onGone, Now now) {
         if (outboxes.find(window) instanceof Outbox outbox
                 && outboxes.takeFinishedLoad(window, now) instanceof WindowLoad load) {
-            finish(load.totals(), _ -> load.giveTo(outbox), failure -> onLoadFailed(outbox, failure, onGone, now));
+            finish(load.result(), outbox::adopt, failure -> onLoadFailed(outbox, failure, onGone, now));
         }
     }
 

@@ -140,7 +140,7 @@ final class Withholding {
     }
 
     /** It must be summarized. */
-    void addToSummary(Withheld more) {
+    private void addToSummary(Withheld more) {
         requireNonNull(summary).add(more.caps(), more.totals());
     }
 
@@ -182,19 +182,25 @@ final class Withholding {
         survey = null;
     }
 
-    /** As {@link #add}, but without copying what may be millions of groups: the partial becomes this object's own. */
-    void adopt(Increment loaded, boolean isCrowded) {
-        if (isSummarized() || (isCrowded && !isSpillShort) || cold.size() > 0) {
-            add(loaded, isCrowded);
+    /** That table becomes its own. It must have had no groups so far. */
+    void beginWith(IndexedPartial table) {
+        unsent = table;
+        sizes = new GroupSizes(shape, unsent);
+        groups = table.groups().size();
+        grown.set(0, groups);
+    }
+
+    /** Adds all that another withholds. That one is of no more use afterwards. */
+    void addAll(Withholding other) {
+        if (other.summary == null) {
+            other.releaseAll();
+            add(new Increment(other.unsent.partial(), shape), false);
             return;
         }
-        IndexedPartial earlier = unsent;
-        unsent = loaded.table();
-        sizes = new GroupSizes(shape, unsent);
-        groups = loaded.groups().size();
-        survey = null;
-        grown.set(0, groups);
-        add(new Increment(earlier.partial(), shape), false);
+        summarize();
+        if (other.summary.bounds() instanceof Withheld bounds) {
+            addToSummary(bounds);
+        }
     }
 
     /** Takes out those rows, and names the other groups too, with whatever they withhold. */

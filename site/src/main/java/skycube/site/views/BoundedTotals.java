@@ -20,11 +20,16 @@ final class BoundedTotals {
         public void startOver() {}
     }
 
+    /** A slice of a flood has more, and one of 50,000 regular domains less. */
+    private static final int LARGE_CHUNK_BYTES = 400_000;
+
+    private final DecodedChunks decoded;
     private final Shape shape;
     private final Cube.Overflow overflow;
     private Partial totals;
 
-    BoundedTotals(Shape shape, Cube.Overflow overflow) {
+    BoundedTotals(Shape shape, Cube.Overflow overflow, DecodedChunks decoded) {
+        this.decoded = decoded;
         this.shape = shape;
         this.overflow = overflow;
         totals = Partial.empty(shape);
@@ -32,6 +37,10 @@ final class BoundedTotals {
     }
 
     void add(Chunk chunk) {
+        if (chunk.totals().length >= LARGE_CHUNK_BYTES
+                && overflow.takeLargeChunk(() -> decoded.totalsOf(chunk, shape))) {
+            return;
+        }
         Chunk.addTotals(chunk.totals(), totals);
         if (totals.memoryBytes() > overflow.maxBytes()) {
             overflow.take(totals);

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Partial;
@@ -34,6 +35,22 @@ final class Loads {
         }
     }
 
+    /** Fails a read with a {@link TooCostlyException}, before it has decoded a large chunk. */
+    private record SmallOnly(long maxBytes) implements Cube.Overflow {
+        @Override
+        public void take(Partial totals) {
+            throw new TooCostlyException(totals.size());
+        }
+
+        @Override
+        public boolean takeLargeChunk(Supplier<Partial> totals) {
+            throw new TooCostlyException(0);
+        }
+
+        @Override
+        public void startOver() {}
+    }
+
     private final Reader reader;
     private final ViewPanes panes;
     private final int threads;
@@ -55,10 +72,14 @@ final class Loads {
         this.panes = panes;
         this.threads = threads;
         open = new Lanes(
-                new TaskLane(executor, threads), new TaskLane(executor, threads), new TaskLane(executor, threads));
+                new TaskLane(executor, threads),
+                new TaskLane(executor, Math.ceilDiv(threads, 2)),
+                new TaskLane(executor, threads));
         givenUp = new Lanes(new TaskLane(executor, 1), open.repairs);
         sealed = new Lanes(
-                new TaskLane(executor, threads), new TaskLane(executor, threads), new TaskLane(executor, threads));
+                new TaskLane(executor, threads),
+                new TaskLane(executor, Math.ceilDiv(threads, 2)),
+                new TaskLane(executor, threads));
         splits = new Lanes(new TaskLane(executor, threads), sealed.repairs);
         this.executor = executor;
         listings = new TaskLane(executor, 1);
@@ -119,7 +140,7 @@ final class Loads {
     /** A load's size shows only as it is read, so a large one begins twice. */
     private void readIfSmall(Reader.Ask ask, Lanes lanes, Cube.Overflow overflow, CompletableFuture<Partial> result) {
         try {
-            result.complete(reader.totals(ask, new BoundedTotals.Refusal(Math.min(SMALL_BYTES, overflow.maxBytes()))));
+            result.complete(reader.totals(ask, new SmallOnly(Math.min(SMALL_BYTES, overflow.maxBytes()))));
         } catch (TooCostlyException _) {
             step(lanes.largeReads, result, () -> result.complete(reader.totals(ask, overflow)));
         }

@@ -42,6 +42,7 @@ final class Reader {
     private final StandingRollUp standing;
     private final RetainedTotals retained;
     private final Scanner scanner;
+    private final DecodedChunks decoded = new DecodedChunks();
     private final RecordLister lister;
     private final Projection.Values scalars;
     private final ToLongFunction<Snapshot> usableFrom;
@@ -86,7 +87,7 @@ final class Reader {
         return gather(
                         ask,
                         Part.TOTALS,
-                        () -> new BoundedTotals(ask.view.result().shape(), overflow),
+                        () -> new BoundedTotals(ask.view.result().shape(), overflow, decoded),
                         BoundedTotals::add)
                 .rest();
     }

@@ -51,7 +51,9 @@ final class WithheldHistogramsTest {
             if (step == 10) {
                 Partial loaded = increment(random);
                 note(loaded, oracle);
-                withholding.adopt(new Increment(loaded, SHAPE), random.nextBoolean());
+                var other = new Withholding(SHAPE, new Coarsener(Schema.CDN, List.of()));
+                other.beginWith(new IndexedPartial(loaded, SHAPE));
+                withholding.addAll(other);
             } else if (random.nextBoolean()) {
                 add(increment(random), random.nextBoolean());
             } else {

@@ -1,0 +1,47 @@
+package skycube.site.views;
+
+import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Digest;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.cube.aggregate.Chunk;
+
+/**
+ * Decodes a large chunk once for all who want it while its totals are in use. A new leader loads each slice of a flood for
+ * dozens of windows. Safe for any thread.
+ */
+final class DecodedChunks {
+    private record Id(Shape shape, int bytes, long digest) {}
+
+    private static final class Entry {
+        private WeakReference<@Nullable Partial> totals = new WeakReference<>(null);
+        private volatile boolean hasDecoded;
+
+        synchronized Partial totalsOf(Chunk chunk, Shape shape) {
+            Partial known = totals.get();
+            if (known == null) {
+                known = Partial.empty(shape);
+                Chunk.addTotals(chunk.totals(), known);
+                totals = new WeakReference<>(known);
+                hasDecoded = true;
+            }
+            return known;
+        }
+
+        boolean isUnused() {
+            return hasDecoded && totals.refersTo(null);
+        }
+    }
+
+    private final Map<Id, Entry> entries = new ConcurrentHashMap<>();
+
+    /** Nobody may write to the result. */
+    Partial totalsOf(Chunk chunk, Shape shape) {
+        entries.values().removeIf(Entry::isUnused);
+        var id = new Id(shape, chunk.totals().length, Digest.of(chunk.totals()));
+        return entries.computeIfAbsent(id, _ -> new Entry()).totalsOf(chunk, shape);
+    }
+}
