@@ -55,7 +55,13 @@ final class FrameScheduler {
     /** Asks that came before their query had been committed here, as the first of a look back do. */
     private record Early(Orders orders, long at) {}
 
-    record Built(byte[] frame, Progress progress) {}
+    private record Refresh(Channel channel, long wantedBytes, long effort) {
+int magnitude() {
+return 64 - Long.numberOfLeadingZeros(effort >> 12);
+}
+}
+
+record Built(byte[] frame, Progress progress) {}
 
     /** @param urgentBytes the part of {@code bytes} that makes the window's answers useful, if not yet exact */
     private record Errand(Channel channel, Outbox outbox, long bytes, long urgentBytes) {
@@ -306,18 +312,19 @@ final class FrameScheduler {
         }
         parts.outboxes().enforce(channels.mayHoldMuch());
         // Sorting by magnitude alone keeps the order much the same from frame to frame, which the codec can predict.
-        channels.all().stream()
-                .filter(channel -> channel.isInCut() && channel.isDueWithin(timer.millisBetweenRounds(), now))
-                .sorted(Comparator.comparingInt(channel -> 64 - Long.numberOfLeadingZeros(channel.effort() >> 12)))
-                .forEach(due::add);
-        fairBytes = fairShare(2 * bytesPerSecond);
+        List<Refresh> round = channels.all().stream()
+.filter(channel -> channel.isInCut() && channel.isDueWithin(timer.millisBetweenRounds(), now))
+.map(channel -> new Refresh(channel, channel.wantedBytes(), channel.effort()))
+.sorted(Comparator.comparingInt(Refresh::magnitude)).toList();
+round.forEach(refresh -> due.add(refresh.channel));
+fairBytes = fairShare(round, 2 * bytesPerSecond);
     }
 
     /**
      * The most that any one refresh may take so that all fit the budget: what is cheaper than that gives up nothing.
      */
-    private long fairShare(long budget) {
-        long[] wanted = due.stream().mapToLong(Channel::wantedBytes).sorted().toArray();
+    private static long fairShare(List<Refresh> round, long budget) {
+long[] wanted = round.stream().mapToLong(Refresh::wantedBytes).sorted().toArray();
         long left = budget;
         int served = 0;
         for (; served < wanted.length - 1 && wanted[served] <= left / (wanted.length - served); served++) {

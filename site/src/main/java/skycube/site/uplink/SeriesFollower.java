@@ -1,5 +1,7 @@
 package skycube.site.uplink;
 
+import java.util.TreeSet;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -205,7 +207,7 @@ final class SeriesFollower {
     }
 
     private boolean lacksManyOutboxes(Series series, long sealedBefore) {
-        return series.begunBy(sealedBefore - series.length())
+        return sealedBefore - series.length() - series.first() > LONGEST_LEAP_MILLIS && series.begunBy(sealedBefore - series.length())
                 .filter(window -> outboxes.find(window) == null)
                 .skip(1 + LONGEST_LEAP_MILLIS / series.slide())
                 .findAny()
@@ -218,12 +220,15 @@ final class SeriesFollower {
 
     /** The outboxes that an increment of that slice belongs in. */
     List<Outbox> containing(long slice) {
-        return followed.stream()
-                .flatMap(one -> one.open.containing(slice))
-                .distinct()
-                .sorted()
-                .map(outboxes::of)
-                .toList();
+        var windows = new TreeSet<Span>();
+for (FollowedSeries one : followed) {
+for (long start = one.open.endingAfter(slice).first(); start <= slice; start += one.open.slide()) {
+windows.add(one.open.window(start));
+}
+}
+var found = new ArrayList<Outbox>(windows.size());
+windows.forEach(window -> found.add(outboxes.of(window)));
+return found;
     }
 
     /** Brings late counts, marks of silence and seals up to the cube's latest cut. */
