@@ -172,7 +172,7 @@ final class AnswerScheduler {
         pending.setDormant(urgency == Urgency.NONE);
         long dueAt = policy.dueAt(pending, urgency, now);
         if (dueAt <= now.elapsed()) {
-            evaluator.enqueue(pending, clock.time(), now);
+            evaluator.enqueue(pending, clock.time() - policy.frameWaitMillis(), now);
         } else {
             agenda.wakeAt(pending.sharedPlan(), dueAt);
         }

@@ -37,6 +37,10 @@ final class EvaluationPolicy {
         frameWaitMillis = links.sites().usualWaitMillis(now);
     }
 
+    long frameWaitMillis() {
+        return frameWaitMillis;
+    }
+
     /** An open window that nobody reads is still evaluated if the sites withhold from it or could, to steer them. */
     Urgency urgencyOf(PendingAnswer pending, Now now) {
         if (restsOnPeer(pending)) {
@@ -73,11 +77,12 @@ final class EvaluationPolicy {
         return pending.window().end() + SEALS_MILLIS + frameWaitMillis;
     }
 
-    /** After a change, such as a new chain, a site may have to be asked for the window. Only an evaluation finds that out. */
+    /** After a change, such as a new chain or a loss of totals, a site may have to be asked for the window. Only an evaluation finds that out. */
     private boolean areSealsComing(PendingAnswer pending, Now now) {
         return pending.wasSeenRunning()
                 && clock.time() < sealsDueBy(pending)
                 && now.since(siteChanges.changedAt()) > FreshnessBudget.LIMIT_MILLIS
+                && !windowStore.hasLostTotals(pending.windowId())
                 && awaitsSeals(pending);
     }
 

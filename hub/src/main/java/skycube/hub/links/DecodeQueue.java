@@ -1,10 +1,10 @@
 package skycube.hub.links;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import skycube.cube.Now;
 
 /**
@@ -18,7 +18,7 @@ final class DecodeQueue {
     /** Small batches are mostly known keys, which are quick, and hundreds of sites send them in the same moment. */
     private static final int SMALL_DIVISOR = 4;
 
-    /** It bounds the heap that decoded frames take until they are applied. */
+    /** It bounds the heap that large batches take until they are applied. */
     private static final int BYTES_IN_HAND = 3 * BYTES_IN_TURN;
 
     /** After taking this many reports, it lets decoded frames gather for a millisecond. */
@@ -30,8 +30,8 @@ final class DecodeQueue {
     private static final long SHORTEST_GATHERING_MILLIS = 50;
 
     private final Executor decoders;
-    private final Deque<SiteReceiver> waiting = new ArrayDeque<>();
-    private final List<SiteReceiver> inHand = new ArrayList<>();
+    private final Set<SiteReceiver> waiting = new LinkedHashSet<>();
+    private final Set<SiteReceiver> inHand = new LinkedHashSet<>();
     private long gathersUntil = Now.LONG_AGO;
     private boolean isGathering;
 
@@ -60,11 +60,11 @@ final class DecodeQueue {
     /** Takes out the receivers whose next batch is decoded. The caller adds them again once it has taken those frames. */
     List<SiteReceiver> takeDecoded(Now now) {
         beginSome();
-        isGathering = now.elapsed() < gathersUntil && BYTES_IN_HAND - room() < BYTES_IN_TURN;
+        isGathering = now.elapsed() < gathersUntil && bytesInHand(_ -> true) < BYTES_IN_TURN;
         List<SiteReceiver> decoded = inHand.stream()
                 .filter(receiver -> receiver.decoding(decoders).isDone() && !isGathering)
                 .toList();
-        inHand.removeAll(decoded);
+        decoded.forEach(inHand::remove);
         return decoded;
     }
 
@@ -84,9 +84,10 @@ final class DecodeQueue {
         long begunBytes = 0;
         for (var receivers = waiting.iterator(); receivers.hasNext() && begunBytes < BYTES_IN_TURN; ) {
             SiteReceiver receiver = receivers.next();
-            if (begunBytes < room || hasSmallBatch(receiver)) {
+            if (room > 0 || hasSmallBatch(receiver)) {
                 receivers.remove();
                 inHand.add(receiver);
+                room -= hasSmallBatch(receiver) ? 0 : receiver.nextBatchBytes();
                 begunBytes += receiver.nextBatchBytes() / (hasSmallBatch(receiver) ? SMALL_DIVISOR : 1);
             }
         }
@@ -97,11 +98,18 @@ final class DecodeQueue {
         return receiver.hasFrames() && receiver.nextBatchBytes() <= FrameInbox.SMALL_BYTES;
     }
 
+    /** For large batches. They may have as much more as the small ones have, or hundreds of those would starve the largest sites. */
     private long room() {
         return BYTES_IN_HAND
-                - inHand.stream()
-                        .filter(SiteReceiver::hasFrames)
-                        .mapToLong(SiteReceiver::nextBatchBytes)
-                        .sum();
+                + bytesInHand(DecodeQueue::hasSmallBatch)
+                - bytesInHand(receiver -> !hasSmallBatch(receiver));
+    }
+
+    private long bytesInHand(Predicate<SiteReceiver> kind) {
+        return inHand.stream()
+                .filter(SiteReceiver::hasFrames)
+                .filter(kind)
+                .mapToLong(SiteReceiver::nextBatchBytes)
+                .sum();
     }
 }

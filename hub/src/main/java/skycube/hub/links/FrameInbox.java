@@ -57,6 +57,10 @@ final class FrameInbox {
 
     private final Deque<Waiting> frames = new ArrayDeque<>();
     private long bytes;
+
+    /** It is asked for many times in each turn. It is -1 after a change. */
+    private int nextBatchBytes = -1;
+
     private @Nullable Decoding decoding;
 
     boolean isEmpty() {
@@ -69,19 +73,24 @@ final class FrameInbox {
             return false;
         }
         frames.add(frame);
+        nextBatchBytes = -1;
         bytes += frame.bytes();
         return true;
     }
 
     void clear() {
         frames.clear();
+        nextBatchBytes = -1;
         bytes = 0;
     }
 
     int nextBatchBytes() {
-        return nextBatch().stream()
-                .mapToInt(frame -> frame.encoded.frame().length)
-                .sum();
+        if (nextBatchBytes < 0) {
+            nextBatchBytes = nextBatch().stream()
+                    .mapToInt(frame -> frame.encoded.frame().length)
+                    .sum();
+        }
+        return nextBatchBytes;
     }
 
     /** The decoding of the next batch. It waits for that of an abandoned chain, so that a site has only one under way. */
@@ -102,6 +111,7 @@ final class FrameInbox {
         try {
             List<Decoded> batch = done.join();
             batch.forEach(_ -> bytes -= frames.remove().bytes());
+            nextBatchBytes = -1;
             return batch;
         } catch (CompletionException e) {
             if (e.getCause() instanceof Error error) {

@@ -5,16 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -23,8 +20,6 @@ import skycube.cube.Span;
 public final class WorkerPool {
     /** The caller does all the work. */
     public static final WorkerPool NONE = new WorkerPool(Runnable::run);
-
-    private static final int MOST_HELPERS = 15;
 
     private final Executor workers;
     private final Queue<Consumer<Now>> finished = new ConcurrentLinkedQueue<>();
@@ -38,28 +33,12 @@ public final class WorkerPool {
 
     /** Works through the items side by side. The caller joins in, so it never waits for a worker to become free. */
     public <T, R> List<R> map(List<T> items, Function<T, R> work) {
-        if (this == NONE) {
+        if (this == NONE || items.isEmpty()) {
             var results = new ArrayList<R>(items.size());
             items.forEach(item -> results.add(work.apply(item)));
             return results;
         }
-        List<CompletableFuture<R>> results =
-                Stream.generate(CompletableFuture<R>::new).limit(items.size()).toList();
-        var next = new AtomicInteger();
-        Runnable worker = () -> {
-            for (int item = next.getAndIncrement(); item < items.size(); item = next.getAndIncrement()) {
-                try {
-                    results.get(item).complete(work.apply(items.get(item)));
-                } catch (RuntimeException | Error e) {
-                    results.get(item).completeExceptionally(e);
-                }
-            }
-        };
-        for (int helper = 0; helper < Math.min(MOST_HELPERS, items.size() - 1); helper++) {
-            workers.execute(worker);
-        }
-        worker.run();
-        return results.stream().map(CompletableFuture::join).toList();
+        return new SharedJob<>(items, work, workers).run();
     }
 
     public <T> void forEach(List<T> items, Consumer<T> work) {

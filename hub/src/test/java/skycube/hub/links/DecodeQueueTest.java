@@ -42,19 +42,19 @@ final class DecodeQueueTest {
     }
 
     @Test
-void aLargeFrameIsNotStarvedByTheSmallOnesOfManySites() {
-for (int site = 0; site < 100; site++) {
-lineWithFrame("s" + site, new byte[30_000]);
-}
-assertThat(queue.takeDecoded(NOW)).isEmpty();
-lineWithFrame("fra", new byte[100_000]);
+    void aLargeFrameIsNotStarvedByTheSmallOnesOfManySites() {
+        for (int site = 0; site < 100; site++) {
+            lineWithFrame("s" + site, new byte[30_000]);
+        }
+        assertThat(queue.takeDecoded(NOW)).isEmpty();
+        lineWithFrame("fra", new byte[100_000]);
 
-assertThat(queue.takeDecoded(NOW)).isEmpty();
-assertThat(tasks).hasSize(101);
-}
+        assertThat(queue.takeDecoded(NOW)).isEmpty();
+        assertThat(tasks).hasSize(101);
+    }
 
-@Test
-void aSmallFrameDoesNotWaitForTheRoomThatAFloodsFramesHaveTaken() {
+    @Test
+    void aSmallFrameDoesNotWaitForTheRoomThatAFloodsFramesHaveTaken() {
         lineWithFrame("fra", new byte[3_000_000]);
         assertThat(queue.takeDecoded(NOW)).isEmpty();
         lineWithFrame("lis", new byte[500_000]);

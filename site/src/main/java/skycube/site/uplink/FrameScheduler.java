@@ -56,12 +56,12 @@ final class FrameScheduler {
     private record Early(Orders orders, long at) {}
 
     private record Refresh(Channel channel, long wantedBytes, long effort) {
-int magnitude() {
-return 64 - Long.numberOfLeadingZeros(effort >> 12);
-}
-}
+        int magnitude() {
+            return 64 - Long.numberOfLeadingZeros(effort >> 12);
+        }
+    }
 
-record Built(byte[] frame, Progress progress) {}
+    record Built(byte[] frame, Progress progress) {}
 
     /** @param urgentBytes the part of {@code bytes} that makes the window's answers useful, if not yet exact */
     private record Errand(Channel channel, Outbox outbox, long bytes, long urgentBytes) {
@@ -313,18 +313,19 @@ record Built(byte[] frame, Progress progress) {}
         parts.outboxes().enforce(channels.mayHoldMuch());
         // Sorting by magnitude alone keeps the order much the same from frame to frame, which the codec can predict.
         List<Refresh> round = channels.all().stream()
-.filter(channel -> channel.isInCut() && channel.isDueWithin(timer.millisBetweenRounds(), now))
-.map(channel -> new Refresh(channel, channel.wantedBytes(), channel.effort()))
-.sorted(Comparator.comparingInt(Refresh::magnitude)).toList();
-round.forEach(refresh -> due.add(refresh.channel));
-fairBytes = fairShare(round, 2 * bytesPerSecond);
+                .filter(channel -> channel.isInCut() && channel.isDueWithin(timer.millisBetweenRounds(), now))
+                .map(channel -> new Refresh(channel, channel.wantedBytes(), channel.effort()))
+                .sorted(Comparator.comparingInt(Refresh::magnitude))
+                .toList();
+        round.forEach(refresh -> due.add(refresh.channel));
+        fairBytes = fairShare(round, 2 * bytesPerSecond);
     }
 
     /**
      * The most that any one refresh may take so that all fit the budget: what is cheaper than that gives up nothing.
      */
     private static long fairShare(List<Refresh> round, long budget) {
-long[] wanted = round.stream().mapToLong(Refresh::wantedBytes).sorted().toArray();
+        long[] wanted = round.stream().mapToLong(Refresh::wantedBytes).sorted().toArray();
         long left = budget;
         int served = 0;
         for (; served < wanted.length - 1 && wanted[served] <= left / (wanted.length - served); served++) {

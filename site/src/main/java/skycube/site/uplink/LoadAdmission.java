@@ -23,9 +23,9 @@ final class LoadAdmission {
     private static final long TIDY_MILLIS = 2_000;
 
     /** The views that hold little are tidied too, but with thousands of them only rarely. */
-private static final long SWEEP_MILLIS_PER_VIEW = 5;
+    private static final long SWEEP_MILLIS_PER_VIEW = 5;
 
-private static final long IDLE_MILLIS = 45_000;
+    private static final long IDLE_MILLIS = 45_000;
     /** Long enough for the hub's next ask to arrive. */
     private static final long IDLE_WHEN_SHORT_MILLIS = 3_000;
     /** A window that fits the heap is quick to load again, and a hub keeps what it has learned of it. */
@@ -35,7 +35,7 @@ private static final long IDLE_MILLIS = 45_000;
     private final long sealedLimitBytes;
 
     private long tidiedAt = Now.LONG_AGO;
-private long sweptAt = Now.LONG_AGO;
+    private long sweptAt = Now.LONG_AGO;
     private boolean isShort;
     private boolean isDiskShort;
     /** While the disk is short, the one view that may begin to load a large window now. */
@@ -49,18 +49,21 @@ private long sweptAt = Now.LONG_AGO;
 
     /** Call it before each round of {@link #roomOf}. */
     void poll(Channels channels, Now now) {
-        if (now.since(sweptAt) >= Math.max(TIDY_MILLIS, SWEEP_MILLIS_PER_VIEW * channels.all().size())) {
-sweptAt = now.elapsed();
-tidy(channels.all(), now);
-} else if (now.since(tidiedAt) >= TIDY_MILLIS ||viewsOf(channels.active())
-                .anyMatch(view -> view.hasWaitingAsks() || view.outboxes().isLoading())) {
+        if (now.since(sweptAt)
+                >= Math.max(TIDY_MILLIS, SWEEP_MILLIS_PER_VIEW * channels.all().size())) {
+            sweptAt = now.elapsed();
+            tidy(channels.all(), now);
+        } else if (now.since(tidiedAt) >= TIDY_MILLIS
+                || viewsOf(channels.active())
+                        .anyMatch(
+                                view -> view.hasWaitingAsks() || view.outboxes().isLoading())) {
             tidy(channels.mayHoldMuch(), now);
         }
     }
 
     void tidy(Collection<Channel> channels, Now now) {
         tidiedAt = now.elapsed();
-budget.enforce(channels);
+        budget.enforce(channels);
         List<Windows> views = viewsOf(channels).toList();
         isDiskShort = budget.isDiskShort();
         isShort = isDiskShort

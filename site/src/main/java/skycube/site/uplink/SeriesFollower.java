@@ -1,11 +1,10 @@
 package skycube.site.uplink;
 
-import java.util.TreeSet;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Demand;
@@ -207,11 +206,12 @@ final class SeriesFollower {
     }
 
     private boolean lacksManyOutboxes(Series series, long sealedBefore) {
-        return sealedBefore - series.length() - series.first() > LONGEST_LEAP_MILLIS && series.begunBy(sealedBefore - series.length())
-                .filter(window -> outboxes.find(window) == null)
-                .skip(1 + LONGEST_LEAP_MILLIS / series.slide())
-                .findAny()
-                .isPresent();
+        return sealedBefore - series.length() - series.first() > LONGEST_LEAP_MILLIS
+                && series.begunBy(sealedBefore - series.length())
+                        .filter(window -> outboxes.find(window) == null)
+                        .skip(1 + LONGEST_LEAP_MILLIS / series.slide())
+                        .findAny()
+                        .isPresent();
     }
 
     List<Series> readySeries() {
@@ -221,14 +221,14 @@ final class SeriesFollower {
     /** The outboxes that an increment of that slice belongs in. */
     List<Outbox> containing(long slice) {
         var windows = new TreeSet<Span>();
-for (FollowedSeries one : followed) {
-for (long start = one.open.endingAfter(slice).first(); start <= slice; start += one.open.slide()) {
-windows.add(one.open.window(start));
-}
-}
-var found = new ArrayList<Outbox>(windows.size());
-windows.forEach(window -> found.add(outboxes.of(window)));
-return found;
+        for (FollowedSeries one : followed) {
+            for (long start = one.open.endingAfter(slice).first(); start <= slice; start += one.open.slide()) {
+                windows.add(one.open.window(start));
+            }
+        }
+        var found = new ArrayList<Outbox>(windows.size());
+        windows.forEach(window -> found.add(outboxes.of(window)));
+        return found;
     }
 
     /** Brings late counts, marks of silence and seals up to the cube's latest cut. */
