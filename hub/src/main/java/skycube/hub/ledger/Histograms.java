@@ -2,7 +2,6 @@ package skycube.hub.ledger;
 
 import java.util.Arrays;
 import java.util.List;
-import skycube.cube.Buckets;
 import skycube.cube.Fold;
 import skycube.wire.BucketRun;
 
@@ -65,7 +64,7 @@ public final class Histograms {
                 placing.add(runs[at], counts[at]);
             }
             if (!areSingle) {
-                placeRuns(from, to, end, placing);
+                RunPlacer.ofThisThread().place(runs, counts, from, to, end, placing);
             }
         }
     }
@@ -92,29 +91,6 @@ public final class Histograms {
             count += runs[at] == bucket ? counts[at] : 0;
         }
         return count;
-    }
-
-    /** Walks towards that end, and finds at each step the most values that the runs behind it prove: the heaviest set of them that lie apart. */
-    private void placeRuns(int from, int to, End end, Placing placing) {
-        long[] order = new long[to - from];
-        Arrays.setAll(order, i -> (long) stepOf(bucketAt(end, runs[from + i]), end) << Integer.SIZE | (from + i));
-        Arrays.sort(order);
-        long[] proved = new long[order.length + 1];
-        for (int i = 0; i < order.length; i++) {
-            int run = runs[(int) order[i]];
-            long begins = (order[i] >>> Integer.SIZE) - (BucketRun.last(run) - BucketRun.first(run));
-            int apart = ~Arrays.binarySearch(order, 0, i, (begins << Integer.SIZE) - 1);
-            proved[i + 1] = Math.max(proved[i], Fold.add(proved[apart], counts[(int) order[i]]));
-            placing.add(bucketAt(end, run), proved[i + 1] - proved[i]);
-        }
-    }
-
-    private static int bucketAt(End end, int run) {
-        return end == End.LOWEST ? BucketRun.first(run) : BucketRun.last(run);
-    }
-
-    private static int stepOf(int bucket, End end) {
-        return end == End.LOWEST ? Buckets.COUNT - bucket : bucket;
     }
 
     /** By group, how many cells it and the groups before it have. The last entry is of no group. */
