@@ -61,6 +61,16 @@ public final class Slab {
         }
     }
 
+    /** Reads the slab as an array of unsigned numbers, each of so many bits: 8, 16, 32 or 64. */
+    long packed(long index, int bits) {
+        return word(index * bits >>> 6) >>> (index * bits) & -1L >>> -bits;
+    }
+
+    /** Sets one of the {@link #packed} numbers, which must still be zero. */
+    void initPacked(long index, int bits, long value) {
+        setWord(index * bits >>> 6, word(index * bits >>> 6) | value << (index * bits));
+    }
+
     void write(long at, byte[] source, int from, int length) {
         if (heap != null) {
             System.arraycopy(source, from, heap, (int) at, length);
@@ -102,12 +112,18 @@ public final class Slab {
         return heap;
     }
 
-    /** This slab if it is large enough, or else a larger copy. The original stays readable. */
+    /** This slab if it is large enough, or else a copy of at least twice the size. The original stays readable. */
     Slab atLeast(long bytes) {
-        if (bytes <= size()) {
-            return this;
-        }
-        var larger = new Slab(Math.max(bytes, 2 * size()));
+        return bytes <= size() ? this : copy(Math.max(bytes, 2 * size()));
+    }
+
+    /** As {@link #atLeast}, but with only an eighth to spare. One that has spilled still doubles, since its file is slow to go. */
+    Slab toFit(long bytes) {
+        return bytes <= size() || heap == null ? atLeast(bytes) : copy(bytes + bytes / 64 * 8);
+    }
+
+    private Slab copy(long bytes) {
+        var larger = new Slab(bytes);
         if (heap != null) {
             larger.write(0, heap, 0, heap.length);
         } else {

@@ -222,7 +222,7 @@ public sealed class Totals permits Cells {
 
     /** Makes room for so many rows in all, which spares it growing step by step. */
     public final void reserve(int count) {
-        words = words.atLeast(8L * count * folds.length);
+        words = words.toFit(8L * count * folds.length);
     }
 
     /** Returns the row, having added it if it is the next one. */

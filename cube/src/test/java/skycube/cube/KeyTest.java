@@ -3,7 +3,9 @@ package skycube.cube;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,26 @@ final class KeyTest {
         assertThat(IntStream.range(0, 100_000))
                 .allMatch(i -> numbering.find((long) i << 40) == i && numbering.get(i) == (long) i << 40);
         assertThat(numbering.find(1)).isEqualTo(Keys.ABSENT);
+    }
+
+    @Test
+    void numbersKeepTheirRowsAsTheyGrowWiderAndDenser() {
+        for (int seed = 0; seed < 40; seed++) {
+            var random = new Random(seed);
+            var numbering = new Numbering();
+            var rows = new HashMap<Long, Integer>();
+            for (int bits = random.nextInt(4); bits < 63; bits += 1 + random.nextInt(1 + bits / 2)) {
+                int count = random.nextInt(bits > 17 ? 50 : 2 << bits);
+                numbering.reserve(random.nextBoolean() ? 0 : rows.size() + count, 1L << bits);
+                assertThat(random.longs(count, 0, 1L << bits)
+                                .allMatch(value -> numbering.find(value) == rows.getOrDefault(value, Keys.ABSENT)
+                                        && numbering.add(value) == rows.computeIfAbsent(value, _ -> rows.size())))
+                        .isTrue();
+            }
+            assertThat(rows.entrySet())
+                    .allMatch(one -> numbering.get(one.getValue()) == one.getKey()
+                            && numbering.find(one.getKey()) == one.getValue());
+        }
     }
 
     @Test

@@ -36,7 +36,9 @@ final class PostedTable {
             unplaced += rows[cell] >>> 31;
         }
         boolean areAllKnown = unplaced == 0;
-        tally.reserve(rows.length);
+        if (!areAllKnown) {
+            tally.reserve(Math.min(tally.size() + unplaced, cells.keys().size()), keys.size());
+        }
         placeByName(keys, false);
         return areAllKnown;
     }

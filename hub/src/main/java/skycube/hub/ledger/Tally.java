@@ -136,12 +136,10 @@ public final class Tally {
         return rowsByKeyNumber;
     }
 
-    /** A first table has most of the keys that the window will get. */
-    void reserve(int cells) {
-        if (size() == 0) {
-            numbers.reserve(cells + cells / 4);
-            own.reserve(cells + cells / 4);
-        }
+    /** Makes room for so many rows in all, whose numbers are expected below the limit. */
+    void reserve(int rows, long limit) {
+        numbers.reserve(rows, limit);
+        own.reserve(rows);
     }
 
     /** @param rows by cell */

@@ -174,7 +174,7 @@ public final class WindowTotals {
 
     /** Whether its entries are far longer than the totals that they give. */
     boolean isLong() {
-        return entries.bytes() > 2 * (memoryBytes() + bySite.get(Sum.OBJECT_BYTES)) + 100_000L * bySite.size();
+        return entries.bytes() > 4 * memoryBytes() + 2 * bySite.get(Sum.OBJECT_BYTES) + 100_000L * bySite.size();
     }
 
     /** Replaces the entries by the sites' totals, unless one site's are too large to write in one piece. */
