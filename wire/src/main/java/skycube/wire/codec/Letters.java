@@ -6,8 +6,8 @@ import java.util.Arrays;
  * Predicts the bytes of new names, bit by bit, by mixing what followed in four contexts (logistic mixing, as in
  * Mahoney's PAQ). Host names and paths are words between punctuation, so the place within a word is the first.
  *
- * <p>Mixing takes time, and gains nothing on random letters such as a flood's. Where it has not paid, the first
- * context codes alone, and mixing only gets a trial now and then.
+ * <p>Mixing takes time, and gains nothing on random letters such as a flood's. Where it has not paid, {@link LetterTables} code
+ * by the first context alone, and mixing only gets a trial now and then.
  */
 final class Letters {
     private static final int INPUTS = 4;
@@ -22,8 +22,11 @@ final class Letters {
     private static final int TABLE = 4096;
     private static final float MAX_LOGIT = 12;
     private static final float LEARNING_RATE = 0.01f;
-    private static final float LEAST_GAIN = 0.001f;
-    private static final int TRIAL_EVERY = 16;
+    /** In bits for each byte. */
+    private static final float LEAST_GAIN = 0.35f;
+
+    private static final int TRIAL_EVERY = 64;
+    private static final int GAIN_MEMORY = 512;
     private static final float[] LOGITS = new float[TABLE];
     private static final int[] PROBABILITIES = new int[TABLE];
     private static final int[] STEPS = new int[MAX_SEEN + 1];
@@ -39,7 +42,8 @@ final class Letters {
 
     private final int[] counters = new int[INPUTS * LINES * 16];
     private final float[] weights = new float[SETS * INPUTS * CONFIDENCES];
-    /** For each set, by how much mixing has lately lowered the squared error of a bit. */
+    private final LetterTables tables = new LetterTables();
+    /** For each set, how many bits of a byte mixing has lately saved. */
     private final float[] gains = new float[SETS];
 
     private final int[] turns = new int[SETS];
@@ -47,20 +51,33 @@ final class Letters {
     private final float[] logits = new float[INPUTS];
     private final int[] chosen = new int[INPUTS];
 
+    /** What mixing has given the bits so far of the byte in hand. */
+    private float chance;
+
     Letters() {
         Arrays.fill(weights, 1.2f / INPUTS);
-        Arrays.fill(gains, 0.05f);
+        Arrays.fill(gains, 1);
     }
 
     /** @param set below {@value #SETS}: bytes of one set learn together which contexts to believe */
     int code(Coder coder, int[] contexts, int set, int value) {
-        boolean mixes = gains[set] > LEAST_GAIN || turns[set]++ % TRIAL_EVERY == 0;
-        int high = half(coder, contexts, 16, set, mixes, value >> 4);
-        return high << 4 | half(coder, contexts, high, set, mixes, value & 15);
+        if (gains[set] <= LEAST_GAIN && turns[set]++ % TRIAL_EVERY != 0) {
+            return tables.code(coder, contexts[0], value);
+        }
+        chance = 1;
+        int high = half(coder, contexts, 16, set, value >> 4);
+        int letter = high << 4 | half(coder, contexts, high, set, value & 15);
+        gains[set] += (log2(chance / tables.learn(contexts[0], letter)) - gains[set]) / GAIN_MEMORY;
+        return letter;
     }
 
-    private int half(Coder coder, int[] contexts, int before, int set, boolean mixes, int value) {
-        for (int input = 0; input < (mixes ? INPUTS : 1); input++) {
+    /** It is roughly right, and the same on every machine. */
+    private static float log2(float value) {
+        return (float) Float.floatToIntBits(value) / (1 << 23) - 127;
+    }
+
+    private int half(Coder coder, int[] contexts, int before, int set, int value) {
+        for (int input = 0; input < INPUTS; input++) {
             int context = Odds.of(contexts[input], before) | LINES;
             int line = (input * LINES + (context & (LINES - 1))) * 16;
             if (counters[line] != context) {
@@ -72,15 +89,9 @@ final class Letters {
         int path = 1;
         for (int shift = 3; shift >= 0; shift--) {
             boolean bit = (value >> shift & 1) != 0;
-            path = path << 1 | (mixes ? mixed(coder, path, set, bit) : unmixed(coder, lines[0] + path, bit));
+            path = path << 1 | mixed(coder, path, set, bit);
         }
         return path & 15;
-    }
-
-    private int unmixed(Coder coder, int counter, boolean value) {
-        int bit = coder.bit(Math.max(1, counters[counter] >>> 16), value) ? 1 : 0;
-        learn(counter, bit);
-        return bit;
     }
 
     private int mixed(Coder coder, int path, int set, boolean value) {
@@ -95,8 +106,7 @@ final class Letters {
         int probability = PROBABILITIES[Math.clamp((int) (logit * (TABLE / 2 / MAX_LOGIT) + TABLE / 2), 0, TABLE - 1)];
         int bit = coder.bit(probability, value) ? 1 : 0;
         float error = bit - (float) probability / Coder.CERTAIN;
-        float firstError = bit - (float) (counters[lines[0] + path] >>> 16) / Coder.CERTAIN;
-        gains[set] += (firstError * firstError - error * error - gains[set]) / 2048;
+        chance *= 1 - Math.abs(error);
         for (int input = 0; input < INPUTS; input++) {
             weights[chosen[input]] += LEARNING_RATE * error * logits[input];
             learn(lines[input] + path, bit);

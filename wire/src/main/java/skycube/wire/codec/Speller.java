@@ -9,12 +9,13 @@ import java.util.Arrays;
  */
 final class Speller {
     private static final int FOLLOWS = Odds.of(0, 101);
-    private static final int ENDS = Odds.of(0, 102);
-    private static final int AS_USUAL = Odds.of(0, 103);
+
     private static final int HABITS = 1 << 15;
     private static final int SURE_AFTER = 8;
 
     private final Odds odds = new Odds(4);
+    private final Chances endChances = new Chances(4);
+    private final Chances habitChances = new Chances(Integer.SIZE);
     private final Letters letters = new Letters();
     /** From the top: 16 bits of the context, how often in a row it led to one byte, and that byte. */
     private final int[] habits = new int[HABITS];
@@ -65,16 +66,16 @@ final class Speller {
     /** Text ends with a zero, and an integer's first byte counts the rest. Any other bytes work too, at a cost. */
     private boolean ends(Coder coder, byte[] name) {
         int context = length == 0 ? 0 : length == text[0] + 1 && length <= 9 ? 1 : text[length - 1] == 0 ? 2 : 3;
-        return odds.bit(coder, ENDS + context, ENDS + 4 + context, length == name.length);
+        return endChances.bit(coder, context, length == name.length);
     }
 
     /** The first byte that differs from the previous name's. It is the greater of the two, and often by little. */
     private int branch(Coder coder, int passed, int density, int value) {
-        contexts[0] = Odds.of(place(), -1);
+        contexts[0] = Odds.of(place(), -(density << 8 | passed));
         contexts[1] = Odds.of(passed, -2);
-        contexts[2] = Odds.of(Odds.of(place(), density), passed);
+        contexts[2] = Odds.of(place(), -1);
         contexts[3] = Odds.of(Odds.of(word, -3), passed);
-        return letters.code(coder, contexts, 32 + Math.min(15, placeInWord), value);
+        return letters.code(coder, contexts, 32 + density, value);
     }
 
     private int next(Coder coder, int value) {
@@ -84,8 +85,8 @@ final class Speller {
         int usual = habit & 0xff;
         int run = habit >> 8;
         boolean isSure = run >= SURE_AFTER;
-        int sureness = AS_USUAL + Integer.numberOfLeadingZeros(run);
-        int letter = isSure && odds.bit(coder, sureness, sureness + 32, value == usual) ? usual : mixed(coder, value);
+        int sureness = Integer.numberOfLeadingZeros(run);
+        int letter = isSure && habitChances.bit(coder, sureness, value == usual) ? usual : mixed(coder, value);
         habits[slot] = context & 0xffff_0000 | (letter == usual ? Math.min(255, run + 1) : 1) << 8 | letter;
         return letter;
     }
