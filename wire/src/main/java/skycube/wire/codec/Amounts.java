@@ -7,6 +7,8 @@ import skycube.cube.Fold;
  * greatest value is treated as the sum of one record.
  */
 final class Amounts implements Measure {
+    static final int FLOATS = 3;
+
     private static final int MEAN = 0;
     private static final int RECORDS = 1;
     private static final int DEVIATION = 2;

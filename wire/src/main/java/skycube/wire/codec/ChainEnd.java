@@ -46,7 +46,7 @@ final class ChainEnd {
         boolean isEncoding = fields.coder() instanceof RangeEncoder;
         Views.Known view = views.code(report, !isFrameBegun);
         isFrameBegun = true;
-        Outline outline = outlines.code(view, isEncoding ? Outline.of(report, view.regimes) : Outline.EMPTY);
+        Outline outline = outlines.code(view, isEncoding ? Outline.of(report, view.regimes()) : Outline.EMPTY);
         fields.coder().spend(256 + 64L * outline.statuses().size());
         var blocks = new Block[outline.blocks().size()];
         for (int index = 0; index < blocks.length; index++) {

@@ -88,11 +88,14 @@ final class Lane {
         this.types = types;
         this.folds = folds;
         measures = new Measure[Math.max(0, width() - 1)];
-        roster = new Roster(Math.max(1, types.size()), Rates.FLOATS + Measure.FLOATS * measures.length);
+        int[] offsets = new int[measures.length + 1];
+        Arrays.setAll(
+                offsets, index -> index == 0 ? Rates.FLOATS : offsets[index - 1] + Measure.floatsOf(folds.get(index)));
+        roster = new Roster(Math.max(1, types.size()), offsets[measures.length]);
         exposure = new Exposure(memory.odds);
         rates = new Rates(memory, roster, exposure, id.table() >= 0 ? Kind.BUCKET : Kind.COUNT);
         listedKeys = new ListedKeys(memory, roster, rates, exposure);
-        Arrays.setAll(measures, index -> measure(folds.get(index + 1), Rates.FLOATS + Measure.FLOATS * index));
+        Arrays.setAll(measures, index -> measure(folds.get(index + 1), offsets[index]));
     }
 
     int width() {
@@ -116,7 +119,7 @@ final class Lane {
         int known = roster.size();
         introduce(coder, draft);
         codeCounts(coder, listing, known, occasion);
-        long keyBytes = roster.keyBytes(listing);
+        long keyBytes = roster.keyBytes(listing, memory.names);
         coder.spend(keyBytes + (8L * width() + 8) * listing.size);
         for (int measure = 1; measure < width(); measure++) {
             measures[measure - 1].code(coder, listing, listing.column(measure), occasion);
@@ -146,9 +149,7 @@ final class Lane {
     }
 
     private Measure measure(Fold fold, int offset) {
-        return fold.isAdditive() && fold != Fold.SUM
-                ? new Shares(memory, roster, offset)
-                : new Amounts(memory, roster, offset, fold);
+        return Measure.isShare(fold) ? new Shares(memory, roster, offset) : new Amounts(memory, roster, offset, fold);
     }
 
     private void introduce(Coder coder, TableDraft draft) {
@@ -172,7 +173,7 @@ final class Lane {
         long most = Math.min(Integer.MAX_VALUE, keys * roster.columns);
         names.introduce(coder, (int) coder.uniform(most + 1, draft.names().size()), draft.names());
         new Newcomers(coder, memory.odds, own, roster.columns, firstNewName, names.size())
-                .code((int) keys, draft.keys(), roster, names);
+                .code((int) keys, draft.keys(), roster);
     }
 
     /** Codes which cells there are, and their records. */

@@ -22,7 +22,7 @@ import skycube.wire.Report;
  */
 public final class LearningCodec implements FrameCodec {
     /** Keys and names, as {@link Memory} counts them: about 650,000 domains of a view with two measures. */
-    public static final long DEFAULT_MEMORY_BYTES = 44 << 20;
+    public static final long DEFAULT_MEMORY_BYTES = 40 << 20;
 
     /** "SKY" and the version, which must change with anything that the models do. */
     private static final int MAGIC = 0x534b5905;

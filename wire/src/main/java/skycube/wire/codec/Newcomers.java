@@ -37,10 +37,12 @@ final class Newcomers {
     }
 
     /** @param ascending to a decoder, an empty list */
-    void code(int count, List<int[]> ascending, Roster roster, Names dictionary) {
+    void code(int count, List<int[]> ascending, Roster roster) {
+        coder.spend((long) count * roster.bytesPerKey());
+        roster.reserve(count);
         key[0] = -1;
         for (int i = 0; i < count; i++) {
-            coder.spend(roster.bytesPerKey());
+
             int[] wanted = i < ascending.size() ? ascending.get(i) : key;
             int first = i == 0 || key.length == 1 ? 0 : firstDifference(wanted);
             for (int column = first; column < key.length; column++) {
@@ -51,7 +53,7 @@ final class Newcomers {
                 key[column] = (int) coder.witness(name);
                 nextName += name == nextName ? 1 : 0;
             }
-            roster.add(key, dictionary);
+            roster.add(key);
         }
     }
 

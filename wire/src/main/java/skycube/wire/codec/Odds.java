@@ -78,7 +78,7 @@ final class Odds {
     private void maybeGrow() {
         if (used > slots.length / 4 && slots.length < MAX_SLOTS) {
             long[] old = slots;
-            slots = new long[Math.min(MAX_SLOTS, 4 * old.length)];
+            slots = new long[Math.min(MAX_SLOTS, 2 * old.length)];
             used = 0;
             for (long entry : old) {
                 if (entry != 0) {

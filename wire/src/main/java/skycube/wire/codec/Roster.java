@@ -26,7 +26,7 @@ final class Roster {
     private int[] attendance = {};
 
     private float[] floats = {};
-    private int[] lengths = {};
+
     /** It is replaced when keys move to other slots. */
     private Object lineage = new Object();
 
@@ -52,7 +52,7 @@ final class Roster {
     }
 
     int bytesPerKey() {
-        return 4 * (columns + 2 + floatsPerKey);
+        return 4 * (columns + 1 + floatsPerKey);
     }
 
     int name(int slot, int column) {
@@ -78,10 +78,12 @@ final class Roster {
         return hash;
     }
 
-    long keyBytes(CellListing listing) {
+    long keyBytes(CellListing listing, Names dictionary) {
         long bytes = 0;
         for (int cell = 0; cell < listing.size; cell++) {
-            bytes += lengths[listing.slots[cell]];
+            for (int column = 0; column < columns; column++) {
+                bytes += dictionary.length(name(listing.slots[cell], column));
+            }
         }
         return bytes;
     }
@@ -96,15 +98,14 @@ final class Roster {
         return floats;
     }
 
-    void add(int[] key, Names dictionary) {
-        if (size == attendance.length) {
-            resize(size + size / 4 + 1);
+    void reserve(int moreKeys) {
+        if (size + moreKeys > attendance.length) {
+            resize(size + Math.max(moreKeys, size / 16));
         }
-        long length = 0;
-        for (int name : key) {
-            length += dictionary.length(name);
-        }
-        lengths[size] = (int) Math.min(Integer.MAX_VALUE, length);
+    }
+
+    /** Room for it must be {@linkplain #reserve reserved}. */
+    void add(int[] key) {
         System.arraycopy(key, 0, names, size++ * columns, columns);
     }
 
@@ -136,7 +137,7 @@ final class Roster {
             if (keeps.test(slot)) {
                 System.arraycopy(names, slot * columns, names, kept * columns, columns);
                 System.arraycopy(floats, slot * floatsPerKey, floats, kept * floatsPerKey, floatsPerKey);
-                lengths[kept] = lengths[slot];
+
                 attendance[kept++] = attendance[slot];
             }
         }
@@ -160,7 +161,7 @@ final class Roster {
 
     private void resize(int capacity) {
         names = Arrays.copyOf(names, Math.multiplyExact(capacity, columns));
-        lengths = Arrays.copyOf(lengths, capacity);
+
         attendance = Arrays.copyOf(attendance, capacity);
         floats = Arrays.copyOf(floats, Math.multiplyExact(capacity, floatsPerKey));
     }

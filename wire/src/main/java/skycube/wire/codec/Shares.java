@@ -4,6 +4,8 @@ package skycube.wire.codec;
 final class Shares implements Measure {
     static final int EMPTY_CONTEXTS = 16;
 
+    static final int FLOATS = 2;
+
     private static final int PASSED = 0;
     private static final int RECORDS = 1;
 

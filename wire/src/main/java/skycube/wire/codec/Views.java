@@ -27,7 +27,8 @@ final class Views {
         /** Equal for views with equal series, whose reports tend to name the same windows. */
         int calendar;
 
-        final Regimes regimes = new Regimes();
+        /** Only an encoder comes to have them. */
+        private @Nullable Regimes regimes;
 
         private int place;
         final boolean hasIntegerKey;
@@ -54,6 +55,11 @@ final class Views {
             this.shape = shape;
             this.number = number;
             hasIntegerKey = shape.keys().contains(Column.Type.INTEGER);
+        }
+
+        Regimes regimes() {
+            regimes = regimes == null ? new Regimes() : regimes;
+            return regimes;
         }
     }
 
@@ -162,7 +168,9 @@ final class Views {
         view.afterRefresh = view.place + 1;
         view.afterTopUp = view.place + 1;
         known.add(view);
-        bySignature.put(new Signature(view.id, view.shape), view);
+        if (coder instanceof RangeEncoder) {
+            bySignature.put(new Signature(view.id, view.shape), view);
+        }
         weight += 32L + view.shape.keys().size() + view.shape.width();
         return view;
     }

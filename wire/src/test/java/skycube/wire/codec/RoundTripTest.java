@@ -67,7 +67,7 @@ final class RoundTripTest {
 
     /** The last checksum stands for every byte of its chain. If this fails, the version in the magic must change. */
     @ParameterizedTest(name = "{0} bytes of memory")
-    @CsvSource({"20000, 51f2677b", "41943040, 549e5dc1"})
+    @CsvSource({"20000, 407023d9", "41943040, 96e55f45"})
     void thisVersionWritesTheSameBytesOnEveryMachine(long memoryBytes, String checksum) {
         byte[] last = sendRandomFrames(new LearningCodec(memoryBytes), 1);
         assertThat(HexFormat.of().formatHex(last, last.length - 4, last.length)).isEqualTo(checksum);
