@@ -44,6 +44,9 @@ final class CatalogSender {
     private Catalog storedInFull = Catalog.EMPTY;
 
     private Catalog storedBesides = Catalog.EMPTY;
+    /** The peer has these too. They join {@link #storedBesides} only when somebody asks, which before the last piece is rare. */
+    private final List<SignedEntry> storedLately = new ArrayList<>();
+
     private @Nullable CatalogListing listing;
     private boolean owesSummary;
     private boolean owesFleet;
@@ -81,7 +84,7 @@ final class CatalogSender {
             if (piece.completes() instanceof Catalog whole) {
                 onPeerHasAll(whole);
             } else {
-                onPeerHas(piece.entries());
+                storedLately.addAll(piece.entries());
             }
         }
     }
@@ -95,6 +98,8 @@ final class CatalogSender {
     }
 
     boolean peerHasStored(Catalog.Entry entry) {
+        onPeerHas(storedLately);
+        storedLately.clear();
         return storedInFull.has(entry) || storedBesides.has(entry);
     }
 
@@ -181,6 +186,7 @@ final class CatalogSender {
 
     private void onPeerHasAll(Catalog whole) {
         storedInFull = whole;
+        storedLately.clear();
         storedBesides = Catalog.EMPTY.with(storedBesides.beyond(whole));
     }
 }

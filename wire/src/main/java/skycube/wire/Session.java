@@ -127,7 +127,9 @@ public final class Session {
 
     /** What has arrived and is not yet known to be on this end's disk. */
     public List<SignedEntry> unstored() {
-        return unstored.stream().flatMap(piece -> piece.entries().stream()).toList();
+        return unstored.isEmpty()
+                ? List.of()
+                : unstored.stream().flatMap(piece -> piece.entries().stream()).toList();
     }
 
     /** About what it holds of the entries that the peer has sent, or more. */

@@ -84,7 +84,7 @@ public final class CatalogExchange {
 
     /** Only sites that are connected to this hub are known to have it. */
     public Stream<String> sitesThatStored(Catalog.Entry entry) {
-        return sitesWhere(session -> session.peerHasStored(entry));
+        return connections.isHeldBack(entry) ? Stream.empty() : sitesWhere(session -> session.peerHasStored(entry));
     }
 
     /** What the other hub has sent and is not yet confirmed, and such entries from the sites as have passed the check. */

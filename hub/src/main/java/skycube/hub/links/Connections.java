@@ -33,6 +33,7 @@ public final class Connections {
 
     private long requests;
     private long newsAt = Now.LONG_AGO;
+    private Catalog toldToSites = Catalog.EMPTY;
 
     Connections(HubParts parts) {
         self = parts.name();
@@ -128,11 +129,17 @@ public final class Connections {
         peer.hangUp(now);
     }
 
+    /** Whether that entry is among the changes that are still gathering, and have not been offered to the sites. */
+    boolean isHeldBack(Catalog.Entry entry) {
+        return !toldToSites.has(entry);
+    }
+
     /** Offers each session the catalog's news, and sends the pulses that are due. */
     void keepAlive(Catalog catalog, Now now) {
         boolean tellsSites =
                 !peer.isUp() || now.since(newsAt) >= NEWS_GAP_MILLIS_PER_SITE * (byConnection.size() - FEW_SITES);
         newsAt = tellsSites ? now.elapsed() : newsAt;
+        toldToSites = tellsSites ? catalog : toldToSites;
         var encoder = new PieceEncoder();
         sessions().forEach(session -> {
             session.offer(catalog, tellsSites || session == peer.session(), encoder, now);

@@ -118,7 +118,7 @@ public final class SiteEntryCheck {
         var proved = new LinkedHashMap<Catalog.Entry, SignedEntry>();
         for (Session session : sessions) {
             String site = session.connection().peer();
-            if (!isPaused(site, now)) {
+            if (!session.unstored().isEmpty() && !isPaused(site, now)) {
                 Predicate<SignedEntry> isNews = one -> !catalog.has(one.entry()) && !proved.containsKey(one.entry());
                 giveUp(
                         session.unstored().stream()
