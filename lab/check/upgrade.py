@@ -6,6 +6,7 @@ import os
 import shutil
 import ssl
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 from time import sleep
 
@@ -45,10 +46,14 @@ def first_upgrade(world):
     world.begin(skewed(1.1))
     sleep(40)
     subprocess.run([new, "init", "--topology", cluster.folder / "topology.json"], check=True, capture_output=True)
-    with world.faults.spell("cut", REGIONS, "two releases"):
-        for names in (*map(nodes_of, REGIONS), HUBS):
-            with world.faults.killed(*names):
-                cluster.launchers |= dict.fromkeys(names, new)
+    with ExitStack() as blackouts:
+        for site in REGIONS:
+            blackouts.enter_context(world.faults.spell("cut", [site], "another release than the hubs'"))
+            with world.faults.killed(*nodes_of(site)):
+                cluster.launchers |= dict.fromkeys(nodes_of(site), new)
+        with world.faults.killed(*HUBS):
+            cluster.launchers |= dict.fromkeys(HUBS, new)
+            blackouts.close()
     sleep(40)
 
 
