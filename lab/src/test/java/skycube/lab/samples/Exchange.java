@@ -1,0 +1,64 @@
+package skycube.lab.samples;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import skycube.lab.client.Api;
+import skycube.lab.client.Clients;
+import skycube.lab.client.Wait;
+
+/**
+ * A request whose reply rests on stored data.
+ *
+ * @param members those of the reply that must never change
+ */
+record Exchange(
+        String node, String method, String path, Map<String, String> headers, String body, List<String> members) {
+    /** A reply's status, and its JSON objects in sorted order. */
+    record Reply(int status, List<JsonNode> objects) {}
+
+    record Recorded(Exchange request, Reply reply) {}
+
+    static Exchange get(String node, String path, String... members) {
+        return new Exchange(node, "GET", path, Map.of(), "", List.of(members));
+    }
+
+    static Exchange json(String node, String method, String path, Object body, String... members) {
+        return new Exchange(
+                node,
+                method,
+                path,
+                Map.of("Content-Type", "application/json"),
+                Api.JSON.valueToTree(body).toString(),
+                List.of(members));
+    }
+
+    /** It asks again while the node says to come back. */
+    Reply send(Clients clients) throws IOException, InterruptedException {
+        Api api = clients.node(node);
+        String token =
+                path.equals("/v1/records") ? clients.ingestAt("s0").getFirst().token() : api.token();
+        var request = new Api(node, api.address(), token).request(path).method(method, BodyPublishers.ofString(body));
+        headers.forEach(request::header);
+        var replies = new ArrayList<Reply>();
+        Wait.until(node + " to answer " + path, SampleCluster.PATIENCE, () -> {
+            var response = api.transport().client().send(request.build(), BodyHandlers.ofString());
+            replies.add(new Reply(response.statusCode(), objectsIn(response.body())));
+            return response.statusCode() != 503;
+        });
+        return replies.getLast();
+    }
+
+    private List<JsonNode> objectsIn(String text) throws IOException {
+        return Api.JSON.readerFor(ObjectNode.class).<ObjectNode>readValues(text).readAll().stream()
+                .<JsonNode>map(object -> members.isEmpty() ? object : object.retain(members))
+                .sorted(Comparator.comparing(JsonNode::toString))
+                .toList();
+    }
+}
