@@ -23,6 +23,7 @@ final class OrderFormat {
             writeSieves(steer.sieves(), out);
             out.flag(steer.anew())
                     .list(steer.watch(), name -> out.bytes(name.bytes()))
+                    .list(steer.watchByTag(), tag -> out.varint(tag))
                     .list(steer.unwatch(), tag -> out.varint(tag))
                     .flag(steer.awaited());
         });
@@ -53,6 +54,7 @@ final class OrderFormat {
                         readSieves(in),
                         in.flag(),
                         readNames(in),
+                        in.list(() -> in.below(Integer.MAX_VALUE)),
                         in.list(() -> in.below(Integer.MAX_VALUE)),
                         in.flag())),
                 in.list(() -> new Ask(

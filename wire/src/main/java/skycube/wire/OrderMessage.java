@@ -43,6 +43,7 @@ public sealed interface OrderMessage extends Message {
      * @param sieves replace the earlier ones; with none, the site sends its largest groups
      * @param anew whether to forget the watched groups first
      * @param watch groups to keep current in every report
+     * @param watchByTag more of them, which the site looks for among those that it withholds. The hub names any that it does not find.
      * @param unwatch by {@link #tagOf}; a clash of tags costs only a repeated order
      * @param awaited whether an answer is running out of time for the replies, so that the site should make way for them
      */
@@ -52,6 +53,7 @@ public sealed interface OrderMessage extends Message {
             List<SendThreshold> sieves,
             boolean anew,
             List<Name> watch,
+            List<Integer> watchByTag,
             List<Integer> unwatch,
             boolean awaited) {
         /** How long {@code awaited} holds, if the order that ends it is lost or never given. */

@@ -50,6 +50,7 @@ final class OrderLimit {
                 steer.sieves(),
                 steer.anew(),
                 fitting(steer.watch(), OrderLimit::bytesOf),
+                steer.watchByTag(),
                 steer.unwatch(),
                 steer.awaited());
     }

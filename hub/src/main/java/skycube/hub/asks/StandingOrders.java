@@ -32,6 +32,10 @@ final class StandingOrders {
     private static final long RENEW_MILLIS = 600_000;
 
     private static final long REMIND_MILLIS = 3_000;
+    private static final long TAG_REPLY_MILLIS = 150;
+
+    /** A site goes through all its groups to find tags, which is worth it for so many. */
+    private static final int LEAST_TAGS = 8;
 
     /** Going through a whole watch for each site and evaluation took two fifths of the hub's thread at 300 sites. */
     private static final long WHOLE_MILLIS = 5_000;
@@ -49,11 +53,16 @@ final class StandingOrders {
     private final Map<Long, Watched> watched = new TreeMap<>();
     private final Map<Name, Long> wantedAt = new LinkedHashMap<>();
     private final List<Name> untold = new ArrayList<>();
+
+    /** Those of the untold groups that must be spelled, since an earlier order for them has had no effect. */
+    private final List<Name> reminded = new ArrayList<>();
+
     private final Map<Waiter, Long> waitingAt = new HashMap<>();
     private final Map<Waiter, Basis> ahead = new HashMap<>();
     private List<SendThreshold> toldSieves = List.of();
     private long nameBytes;
     private boolean toldAwaited;
+    private boolean toldTags;
     private long renewedAt;
     private long toldAt = Now.LONG_AGO;
 
@@ -83,9 +92,13 @@ final class StandingOrders {
         if (basis == null || wish.records() >= basis.records / 3 || now.since(basis.at) > WATCH_MILLIS) {
             byPlan.put(wish.plan(), new Basis(wish.sieves(), wish.records(), now.elapsed()));
         }
-        // A group that was named a while ago and is still not current: that order was lost.
-        if (now.since(toldAt) > REMIND_MILLIS) {
-            wish.inexact().stream().filter(wantedAt::containsKey).forEach(untold::add);
+        // A group that was named a while ago and is still not current: that order was lost, or the site did not know
+        // its tag.
+        if (now.since(toldAt) > (toldTags ? TAG_REPLY_MILLIS : REMIND_MILLIS)) {
+            List<Name> lost =
+                    wish.inexact().stream().filter(wantedAt::containsKey).toList();
+            untold.addAll(lost);
+            reminded.addAll(lost);
         }
         watch(wish.plan(), wish.watch(), now);
     }
@@ -140,14 +153,25 @@ final class StandingOrders {
         renewedAt = anew ? now.elapsed() : renewedAt;
         List<Name> watch =
                 (anew ? wantedAt.keySet() : untold).stream().distinct().sorted().toList();
+        Set<Name> spelled = Set.copyOf(reminded);
+        toldTags = sieves.stream().anyMatch(SendThreshold::isRelative)
+                && watch.size() - spelled.size() >= LEAST_TAGS
+                && !anew;
         untold.clear();
+        reminded.clear();
         toldAt = now.elapsed();
         return Optional.of(new Steer(
                 view,
                 length,
                 toldSieves,
                 anew,
-                watch,
+                watch.stream()
+                        .filter(group -> !toldTags || spelled.contains(group))
+                        .toList(),
+                watch.stream()
+                        .filter(group -> toldTags && !spelled.contains(group))
+                        .map(Steer::tagOf)
+                        .toList(),
                 anew ? List.of() : stale.stream().map(Steer::tagOf).toList(),
                 awaited));
     }

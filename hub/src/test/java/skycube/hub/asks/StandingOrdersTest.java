@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Name;
@@ -12,6 +13,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
 import skycube.wire.OrderMessage.Steer;
+import skycube.wire.Proportion;
 import skycube.wire.SendThreshold;
 
 final class StandingOrdersTest {
@@ -56,6 +58,30 @@ final class StandingOrdersTest {
         assertThat(sift(1, 5_000, List.of())).isEmpty();
 
         assertThat(sift(5, 5_000, List.of()).map(Steer::sieves)).contains(List.of(USUAL));
+    }
+
+    @Test
+    void aRulesCandidatesGoByTagAndThoseThatStayInexactAreSpelled() {
+        List<Name> groups =
+                IntStream.range(0, 10).mapToObj(n -> name("group " + n)).toList();
+
+        wishOfRule(0, List.of(), List.of());
+        Steer first = wishOfRule(1, groups, groups);
+        Steer second = wishOfRule(2, groups, groups.subList(0, 9));
+
+        assertThat(first.watch()).isEmpty();
+        assertThat(first.watchByTag())
+                .isEqualTo(groups.stream().map(Steer::tagOf).toList());
+        assertThat(second.watch()).isEqualTo(groups.subList(0, 9));
+        assertThat(second.watchByTag()).isEmpty();
+    }
+
+    private Steer wishOfRule(int second, List<Name> watch, List<Name> inexact) {
+        var now = new Now(1_000L * second, 0);
+        var relative = List.of(new SendThreshold(1, 0, 0, new Proportion(0, 0.01f, 0)));
+        var windowId = new WindowId(1, new Span(0, 60_000));
+        orders.add(new Steering.Wish(7, windowId, relative, 1, new Watch(watch), inexact, true, false, List.of()), now);
+        return orders.news(now).orElseThrow();
     }
 
     private Optional<Steer> sift(int second, long start, List<SendThreshold> ahead) {

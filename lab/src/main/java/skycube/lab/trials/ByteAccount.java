@@ -55,7 +55,7 @@ final class ByteAccount implements Network.Tap {
             if (message instanceof Orders orders) {
                 orders.steers()
                         .forEach(steer -> costOf(steer.view()).orderedNames +=
-                                steer.watch().size());
+                                steer.watch().size() + steer.watchByTag().size());
                 orders.asks()
                         .forEach(ask ->
                                 costOf(ask.view()).orderedNames += ask.groups().size());

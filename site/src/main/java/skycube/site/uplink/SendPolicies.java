@@ -1,5 +1,7 @@
 package skycube.site.uplink;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -39,14 +41,22 @@ final class SendPolicies {
                         .collect(Collectors.toSet()));
     }
 
+    /** Tags are looked for in the two oldest open windows, which have the most groups. */
     void onSteer(Steer steer, Collection<Outbox> outboxes) {
         SendPolicy policy = byLength.get(steer.length());
         if (policy != null) {
             boolean finer = !policy.sieves(false).equals(steer.sieves());
-            policy.steer(steer);
-            outboxes.stream()
+            List<Outbox> steered = outboxes.stream()
                     .filter(outbox -> outbox.window().length() == steer.length())
-                    .forEach(outbox -> outbox.onSteer(steer.watch(), finer));
+                    .toList();
+            var watch = new ArrayList<>(steer.watch());
+            steered.stream()
+                    .filter(outbox -> !outbox.isSealed() && !steer.watchByTag().isEmpty())
+                    .limit(2)
+                    .forEach(outbox -> watch.addAll(outbox.groupsWith(new IntOpenHashSet(steer.watchByTag()))));
+            policy.steer(steer);
+            policy.watched().addAll(watch);
+            steered.forEach(outbox -> outbox.onSteer(watch, finer));
         }
     }
 }

@@ -70,7 +70,7 @@ final class CadenceTest {
     }
 
     private void steer(long length, boolean awaited, long millis) {
-        cadence.onSteer(new Steer(1, length, List.of(), false, List.of(), List.of(), awaited), at(millis));
+        cadence.onSteer(new Steer(1, length, List.of(), false, List.of(), List.of(), List.of(), awaited), at(millis));
     }
 
     @Test

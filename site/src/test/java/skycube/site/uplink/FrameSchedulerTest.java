@@ -155,7 +155,7 @@ final class FrameSchedulerTest {
     }
 
     private void steer(boolean awaited) {
-        var steer = new Steer(VIEW.id(), WINDOW.length(), List.of(), false, List.of(), List.of(), awaited);
+        var steer = new Steer(VIEW.id(), WINDOW.length(), List.of(), false, List.of(), List.of(), List.of(), awaited);
         feed.onOrders(new Orders(Chain.NONE, frames, List.of(steer), List.of()), NOW);
     }
 
