@@ -45,6 +45,11 @@ public final class Cells extends Totals {
         keys.replaceSlabs(byEqualSlab);
     }
 
+    /** Has the processor fetch the keys of some of those rows side by side, since they are about to be read out of order. */
+    public void fetchAhead(int[] rows, int from, int to) {
+        keys.fetchAhead(rows, from, to);
+    }
+
     /** The key's row, added if need be. */
     public int row(byte[] key, int from, int length) {
         return ensure(keys.add(key, from, length));

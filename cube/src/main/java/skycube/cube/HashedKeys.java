@@ -1,7 +1,5 @@
 package skycube.cube;
 
-import java.util.BitSet;
-
 /**
  * A set of keys, listed about in the order of their hashes. Every table has its slots in that order, so looking them all up
  * is one sweep through memory. It reads a key's bytes only where the hashes agree.
@@ -18,16 +16,13 @@ public final class HashedKeys {
         entries = keys.usedSlots();
     }
 
-    /** Returns the rows whose keys the other set lacks. */
-    public BitSet rowsAbsentFrom(Keys other) {
-        var absent = new BitSet();
-        absent.set(0, keys.size());
+    /** Returns, by row, the key's row in the other set or {@link Keys#ABSENT}. */
+    public int[] rowsIn(Keys other) {
+        int[] rows = new int[keys.size()];
         for (long entry : entries) {
-            if (other.hasKeyOf(entry, keys)) {
-                absent.clear(Keys.rowOf(entry));
-            }
+            rows[Keys.rowOf(entry)] = other.findKeyOf(entry, keys);
         }
-        return absent;
+        return rows;
     }
 
     Keys keys() {

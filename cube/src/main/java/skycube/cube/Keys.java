@@ -137,13 +137,19 @@ public final class Keys {
         for (int i = 0; i < list.size; i++) {
             list.rows[i] = likelyRow(list.hashes[i]);
         }
-        for (int i = 0; i < list.size; i++) {
-            sum += offsets.word(list.rows[i]) + offsets.word(list.rows[i] + 1L);
+        fetchAhead(list.rows, 0, list.size);
+        fetched += sum;
+    }
+
+    void fetchAhead(int[] rows, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += offsets.word(rows[i]) + offsets.word(rows[i] + 1L);
         }
         long lastWord = bytes.size() / 8 - 1;
-        for (int i = 0; i < list.size; i++) {
-            sum += bytes.word(Math.min(lastWord, offsets.word(list.rows[i]) >>> 3));
-            sum += bytes.word(Math.min(lastWord, offsets.word(list.rows[i] + 1L) >>> 3));
+        for (int i = from; i < to; i++) {
+            sum += bytes.word(Math.min(lastWord, offsets.word(rows[i]) >>> 3));
+            sum += bytes.word(Math.min(lastWord, offsets.word(rows[i] + 1L) >>> 3));
         }
         fetched = sum;
     }
@@ -265,13 +271,16 @@ public final class Keys {
         return length(row) == length && bytes.matches(offsets.word(row), key, from, length);
     }
 
-    /** Whether it has the key for which that entry of the other's slots stands. */
-    boolean hasKeyOf(long wanted, Keys other) {
+    /** The row of the key for which that entry of the other's slots stands. Only the thread that adds may call it. */
+    int findKeyOf(long wanted, Keys other) {
+        int row = rowOf(wanted);
         long mask = (1L << slotBits) - 1;
         for (long slot = wanted >>> -slotBits; ; slot = (slot + 1) & mask) {
             long entry = slots.word(slot);
-            if (entry == 0 || haveSameHash(entry, wanted)) {
-                return entry != 0 && find(other.get(rowOf(wanted))) != ABSENT;
+            if (entry == 0
+                    || (haveSameHash(entry, wanted)
+                            && matches(rowOf(entry), copyOf(other, row, row + 1), 0, other.length(row)))) {
+                return rowOf(entry);
             }
         }
     }

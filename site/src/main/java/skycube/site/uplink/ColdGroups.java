@@ -58,11 +58,10 @@ final class ColdGroups {
     /**
      * Releases the groups that the increment has again, and takes its small new ones.
      *
-     * @param merged the keys of the window's table
+     * @param rows those whose keys the window's table lacks. It keeps this set.
      * @return the rows that it has taken, for reading
      */
-    BitSet add(Increment increment, Keys merged) {
-        BitSet rows = increment.hashedKeys().rowsAbsentFrom(merged);
+    BitSet add(Increment increment, BitSet rows) {
         index.removeKnown(increment.hashedKeys(), rows).forEach(this::release);
         rows.and(increment.smallRows());
         int count = rows.cardinality();

@@ -163,14 +163,15 @@ final class Withholding {
             isSpillShort = true;
             releaseAll();
         }
-        var keptCold = new BitSet();
+        BitSet unmerged = more.groups().allRows();
         if ((isCrowded && !isSpillShort) || cold.size() > 0) {
-            keptCold = cold.add(more, cells().keys());
+            mergeKnown(more, unmerged);
+            unmerged.andNot(cold.add(more, (BitSet) unmerged.clone()));
             if (survey != null) {
                 survey.onColdGroupsAdded();
             }
         }
-        for (int row = keptCold.nextClearBit(0); row < more.groups().size(); row = keptCold.nextClearBit(row + 1)) {
+        for (int row = unmerged.nextSetBit(0); row >= 0; row = unmerged.nextSetBit(row + 1)) {
             merge(more.table(), row);
         }
     }
@@ -270,9 +271,23 @@ final class Withholding {
         return survey;
     }
 
+    /** Merges the groups that the table has already, and takes their rows out of that set. */
+    private void mergeKnown(Increment more, BitSet unmerged) {
+        int[] rows = more.hashedKeys().rowsIn(cells().keys());
+        for (int from = 0; from < rows.length; from++) {
+            if (rows[from] != Keys.ABSENT) {
+                mergeInto(rows[from], more.table(), from);
+                unmerged.clear(from);
+            }
+        }
+    }
+
     private void merge(IndexedPartial more, int from) {
+        mergeInto(cells().row(more.groups().keys(), from), more, from);
+    }
+
+    private void mergeInto(int row, IndexedPartial more, int from) {
         Cells added = more.groups();
-        int row = cells().row(added.keys(), from);
         groups += cells().get(row, 0) == 0 && added.get(from, 0) > 0 ? 1 : 0;
         cells().merge(row, added, from);
         unsent.mergeBuckets(row, more, from);

@@ -4,30 +4,38 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import skycube.cube.Cells;
-import skycube.cube.Key;
-import skycube.cube.KeyOrder;
 import skycube.cube.Shape;
 
 /**
- * Sorts the groups of several tables into one run. It keeps each table as pages, at a tenth of its size. If those outgrow its
+ * Sorts the groups of several tables into one run. It keeps the tables as {@link LooseRun}s, and packs them into pages when they
+ * are many. If those outgrow its
  * memory it keeps only the first keys, and another sorter can go on from where this one's run ends.
  */
 public final class GroupSorter {
     private final Shape shape;
     private final long maxBytes;
     private final List<List<SortedPage>> runs = new ArrayList<>();
+    private final List<LooseRun> loose = new ArrayList<>();
+    private final long maxLooseBytes;
+    private long looseBytes;
     private KeyRange range;
     private long bytes;
 
+    /** It packs each table at once. */
     public GroupSorter(Shape shape) {
-        this(shape, KeyRange.ALL.from(), Long.MAX_VALUE);
+        this(shape, KeyRange.ALL.from(), Long.MAX_VALUE, 0);
     }
 
     /**
      * @param from the groups before this key are left out
-     * @param maxBytes about the most that the run may have. The sorter holds up to three times as much.
+     * @param maxBytes about the most that the run may have. The sorter holds up to four times as much.
      */
     public GroupSorter(Shape shape, byte[] from, long maxBytes) {
+        this(shape, from, maxBytes, maxBytes);
+    }
+
+    private GroupSorter(Shape shape, byte[] from, long maxBytes, long maxLooseBytes) {
+        this.maxLooseBytes = maxLooseBytes;
         this.shape = shape;
         this.maxBytes = maxBytes;
         range = new KeyRange(from, null);
@@ -35,16 +43,11 @@ public final class GroupSorter {
 
     /** Groups without records are left out. */
     public void add(Cells table) {
-        var writer = new RunWriter(shape);
-        var key = new Key();
-        for (int row : KeyOrder.of(table.keys())) {
-            key.clear().encoded(table.keys(), row);
-            if (table.get(row, 0) > 0 && range.contains(key.bytes(), key.length())) {
-                writer.add(key.bytes(), key.length(), table, row);
-            }
+        loose.add(new LooseRun(table, range));
+        looseBytes += loose.getLast().bytes();
+        if (looseBytes >= maxLooseBytes) {
+            packLoose();
         }
-        runs.add(writer.finish(range.to()));
-        bytes += writer.bytes();
         if (bytes / 2 > maxBytes) {
             mergeRuns();
         }
@@ -55,6 +58,9 @@ public final class GroupSorter {
     }
 
     public List<SortedPage> finish() {
+        if (!loose.isEmpty()) {
+            packLoose();
+        }
         if (runs.size() != 1) {
             mergeRuns();
         }
@@ -64,6 +70,18 @@ public final class GroupSorter {
     /** Whether the run that {@link #finish} has returned ends with the last of all groups. */
     public boolean reachesEnd() {
         return range.to() == null;
+    }
+
+    private void packLoose() {
+        var merged = new MergingCursor(shape.folds(), loose);
+        var writer = new RunWriter(shape);
+        while (merged.advance()) {
+            writer.add(merged.key(), merged.keyLength(), merged.totals(), 0);
+        }
+        runs.add(writer.finish(range.to()));
+        bytes += writer.bytes();
+        loose.clear();
+        looseBytes = 0;
     }
 
     private void mergeRuns() {
