@@ -62,6 +62,9 @@ public sealed interface OrderMessage extends Message {
         /** What a tag takes on the link. */
         public static final int TAG_BYTES = 3;
 
+        /** A site that is told to watch more groups forgets them all. */
+        public static final int MAX_WATCHED = 20_000;
+
         public static int tagOf(Name group) {
             return group.hashCode() * 0x9e3779b9 >>> 11;
         }

@@ -1,6 +1,7 @@
 package skycube.hub.asks;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -144,6 +145,10 @@ final class StandingOrders {
         stale.forEach(wantedAt::remove);
         nameBytes -= stale.stream().mapToLong(group -> group.bytes().length).sum();
         anew |= nameBytes < (long) Steer.TAG_BYTES * stale.size();
+        if (wantedAt.size() > Steer.MAX_WATCHED) {
+            keepOnlyPresentWatches();
+            anew = true;
+        }
         // The site drops every group that has one of these tags, so any that is still wanted is named again.
         Set<Integer> staleTags = stale.stream().map(Steer::tagOf).collect(Collectors.toSet());
         wantedAt.keySet().stream()
@@ -174,6 +179,21 @@ final class StandingOrders {
                         .toList(),
                 anew ? List.of() : stale.stream().map(Steer::tagOf).toList(),
                 awaited));
+    }
+
+    /** If even those are too many, the plans with the shortest lists keep theirs. */
+    private void keepOnlyPresentWatches() {
+        wantedAt.keySet()
+                .retainAll(watched.values().stream()
+                        .map(Watched::names)
+                        .sorted(Comparator.comparingInt(List::size))
+                        .flatMap(List::stream)
+                        .distinct()
+                        .limit(Steer.MAX_WATCHED)
+                        .collect(Collectors.toSet()));
+        nameBytes = wantedAt.keySet().stream()
+                .mapToLong(group -> group.bytes().length)
+                .sum();
     }
 
     private Stream<Name> stale(Now now) {

@@ -3,6 +3,7 @@ package skycube.hub.asks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -82,6 +83,24 @@ final class StandingOrdersTest {
         var windowId = new WindowId(1, new Span(0, 60_000));
         orders.add(new Steering.Wish(7, windowId, relative, 1, new Watch(watch), inexact, true, false, List.of()), now);
         return orders.news(now).orElseThrow();
+    }
+
+    @Test
+    void aSiteNeverHasToForgetItsWatchHoweverManyNamesComeAndGo() {
+        var atSite = new HashSet<Name>();
+        for (int second = 0; second < 20; second++) {
+            String prefix = second + "-";
+            Steer steer = wish(
+                    second,
+                    Stream.concat(Stream.of("steady"), IntStream.range(0, 4_000).mapToObj(number -> prefix + number))
+                            .toArray(String[]::new));
+            atSite.removeIf(_ -> steer.anew());
+            atSite.addAll(steer.watch());
+
+            assertThat(atSite.size()).isLessThanOrEqualTo(Steer.MAX_WATCHED);
+            assertThat(atSite.contains(name("steady")) && atSite.contains(name(prefix + 0)))
+                    .isTrue();
+        }
     }
 
     private Optional<Steer> sift(int second, long start, List<SendThreshold> ahead) {

@@ -18,7 +18,6 @@ import skycube.wire.ValuesAbove;
 
 /** What is wanted of one view's windows of one length: first by the queries' demands, then as the hub steers. */
 final class SendPolicy {
-    private static final int MAX_WATCHED = 20_000;
 
     /** A band begins one or two such steps below a threshold, so that it seldom has to follow it. */
     private static final int STEP_BUCKETS = 16;
@@ -40,7 +39,7 @@ final class SendPolicy {
         if (bands.isEnabled()) {
             return Detail.MAX_GROUPS;
         }
-        return bands.areWindowsApart() && !highBuckets(shape).equals(Bands.ALL) ? MAX_WATCHED : 0;
+        return bands.areWindowsApart() && !highBuckets(shape).equals(Bands.ALL) ? Steer.MAX_WATCHED : 0;
     }
 
     Function<Name, Bands> bandsByGroup(Shape shape) {
@@ -59,7 +58,7 @@ final class SendPolicy {
 
     void steer(Steer steer) {
         sieves = steer.sieves();
-        if (steer.anew() || watched.size() > MAX_WATCHED) {
+        if (steer.anew() || watched.size() > Steer.MAX_WATCHED) {
             watched.clear();
         }
         Set<Integer> tags = Set.copyOf(steer.unwatch());
