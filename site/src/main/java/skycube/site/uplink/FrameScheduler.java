@@ -98,6 +98,9 @@ final class FrameScheduler {
     /** Whether the last frame's refreshes used up its time, or the round's. If they ended a round, top-ups get a frame before the next. */
     private boolean ranOutOfTime;
 
+    /** Whether the last frame was full before it came to the refreshes that are due. The next then begins with those. */
+    private boolean wereRefreshesCrowdedOut;
+
     private long fairBytes;
     private long backlogBytes;
     private long tailBytes;
@@ -235,14 +238,17 @@ final class FrameScheduler {
         long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
         var draft = new Draft(encoder, timer, number, maxBytes, bytesPerSecond);
         List<FirstReport> owed = firstReportsOf(channels.active().stream());
-        owed.stream().filter(FirstReport::isCheap).forEach(report -> send(report, draft, maxBytes, now));
-        if (resumes && !ranOutOfTime) {
+        if (!wereRefreshesCrowdedOut) {
+            owed.stream().filter(FirstReport::isCheap).forEach(report -> send(report, draft, maxBytes, now));
+        }
+        if (resumes && !ranOutOfTime && !wereRefreshesCrowdedOut) {
             // The hubs have seen the cheap refreshes by now, and what they ask about those does not wait for the
             // costly.
             topUp(owed, draft, maxBytes, true, now);
         }
         boolean hasRefreshed = refreshSome(draft, maxBytes, now);
         ranOutOfTime = hasRefreshed && !(timer.hasFrameTime() && timer.hasRoundTime());
+        wereRefreshesCrowdedOut = !hasRefreshed && !due.isEmpty();
         if (hasRefreshed) {
             timer.onRefreshed();
         }

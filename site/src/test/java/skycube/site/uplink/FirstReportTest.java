@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Demand;
 import skycube.cube.Filter;
@@ -34,38 +37,58 @@ final class FirstReportTest {
     private static final long SMALL_VIEW = 9;
     private static final Now NOW = new Now(0, 65_000);
 
+    private final AtomicLong clock = new AtomicLong();
+    private final FrameScheduler feed = new FrameScheduler(
+            FeedParts.of(
+                    new FloodedCube(),
+                    FrameCodec.STANDARD,
+                    Long.MAX_VALUE,
+                    OutboxBudget.UNLIMITED,
+                    () -> clock.addAndGet(600)),
+            NOW);
+    private final FrameCodec.Decoder decoder = FrameCodec.STANDARD.decoder();
+    private long frames;
+
+    @BeforeEach
+    void beginTheLoadsOfTheOpenWindows() {
+        feed.demand(demands(), NOW);
+        assertThat(nextReports(NOW)).isEmpty();
+        assertThat(nextReports(NOW)).isEmpty();
+    }
+
     @Test
     void theSealOfASmallWindowThatEndedBetweenTwoChainsGoesBeforeTheFloodedOpenWindows() {
-        var clock = new AtomicLong();
-        var feed = new FrameScheduler(
-                FeedParts.of(
-                        new FloodedCube(),
-                        FrameCodec.STANDARD,
-                        Long.MAX_VALUE,
-                        OutboxBudget.UNLIMITED,
-                        () -> clock.addAndGet(600)),
-                NOW);
-        feed.demand(demands(), NOW);
-        var decoder = FrameCodec.STANDARD.decoder();
-        long frames = 0;
-        while (feed.build(frames, 2_500_000, Long.MAX_VALUE, NOW).orElse(null) instanceof FrameScheduler.Built built) {
-            assertThat(decoder.decode(built.frame()).reports())
-                    .as("before the loads are taken in")
-                    .isEmpty();
-            frames++;
-        }
+        askForTheEndedWindow(NOW);
 
-        var ask = new Ask(SMALL_VIEW, ENDED, true, List.of(), List.of(), List.of());
-        feed.onOrders(new Orders(Chain.NONE, frames, List.of(), List.of(ask)), NOW);
-        feed.poll(_ -> {}, NOW);
-        feed.poll(_ -> {}, NOW);
-
-        byte[] next =
-                feed.build(frames, 2_500_000, Long.MAX_VALUE, NOW).orElseThrow().frame();
-        assertThat(decoder.decode(next).reports())
+        assertThat(nextReports(NOW))
                 .flatMap(Report::statuses)
                 .map(Report.Status::window)
                 .contains(ENDED);
+    }
+
+    @Test
+    void endlessAsksForSmallWindowsLeaveTheRefreshesEveryOtherFrame() {
+        var later = new Now(5_000, NOW.wall() + 5_000);
+        var views = new TreeSet<Long>();
+        for (int frame = 0; frame < 2 * SMALL_VIEW; frame++) {
+            askForTheEndedWindow(later);
+            nextReports(later).forEach(report -> views.add(report.view()));
+        }
+
+        assertThat(views).isEqualTo(demands().keySet());
+    }
+
+    private void askForTheEndedWindow(Now now) {
+        var ask = new Ask(SMALL_VIEW, ENDED, true, List.of(), List.of(), List.of());
+        feed.onOrders(new Orders(Chain.NONE, frames, List.of(), List.of(ask)), now);
+        feed.poll(_ -> {}, now);
+        feed.poll(_ -> {}, now);
+    }
+
+    private List<Report> nextReports(Now now) {
+        Optional<FrameScheduler.Built> built = feed.build(frames, 2_500_000, Long.MAX_VALUE, now);
+        frames += built.isPresent() ? 1 : 0;
+        return built.map(frame -> decoder.decode(frame.frame()).reports()).orElse(List.of());
     }
 
     /** The views before the small one have windows of five minutes. */
