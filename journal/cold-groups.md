@@ -25,3 +25,33 @@ Only the first and last were built. The last also replaces `DeferredGroups`, whi
 
 `ColdGroups` takes an increment's small groups that the window has not seen. `KeyIndex` sweeps the increment's own hash slots, so it hashes and copies nothing.
 A group moves into the window's table when it recurs, is named, or passes a threshold. Increments move into the spill by `write`, so their pages are not resident until read.
+
+## Runs
+
+Timed in turn on an idle machine of 32 cores, three runs each, with no wrong answer. Five sites of 50,000 records a second under 400 queries and two rules ran for two minutes, and 64% of the records
+had new keys for 48 s of that. An outside harness drove them. The nearest command is `bin/skycube bench --sites 5 --rate 50000 --queries 400 --seconds 120 --fault sites:flood@36+48`.
+The second column also has [sorted pages](tail-pages.md) and all else since the release, but not the last row of the next table.
+
+| | 0.1.0 | with cold groups |
+| --- | ---: | ---: |
+| a site's CPU-s per million records: median (range) | 21.0 (19.9 to 23.1) | 14.3 (13.9 to 14.7) |
+| largest node, resident | 2.87 to 3.07 GB | 2.23 to 2.35 GB |
+| busier hub | 1.60 to 1.87 cores | 0.64 to 0.83 |
+| all final after the flood | 16 to 20 s | 4.5 to 4.8 s |
+| kB a site, in all | 17,500 to 19,100 | **20,400 to 21,200** |
+| receipts, p99 | 68 to 101 ms | **141 to 149 ms** |
+
+Each change by itself, from one run or profile on a busy machine:
+
+| change | gain |
+| --- | --- |
+| cold groups | two flooded sites: 18.5 to 14.4 CPU-s per million records, 3.5 to 2.7 GB resident; their uplinks' threads 82 to 36 CPU-s |
+| `LooseRun`: a tail's keys are packed once, not twice | sorting the same 37 MB of tails: 11.1 to 6.6 CPU-s |
+
+## What remains
+
+The target of 10 CPU-s per million records is not reached. Of ten flooded sites' CPU, the uplinks' threads are now a fifth, the compilers a sixth, totalling an eighth and sorting tails a tenth. The rest is ingest and the log.
+
+- A listing's tail is sorted and sent once for each length of window, and again for a copy of the query that names the site's region: six times here. A hub could merge a long window from the tails of short ones.
+  That is also why pages take more bytes than frames did.
+- Half of what the uplink still spends on windows goes to the regular groups, which each window merges for itself.

@@ -64,6 +64,8 @@ The sites' figure did not move, because the old version left much of its work un
 
 ## What remains
 
+The first three have since been taken up: [a new leader](new-leader-in-flood.md), [a hub's return](hub-returns.md) and [cold groups](cold-groups.md).
+
 - **A leader that is killed 3 s after a flooded window ended still broke the 15 s:** 25 s, in a run like those above in which a hub was killed too. Small queries were among the late ones, and listed counts were 24% wide at p99.
   The cause was not sought. Begin with `Loads`, where small sealed windows share their lane with flooded ones and with tails.
 - **A hub's return still begins a new chain for both hubs.** Tails and merges go on, and a flooded window starts over with only its heavy groups. But the site loads its open windows again.

@@ -62,7 +62,7 @@ public sealed interface OrderMessage extends Message {
         /** What a tag takes on the link. */
         public static final int TAG_BYTES = 3;
 
-        /** A site that is told to watch more groups forgets them all. */
+        /** The most groups that a hub has a site watch. Tags can match some more, and at twice as many the site forgets them all. */
         public static final int MAX_WATCHED = 20_000;
 
         public static int tagOf(Name group) {

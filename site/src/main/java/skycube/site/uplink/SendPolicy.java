@@ -58,7 +58,7 @@ final class SendPolicy {
 
     void steer(Steer steer) {
         sieves = steer.sieves();
-        if (steer.anew() || watched.size() > Steer.MAX_WATCHED) {
+        if (steer.anew() || watched.size() > 2 * Steer.MAX_WATCHED) {
             watched.clear();
         }
         Set<Integer> tags = Set.copyOf(steer.unwatch());

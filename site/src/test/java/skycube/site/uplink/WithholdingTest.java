@@ -3,6 +3,7 @@ package skycube.site.uplink;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -18,6 +19,8 @@ import skycube.cube.Name;
 import skycube.cube.Partial;
 import skycube.cube.Schema;
 import skycube.cube.Shape;
+import skycube.wire.Proportion;
+import skycube.wire.RelativeCap;
 import skycube.wire.Report.Withheld;
 import skycube.wire.SendThreshold;
 
@@ -78,6 +81,32 @@ final class WithholdingTest {
         assertThat(withholding.cells().size()).isZero();
         assertThat(withholding.bounds(false, false).caps()[0]).isEqualTo(1);
         assertThat(withholding.bounds(false, false).totals()[0]).isEqualTo(130 * 600);
+    }
+
+    @Test
+    void coldGroupsHaveTheSameRelativeCapsAsMergedOnes() {
+        var merged = new Withholding(SHAPE, new Coarsener(Schema.CDN, List.of()));
+        var threshold = new SendThreshold(1, 0, 0, new Proportion(0, 40, 2));
+        var random = new SplittableRandom(1);
+        for (int refresh = 0; refresh < 5; refresh++) {
+            Partial more = increment(random);
+            merged.add(new Increment(more, SHAPE), false);
+            withholding.add(new Increment(more, SHAPE), true);
+
+            assertThat(relativeCapsAfter(threshold, withholding))
+                    .isNotEmpty()
+                    .isEqualTo(relativeCapsAfter(threshold, merged));
+            assertThat(withholding.groups()).isEqualTo(merged.groups());
+        }
+        assertThat(withholding.cold().size()).isPositive();
+    }
+
+    private static List<RelativeCap> relativeCapsAfter(SendThreshold threshold, Withholding held) {
+        BitSet rows = new GroupSelector(held, SHAPE.identities(), false)
+                .passing(threshold, () -> held.cells().allRows());
+        held.take(rows.stream().toArray(), List.of());
+        return held.withRelativeCaps(held.bounds(false, false), List.of(threshold))
+                .relativeCaps();
     }
 
     /** A threshold must leave no greater total behind, and a cap that says so. */

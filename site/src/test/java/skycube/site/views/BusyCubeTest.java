@@ -9,9 +9,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
+import skycube.cube.Partial;
 import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.site.Cube;
 
 /** A cube whose threads get too little of the CPU, as in a node's first minute. */
 class BusyCubeTest {
@@ -95,6 +99,43 @@ class BusyCubeTest {
         rig.runTasks();
 
         assertThat(groups).containsExactly(1, 30_000, 30_000, 30_000);
+    }
+
+    @Test
+    void loadsShareTheTotalsOfAFloodsSlice() {
+        var window = new Span(rig.sealedBefore, rig.sealedBefore + Span.SLICE_MILLIS);
+        View view = Draws.speedBy(Filter.ALL, "domain");
+        rig.add(draws.flood(50_000, window.start()));
+        rig.runTasks();
+        long through = rig.cube.cut().position();
+        var chunks = new LargeChunks(new ArrayList<>());
+
+        assertThat(rig.await(rig.cube.load(view, window, chunks)).size()).isZero();
+        assertThat(rig.await(rig.cube.load(view, window, chunks)).size()).isZero();
+
+        assertThat(chunks.taken).hasSize(2);
+        assertThat(chunks.taken.getFirst()).isSameAs(chunks.taken.getLast());
+        rig.assertTotals(chunks.taken.getFirst(), view, window, through);
+    }
+
+    private record LargeChunks(List<Partial> taken) implements Cube.Overflow {
+        @Override
+        public long maxBytes() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public void take(Partial totals) {
+            throw new AssertionError("it has no limit");
+        }
+
+        @Override
+        public boolean takeLargeChunk(Supplier<Partial> totals) {
+            return taken.add(totals.get());
+        }
+
+        @Override
+        public void startOver() {}
     }
 
     private void addBatchAfter(long millis) {
