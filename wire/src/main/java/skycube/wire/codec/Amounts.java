@@ -71,40 +71,43 @@ final class Amounts implements Measure {
     }
 
     private void expect(int index, int slot, float terms) {
-        float[] floats = roster.floats();
+
         int at = slot * roster.floatsPerKey + offset;
         if (terms == 0) {
             batch.expect(index, slot, 0, 0, NO_RECORDS_HINT);
-        } else if (floats[at + RECORDS] == 0) {
+        } else if (roster.isBlank(at + RECORDS)) {
             float mean = terms * Float.intBitsToFloat((int) usualMean.get());
             batch.expect(index, slot, 2 * mean, 16 * mean * mean, NEW_KEY_HINT);
         } else {
-            float deviation = floats[at + DEVIATION] * scale(floats[at + RECORDS], terms);
+            float deviation = roster.get(at + DEVIATION) * scale(roster.get(at + RECORDS), terms);
             batch.expect(
                     index,
                     slot,
-                    terms * floats[at + MEAN],
+                    terms * roster.get(at + MEAN),
                     deviation * deviation,
                     Math.min(3, Forecast.grade(terms) >> 3));
         }
     }
 
     private void learn(int slot, float terms, float value) {
-        float[] floats = roster.floats();
+
         int at = slot * roster.floatsPerKey + offset;
-        float mean = floats[at + MEAN];
-        if (floats[at + RECORDS] == 0) {
+        float mean = roster.get(at + MEAN);
+        if (roster.isBlank(at + RECORDS)) {
             usualMean.add(Float.floatToIntBits((value + 1) / terms));
-            floats[at + DEVIATION] = usualVariation.get() * value / terms;
+            roster.set(at + DEVIATION, usualVariation.get() * value / terms);
         } else {
-            float miss = 1.25f * Math.abs(value - terms * mean) / scale(floats[at + RECORDS], terms)
+            float miss = 1.25f * Math.abs(value - terms * mean) / scale(roster.get(at + RECORDS), terms)
                     + Forecast.NEXT_TO_NOTHING;
-            floats[at + DEVIATION] +=
-                    (miss - floats[at + DEVIATION]) * Math.max(LEAST_GAIN, terms / (floats[at + RECORDS] + 2 * terms));
+            roster.set(
+                    at + DEVIATION,
+                    roster.get(at + DEVIATION)
+                            + (miss - roster.get(at + DEVIATION))
+                                    * Math.max(LEAST_GAIN, terms / (roster.get(at + RECORDS) + 2 * terms)));
             usualVariation.add(Math.min(16, miss / (mean + 1)));
         }
-        floats[at + RECORDS] = floats[at + RECORDS] * KEPT + terms;
-        floats[at + MEAN] += (value - terms * mean) / floats[at + RECORDS];
+        roster.set(at + RECORDS, roster.get(at + RECORDS) * KEPT + terms);
+        roster.set(at + MEAN, roster.get(at + MEAN) + (value - terms * mean) / roster.get(at + RECORDS));
     }
 
     private static float scale(float pastRecords, float terms) {

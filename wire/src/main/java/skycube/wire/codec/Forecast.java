@@ -1,6 +1,6 @@
 package skycube.wire.codec;
 
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Codes values of one kind, each with one symbol, given its expected mean and variance. Those choose one of the {@link Scales}, whose
@@ -16,7 +16,11 @@ final class Forecast {
 
     private static final int HINTS = 8;
 
-    private final char[] @Nullable [] tables = new char[Scales.SHAPES * HINTS][];
+    private static final char[][] PRIOR_TABLES = IntStream.range(0, Scales.SHAPES)
+            .mapToObj(shape -> Frequencies.table(Scales.prior(shape)))
+            .toArray(char[][]::new);
+
+    private final FrequencyTables tables = new FrequencyTables(Scales.SHAPES * HINTS);
 
     /** About four times the binary logarithm of the size. It reads a float's bits, but not those in which machines' NaNs differ. */
     static int grade(float value) {
@@ -57,15 +61,8 @@ final class Forecast {
     }
 
     private int symbol(Coder coder, int shape, int hint, int wanted) {
-        char[] table = tables[shape * HINTS + hint];
-        if (table == null) {
-            table = Frequencies.table(Scales.prior(shape));
-            tables[shape * HINTS + hint] = table;
-        }
-        int symbol = coder.symbol(table, Math.min(ESCAPE, wanted));
-        if (Frequencies.count(table, symbol)) {
-            Frequencies.update(table, Scales.prior(shape));
-        }
+        int symbol = coder.symbol(tables.get(shape * HINTS + hint, PRIOR_TABLES[shape]), Math.min(ESCAPE, wanted));
+        tables.learn(shape * HINTS + hint, symbol, Scales.prior(shape));
         return symbol;
     }
 

@@ -21,8 +21,8 @@ import skycube.wire.Report;
  * version all show before anything is decoded. The digest then guards against the two ends having learned differently.
  */
 public final class LearningCodec implements FrameCodec {
-    /** Keys and names, as {@link Memory} counts them: about 650,000 domains of a view with two measures. */
-    public static final long DEFAULT_MEMORY_BYTES = 40 << 20;
+    /** Keys and names, as {@link Memory} counts them: about 750,000 domains of a view with two measures. */
+    public static final long DEFAULT_MEMORY_BYTES = 36 << 20;
 
     /** "SKY" and the version, which must change with anything that the models do. */
     private static final int MAGIC = 0x534b5905;

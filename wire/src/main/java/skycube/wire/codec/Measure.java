@@ -4,7 +4,7 @@ import skycube.cube.Fold;
 
 /** Codes one of a table's further measures, given its cells' records, which are coded first. */
 sealed interface Measure permits Shares, Amounts {
-    /** How many floats a measure keeps for each key in the {@link Roster}. They are zero for a new key. */
+    /** How many floats a measure keeps for each key in the {@link Roster}. They are blank for a new key. */
     static int floatsOf(Fold fold) {
         return isShare(fold) ? Shares.FLOATS : Amounts.FLOATS;
     }

@@ -96,10 +96,10 @@ final class Names {
     private void add(byte[] name) {
         int end = offsets[size] + name.length;
         if (end > bytes.length) {
-            bytes = Arrays.copyOf(bytes, end + end / 4);
+            bytes = Arrays.copyOf(bytes, end + end / 16);
         }
         if (size + 1 == offsets.length) {
-            offsets = Arrays.copyOf(offsets, size + size / 4 + 2);
+            offsets = Arrays.copyOf(offsets, size + size / 16 + 2);
         }
         System.arraycopy(name, 0, bytes, offsets[size], name.length);
         offsets[++size] = end;

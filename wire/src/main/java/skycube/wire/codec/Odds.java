@@ -13,7 +13,7 @@ final class Odds {
     /** Eight bytes each, so 2 MB. Beyond that a new context replaces a young one. */
     private static final int MAX_SLOTS = 1 << 18;
 
-    private static final int PROBES = 4;
+    private static final int PROBES = 8;
     private static final int PROBE_STEP = 0x9e37;
     private static final int SEEN_BITS = 10;
     private static final int MAX_SEEN = (1 << SEEN_BITS) - 1;
@@ -76,7 +76,7 @@ final class Odds {
 
     /** Moves every context, so no slot may be in use. */
     private void maybeGrow() {
-        if (used > slots.length / 4 && slots.length < MAX_SLOTS) {
+        if (used > slots.length / 2 && slots.length < MAX_SLOTS) {
             long[] old = slots;
             slots = new long[Math.min(MAX_SLOTS, 2 * old.length)];
             used = 0;

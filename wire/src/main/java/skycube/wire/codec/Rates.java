@@ -8,13 +8,13 @@ package skycube.wire.codec;
  * a filter that is too slow errs twice in a row to the same side, and one that is too quick to opposite sides.
  */
 final class Rates {
-    static final int FLOATS = 4;
+    static final int FLOATS = 3;
 
     private static final int RATE = 0;
     private static final int DOUBT = 1;
-    private static final int LAST_MISS = 2;
+
     /** The exposure of its window when the key was last listed. */
-    private static final int SETTLED = 3;
+    private static final int SETTLED = 2;
 
     private static final float LONGEST_MEMORY_TABLES = 300;
 
@@ -98,7 +98,7 @@ final class Rates {
     void codeNew(Coder coder, CellListing listing, Occasion occasion) {
         ofNew.beginTable(occasion);
         long[] counts = listing.columns[0];
-        float[] floats = roster.floats();
+
         for (int cell = listing.firstNew; cell < listing.size; cell++) {
             int slot = listing.slots[cell];
             float mean = 2 * Float.intBitsToFloat((int) usualFirst.get() & -(1 << 23));
@@ -108,9 +108,9 @@ final class Rates {
             counts[cell] = batch.values[0];
             usualFirst.add(Float.floatToIntBits(Math.max(1, counts[cell])));
             int at = slot * roster.floatsPerKey;
-            floats[at + DOUBT] = 1 / (exposure.ofAllCompleteTables() + owed(slot));
-            floats[at + RATE] = (Math.abs((float) counts[cell]) + Forecast.NEXT_TO_NOTHING) * floats[at + DOUBT];
-            floats[at + SETTLED] = exposure.ofWindow();
+            roster.set(at + DOUBT, 1 / (exposure.ofAllCompleteTables() + owed(slot)));
+            roster.set(at + RATE, (Math.abs((float) counts[cell]) + Forecast.NEXT_TO_NOTHING) * roster.get(at + DOUBT));
+            roster.set(at + SETTLED, exposure.ofWindow());
             roster.attend(slot, 1);
         }
     }
@@ -118,7 +118,7 @@ final class Rates {
     /** In a new window no key has been accounted for. */
     void beginWindow(int known) {
         for (int slot = 0; slot < known; slot++) {
-            roster.floats()[slot * roster.floatsPerKey + SETTLED] = 0;
+            roster.set(slot * roster.floatsPerKey + SETTLED, 0);
         }
     }
 
@@ -156,16 +156,16 @@ final class Rates {
     }
 
     private void expect(int size) {
-        float[] floats = roster.floats();
+
         float wear = 1 + exposure.elapsed() / LONGEST_MEMORY_TABLES;
         float wander = drift * exposure.elapsed();
         for (int index = 0; index < size; index++) {
             int slot = batch.slots[index];
             int at = slot * roster.floatsPerKey;
             float owed = owed(slot);
-            float mean = floats[at + RATE] * owed;
-            float doubt = floats[at + DOUBT] * wear + wander * floats[at + RATE];
-            floats[at + DOUBT] = doubt;
+            float mean = roster.get(at + RATE) * owed;
+            float doubt = roster.get(at + DOUBT) * wear + wander * roster.get(at + RATE);
+            roster.set(at + DOUBT, doubt);
             float factor = spread.factor(mean);
             int sureness = Math.max(0, Math.min(3, (Forecast.grade(owed * doubt) + 14) >> 2));
             // A rate that is itself an estimate adds to the variance of a Poisson count.
@@ -179,33 +179,33 @@ final class Rates {
     }
 
     private void learn(int size, int areListed) {
-        float[] floats = roster.floats();
+
         for (int index = 0; index < size; index++) {
             int slot = batch.slots[index];
             int at = slot * roster.floatsPerKey;
             float found = Math.abs((float) batch.values[index]) + Forecast.NEXT_TO_NOTHING;
             if (roster.teaches(index, batch.means[index])) {
-                learnFromMiss(at, batch.means[index], batch.variances[index], found);
+                learnFromMiss(slot, batch.means[index], batch.variances[index], found);
             }
-            float doubt = floats[at + DOUBT];
+            float doubt = roster.get(at + DOUBT);
             float narrowing = 1 / (1 + owed(slot) * doubt);
-            floats[at + RATE] = (floats[at + RATE] + found * doubt) * narrowing;
-            floats[at + DOUBT] = doubt * narrowing;
-            floats[at + SETTLED] = exposure.ofWindow();
+            roster.set(at + RATE, (roster.get(at + RATE) + found * doubt) * narrowing);
+            roster.set(at + DOUBT, doubt * narrowing);
+            roster.set(at + SETTLED, exposure.ofWindow());
             roster.attend(slot, areListed | oneUnlessZero(batch.values[index]));
         }
     }
 
-    private void learnFromMiss(int at, float mean, float variance, float found) {
+    private void learnFromMiss(int slot, float mean, float variance, float found) {
         counted += found;
         expected += mean;
         float miss = (found - mean) / Forecast.root(variance);
         if (mean >= 2 && Float.isFinite(miss)) {
             float score = Math.max(-2f, Math.min(2f, miss));
             spread.learn(mean, miss * spread.factor(mean));
-            agreement += score * roster.floats()[at + LAST_MISS];
+            agreement += score * roster.lastMiss(slot);
             witnesses++;
-            roster.floats()[at + LAST_MISS] = score;
+            roster.setLastMiss(slot, score);
         }
     }
 
@@ -214,11 +214,15 @@ final class Rates {
     }
 
     private float rate(int slot) {
-        return roster.floats()[slot * roster.floatsPerKey + RATE];
+        return roster.get(slot * roster.floatsPerKey + RATE);
     }
 
     private float owed(int slot) {
-        float unsettled = exposure.ofWindow() - roster.floats()[slot * roster.floatsPerKey + SETTLED];
-        return exposure.isComplete() || unsettled < exposure.ofTable() ? exposure.ofTable() : unsettled;
+        if (exposure.isComplete()) {
+            return exposure.ofTable();
+        }
+        float unsettled = exposure.ofWindow() - roster.get(slot * roster.floatsPerKey + SETTLED);
+        // The roster has rounded what was settled.
+        return unsettled < exposure.ofTable() + exposure.ofWindow() / 2000 ? exposure.ofTable() : unsettled;
     }
 }

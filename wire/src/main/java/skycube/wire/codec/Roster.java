@@ -12,7 +12,12 @@ import skycube.wire.KeyNumbers;
  */
 final class Roster {
     private static final int MAX_LISTINGS = 255;
-    private static final int MAX_IDLE = 0xffff;
+    private static final int MAX_IDLE = 1023;
+    private static final int MISS_SHIFT = 26;
+    private static final int MISS_BITS = -1 << MISS_SHIFT;
+    private static final float MISS_STEPS = 15;
+    private static final int LEAST_FLOAT = Float.floatToIntBits(0x1p-22f);
+    private static final int DROPPED_BITS = 13;
 
     private static final int LARGE_KEYS = 4_096;
     private static final float BUSY_MEAN = 128;
@@ -22,10 +27,11 @@ final class Roster {
 
     private int size;
     private int[] names = {};
-    /** From the top: 16 bits for the blocks since it was listed, 8 for its listings, and 1 for each of the last 8. */
+    /** From the top: 6 bits for its last miss, 10 for the blocks since it was listed, 8 for its listings, and 1 for each of the last 8. */
     private int[] attendance = {};
 
-    private float[] floats = {};
+    /** Each has 6 bits of exponent and 10 of mantissa, and no sign. */
+    private char[] floats = {};
 
     /** It is replaced when keys move to other slots. */
     private Object lineage = new Object();
@@ -52,7 +58,7 @@ final class Roster {
     }
 
     int bytesPerKey() {
-        return 4 * (columns + 1 + floatsPerKey);
+        return Integer.BYTES * (columns + 1) + Character.BYTES * floatsPerKey;
     }
 
     int name(int slot, int column) {
@@ -93,9 +99,30 @@ final class Roster {
         return new Snapshot(lineage, size, columns, names, dictionary.snapshot());
     }
 
-    /** The floats of all keys, slot after slot. Good until the next key is added. */
-    float[] floats() {
-        return floats;
+    /** @param at counts the floats of all keys, slot after slot */
+    float get(int at) {
+        return Float.intBitsToFloat((floats[at] << DROPPED_BITS) + LEAST_FLOAT);
+    }
+
+    /** Keeps the nearest value from 2^-22 to 2^42. The sign is dropped, since machines differ in that of a NaN. */
+    void set(int at, float value) {
+        int rounded = ((Float.floatToRawIntBits(value) & Integer.MAX_VALUE) - LEAST_FLOAT + (1 << (DROPPED_BITS - 1)))
+                >> DROPPED_BITS;
+        floats[at] = (char) Math.max(1, Math.min(Character.MAX_VALUE, rounded));
+    }
+
+    /** Whether the float has never been set. It is then next to zero. */
+    boolean isBlank(int at) {
+        return floats[at] == 0;
+    }
+
+    /** By how many deviations the key's count last missed, from -2 to 2. */
+    float lastMiss(int slot) {
+        return (attendance[slot] >> MISS_SHIFT) / MISS_STEPS;
+    }
+
+    void setLastMiss(int slot, float miss) {
+        attendance[slot] = Math.round(miss * MISS_STEPS) << MISS_SHIFT | (attendance[slot] & ~MISS_BITS);
     }
 
     void reserve(int moreKeys) {
@@ -120,14 +147,15 @@ final class Roster {
 
     /** @param listed 1 or 0, so that it takes no branch */
     void attend(int slot, int listed) {
-        int idle = Math.min(MAX_IDLE, (attendance[slot] >>> 16) + 1) & (listed - 1);
+        int idle = Math.min(MAX_IDLE, idle(slot) + 1) & (listed - 1);
         int listings = Math.min(MAX_LISTINGS, listings(slot) + listed);
-        attendance[slot] = idle << 16 | listings << 8 | (history(slot) << 1 & 0xff) | listed;
+        attendance[slot] =
+                (attendance[slot] & MISS_BITS) | idle << 16 | listings << 8 | (history(slot) << 1 & 0xff) | listed;
     }
 
     /** How likely the key is to come again. One that came once is worth little, so a flood pushes out only itself. */
     float worth(int slot) {
-        return (listings(slot) - 0.9f) / ((attendance[slot] >>> 16) + 4);
+        return (listings(slot) - 0.9f) / (idle(slot) + 4);
     }
 
     void retain(IntPredicate keeps) {
@@ -157,6 +185,10 @@ final class Roster {
         for (int i = 0; i < size * columns; i++) {
             names[i] = numbers[names[i]];
         }
+    }
+
+    private int idle(int slot) {
+        return attendance[slot] >> 16 & MAX_IDLE;
     }
 
     private void resize(int capacity) {

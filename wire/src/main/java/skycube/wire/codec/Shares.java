@@ -68,24 +68,24 @@ final class Shares implements Measure {
     }
 
     private void expect(CellListing listing, int first, int size, int group) {
-        float[] floats = roster.floats();
+
         long[] counts = listing.columns[0];
         float priorRecords = PRIOR * usual[group + RECORDS] / (usual[group + PASSED] + 0.01f);
         for (int index = 0; index < size; index++) {
             int slot = listing.slots[first + index];
             int at = slot * roster.floatsPerKey + offset;
             float records = Math.abs((float) counts[first + index]);
-            float share = (floats[at + PASSED] + PRIOR) / (floats[at + RECORDS] + priorRecords);
+            float share = (roster.get(at + PASSED) + PRIOR) / (roster.get(at + RECORDS) + priorRecords);
             float mean = records * share;
             float factor = spread.factor(mean);
-            int sureness = Math.max(0, Math.min(3, (Forecast.grade(floats[at + PASSED]) + 12) >> 3));
+            int sureness = Math.max(0, Math.min(3, (Forecast.grade(roster.get(at + PASSED)) + 12) >> 3));
             int hint = sureness << 1 | -Forecast.grade(records) >>> 31;
             batch.expect(index, slot, mean, mean * (Math.abs(1 - share) + 0.001f) * factor * factor, hint);
         }
     }
 
     private void learn(long[] counts, int first, int size, int group) {
-        float[] floats = roster.floats();
+
         float allPassed = Forecast.NEXT_TO_NOTHING;
         float allRecords = Forecast.NEXT_TO_NOTHING;
         for (int index = 0; index < size; index++) {
@@ -98,14 +98,14 @@ final class Shares implements Measure {
             float say = 1 / (1 + mean);
             if (miss * miss > SURPRISE * (batch.variances[index] + 0.5f)) {
                 // An incident has begun or ended, and the past says little.
-                kept = (records + 1) / (floats[at + RECORDS] + records + 1) / 2;
+                kept = (records + 1) / (roster.get(at + RECORDS) + records + 1) / 2;
                 say /= 1 + passed * say / 4;
             }
             if (roster.teaches(index, mean) && mean >= 3) {
                 spread.learn(mean, miss * spread.factor(mean) / Forecast.root(batch.variances[index]));
             }
-            floats[at + PASSED] = floats[at + PASSED] * kept + passed;
-            floats[at + RECORDS] = floats[at + RECORDS] * kept + records;
+            roster.set(at + PASSED, roster.get(at + PASSED) * kept + passed);
+            roster.set(at + RECORDS, roster.get(at + RECORDS) * kept + records);
             allPassed += passed * say;
             allRecords += records * say;
         }
