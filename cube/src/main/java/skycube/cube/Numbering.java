@@ -72,10 +72,10 @@ public final class Numbering {
         }
         widenValues();
         values = values.atLeast(bytesOf(size + 1L, valueWidth));
-        values.initPacked(size, valueWidth, value);
+        values.setPacked(size, valueWidth, value);
         if (size >= FEW) {
             fitSlots();
-            slots.initPacked(slotOf(value), slotWidth, size + 1L);
+            slots.setPacked(slotOf(value), slotWidth, size + 1L);
         }
         return size++;
     }
@@ -94,7 +94,7 @@ public final class Numbering {
             byte width = widthOf(valueBits);
             var wider = new Slab(bytesOf(capacity(), width));
             for (int row = 0; row < size; row++) {
-                wider.initPacked(row, width, get(row));
+                wider.setPacked(row, width, get(row));
             }
             values = wider;
             valueWidth = width;
@@ -110,7 +110,7 @@ public final class Numbering {
             slotWidth = widthOf(bitsOf(capacity()));
             slots = new Slab(bytesOf(1L << slotBits, slotWidth));
             for (int row = 0; row < size; row++) {
-                slots.initPacked(slotOf(get(row)), slotWidth, row + 1L);
+                slots.setPacked(slotOf(get(row)), slotWidth, row + 1L);
             }
         }
     }

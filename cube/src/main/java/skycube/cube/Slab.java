@@ -66,9 +66,9 @@ public final class Slab {
         return word(index * bits >>> 6) >>> (index * bits) & -1L >>> -bits;
     }
 
-    /** Sets one of the {@link #packed} numbers, which must still be zero. */
-    void initPacked(long index, int bits, long value) {
-        setWord(index * bits >>> 6, word(index * bits >>> 6) | value << (index * bits));
+    /** Sets one of the {@link #packed} numbers. */
+    void setPacked(long index, int bits, long value) {
+        setWord(index * bits >>> 6, word(index * bits >>> 6) ^ (packed(index, bits) ^ value) << (index * bits));
     }
 
     void write(long at, byte[] source, int from, int length) {

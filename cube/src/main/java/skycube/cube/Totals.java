@@ -29,6 +29,8 @@ public sealed class Totals permits Cells {
     private @Nullable Long2ObjectOpenHashMap<BigInteger> largeSums;
 
     private int rows;
+    /** Whether each word takes only four bytes, because all have fitted so far. */
+    private boolean isNarrow;
 
     public Totals(List<Fold> folds) {
         this.folds = folds.toArray(Fold[]::new);
@@ -39,6 +41,14 @@ public sealed class Totals permits Cells {
     public Totals(Totals like) {
         folds = like.folds;
         words = Slab.EMPTY;
+        isNarrow = like.isNarrow;
+    }
+
+    /** Makes a table that takes half the memory until a total needs more than 32 bits, as do those that are made after it. */
+    public static Totals narrow(List<Fold> folds) {
+        var totals = new Totals(folds);
+        totals.isNarrow = true;
+        return totals;
     }
 
     public final int size() {
@@ -57,8 +67,9 @@ public sealed class Totals permits Cells {
         return folds[measure];
     }
 
+    /** A narrow table counts as wide, since any change may make it so. */
     public long memoryBytes() {
-        return words.size() + objectBytes();
+        return words.size() * (isNarrow ? 2 : 1) + objectBytes();
     }
 
     /** What it takes of the heap at present. The rest has spilled. */
@@ -73,11 +84,11 @@ public sealed class Totals permits Cells {
 
     /** The word, which is not the whole of a large sum. */
     public final long get(int row, int measure) {
-        return words.word(index(row, measure));
+        return word(index(row, measure));
     }
 
     public final void set(int row, int measure, long value) {
-        words.setWord(index(row, measure), value);
+        setWord(index(row, measure), value);
         if (largeSums != null) {
             largeSums.remove(index(row, measure));
         }
@@ -143,7 +154,7 @@ public sealed class Totals permits Cells {
     public final void countEach(int measure, int[] records, int count, int[] rows) {
         for (int i = 0; i < count; i++) {
             long index = index(rows[records[i]], measure);
-            words.setWord(index, words.word(index) + 1);
+            setWord(index, word(index) + 1);
         }
     }
 
@@ -222,13 +233,13 @@ public sealed class Totals permits Cells {
 
     /** Makes room for so many rows in all, which spares it growing step by step. */
     public final void reserve(int count) {
-        words = words.toFit(8L * count * folds.length);
+        words = words.toFit(bytesOf(count));
     }
 
     /** Returns the row, having added it if it is the next one. */
     public final int ensure(int row) {
         if (row == rows) {
-            words = words.atLeast(8L * ++rows * folds.length);
+            words = words.atLeast(bytesOf(++rows));
             clear(row);
         }
         return row;
@@ -240,11 +251,11 @@ public sealed class Totals permits Cells {
 
     private void merge(Fold fold, int row, int measure, long value) {
         long index = index(row, measure);
-        long merged = fold.merge(words.word(index), value);
+        long merged = fold.merge(word(index), value);
         if (merged == Fold.UNBOUNDED && fold == Fold.SUM) {
             addToSum(row, measure, Sums.of(value));
         } else {
-            words.setWord(index, merged);
+            setWord(index, merged);
         }
     }
 
@@ -261,6 +272,36 @@ public sealed class Totals permits Cells {
                 }
             }
         }
+    }
+
+    private long word(long index) {
+        return isNarrow ? words.packed(index, Integer.SIZE) : words.word(index);
+    }
+
+    private void setWord(long index, long value) {
+        if (isNarrow) {
+            setNarrowWord(index, value);
+        } else {
+            words.setWord(index, value);
+        }
+    }
+
+    private void setNarrowWord(long index, long value) {
+        if (value >>> Integer.SIZE == 0) {
+            words.setPacked(index, Integer.SIZE, value);
+            return;
+        }
+        var wide = new Slab(2 * words.size());
+        for (long at = 0; at < index(rows, 0); at++) {
+            wide.setWord(at, word(at));
+        }
+        wide.setWord(index, value);
+        words = wide;
+        isNarrow = false;
+    }
+
+    private long bytesOf(int count) {
+        return Long.BYTES * (isNarrow ? (index(count, 0) + 1) / 2 : index(count, 0));
     }
 
     private long index(int row, int measure) {

@@ -22,6 +22,23 @@ final class TotalsTest {
     }
 
     @Test
+    void aNarrowTableKeepsItsTotalsWhenOneOutgrowsIt() {
+        Totals narrow = new Totals(Totals.narrow(totals.folds()));
+        var random = new SplittableRandom(1);
+        for (int step = 0; step < 200; step++) {
+            int row = narrow.ensure(step % ROWS);
+            int measure = random.nextInt(2);
+            long value = random.nextLong(1L << 31);
+            narrow.merge(row, measure, value);
+            totals.merge(row, measure, value);
+            for (int cell = 0; cell < 2 * narrow.size(); cell++) {
+                assertThat(narrow.get(cell / 2, cell % 2)).isEqualTo(totals.get(cell / 2, cell % 2));
+            }
+        }
+        assertThat(narrow.get(0, SUM)).isGreaterThan(1L << 32);
+    }
+
+    @Test
     void sumsThatMustBeKeptInFullCannotFillTheHeap() {
         var totals = new Totals(List.of(Fold.SUM));
 

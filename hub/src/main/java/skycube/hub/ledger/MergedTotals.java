@@ -25,7 +25,7 @@ public final class MergedTotals {
 
     MergedTotals(Shape shape) {
         this.shape = shape;
-        blank = new Totals(shape.folds());
+        blank = Totals.narrow(shape.folds());
     }
 
     /** A table without rows, after which those of the window's sites are made. */

@@ -102,6 +102,9 @@ final class Posting {
             } else {
                 siteTotals.addGroups(table.cells, table.rows);
             }
+            if (siteTotals.isComplete()) {
+                table.tally.forgetKeyNumbers();
+            }
         }
     }
 

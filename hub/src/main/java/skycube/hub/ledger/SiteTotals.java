@@ -43,7 +43,7 @@ public final class SiteTotals {
     private static final int BUCKET_BITS = BucketRun.BUCKET_BITS;
 
     private static final long OBJECT_BYTES = 40;
-    private static final Totals NO_COUNTS = new Totals(List.of(Fold.COUNT));
+    private static final Totals NO_COUNTS = Totals.narrow(List.of(Fold.COUNT));
 
     /** Nobody changes it. */
     private static final BitSet NO_ROWS = new BitSet();

@@ -136,6 +136,12 @@ public final class Tally {
         return rowsByKeyNumber;
     }
 
+    /** Call it when no more cells are expected. */
+    void forgetKeyNumbers() {
+        lineage = null;
+        rowsByKeyNumber = NO_ROWS;
+    }
+
     /** Makes room for so many rows in all, whose numbers are expected below the limit. */
     void reserve(int rows, long limit) {
         numbers.reserve(rows, limit);

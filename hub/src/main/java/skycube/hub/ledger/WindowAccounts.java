@@ -1,14 +1,16 @@
 package skycube.hub.ledger;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Fold;
+import skycube.cube.Totals;
 import skycube.wire.Report.Withheld;
 
 /**
@@ -34,13 +36,14 @@ final class WindowAccounts {
     }
 
     private static final Sum[] SUMS = Sum.values();
+    private static final Totals NO_TERMS = Totals.narrow(Collections.nCopies(SUMS.length, Fold.COUNT));
 
     private final Object2IntLinkedOpenHashMap<String> places = new Object2IntLinkedOpenHashMap<>(4);
     private final List<@Nullable SiteTotals> byPlace = new ArrayList<>();
     private final long[] sums = new long[SUMS.length];
 
     /** By place and then by sum, what the site last counted for. */
-    private long[] terms = {};
+    private final Totals terms = new Totals(NO_TERMS);
 
     long get(Sum sum) {
         return sums[sum.ordinal()];
@@ -69,7 +72,8 @@ final class WindowAccounts {
     void add(String site, SiteTotals totals) {
         places.put(site, byPlace.size());
         byPlace.add(totals);
-        terms = LongArrays.grow(terms, SUMS.length * byPlace.size());
+        terms.reserve(byPlace.size());
+        terms.ensure(byPlace.size() - 1);
     }
 
     /** Counts the site's totals as they are now. */
@@ -78,8 +82,8 @@ final class WindowAccounts {
         SiteTotals totals = byPlace.get(place);
         for (int sum = 0; sum < SUMS.length; sum++) {
             long term = totals == null ? 0 : SUMS[sum].term.applyAsLong(totals);
-            sums[sum] += term - terms[SUMS.length * place + sum];
-            terms[SUMS.length * place + sum] = term;
+            sums[sum] += term - terms.get(place, sum);
+            terms.set(place, sum, term);
         }
     }
 
