@@ -15,5 +15,6 @@ The machines' network took about a third of a core at a hub. Light sites turned 
 | --- | ---: | ---: | ---: | ---: | --- |
 | 19f0be3 | 24 | 102 | 65, 145 | 1.85 | The forecast of each site's backlog priced every view at every reading of the status. That took half of the hub's thread at first, and five sixths once windows were owed. |
 | 09e6c53 | 14 | 51 | 42, 150 | 5.24 | Evaluating took 60% of that thread, and taking in frames 10 to 18%. Each evaluation walked all sites several times. Once answers were late, naming the overdue sites and the unfinished windows added to it. The heap had 10 GB alive. |
+| 28253d6 | 14 | 34 | 15, 84 | 6.10 | The heap: 11 GB were alive, full collections took 2 s, and windows were read back from disk again and again. |
 
-Both were stopped before their windows were final, so no rows were audited.
+These were stopped before their windows were final, so no rows were audited.
