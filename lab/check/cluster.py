@@ -60,8 +60,11 @@ class Cluster:
         self.network = Network(DELAYS, self.ways)
         self.topology = self.draw_topology()
         self.write_topology()
-        subprocess.run([launcher, "init", "--topology", folder / "topology.json"], check=True, capture_output=True)
+        self.operate("init")
         self.web = Web(self.http, folder / "secrets")
+
+    def operate(self, *words):
+        subprocess.run([self.launcher, *words, "--topology", self.folder / "topology.json"], check=True, capture_output=True)
 
     def write_topology(self):
         (self.folder / "topology.json").write_text(json.dumps(self.topology, indent=1))

@@ -100,6 +100,21 @@ class Faults:
                 content[self.chance.randrange(used)] ^= 1 << self.chance.randrange(8)
                 path.write_bytes(content)
 
+    def spoil_records(self, name):
+        """Deletes, shortens or flips a bit in most of the record files, sorted or not."""
+        self.record.disk_changes.append((name, now()))
+        for path in sorted((self.cluster.data(name) / "log/records").glob("*.records")):
+            content, harm = bytearray(path.read_bytes()), self.chance.choice(("none", "delete", "shorten", "flip"))
+            if harm == "delete":
+                path.unlink()
+            elif harm == "shorten":
+                path.write_bytes(content[:int(self.chance.random() * len(content))])
+            elif harm == "flip" and content:
+                content[self.chance.randrange(len(content))] ^= 1 << self.chance.randrange(8)
+                path.write_bytes(content)
+        # A node verifies every file of a folder that lacks this one, so no damage stays hidden until the next disk's turn.
+        (self.cluster.data(name) / "log/original").unlink(missing_ok=True)
+
     def drop_panes(self, name):
         """Deletes about half of a running node's `views-` files, as docs/cube.md allows at any time."""
         for path in self.some_panes(name):

@@ -5,7 +5,7 @@ import math
 from collections import Counter
 
 from record import REGIONS
-from traffic import FIELDS
+from traffic import ADDED_FIELDS, FIELDS
 
 PUNCTUAL_MILLIS = 1000  # half of what is promised: the rest is for the way to the node
 
@@ -73,12 +73,16 @@ def judge_order(record, site, entries, findings):
                        lambda: f"{record.clock(got)} {site}: {before}, then {after}")
 
 
+def exported_records(reply):
+    return Counter((*(line[name] for name in ("booked", "position", *FIELDS)), *map(line.get, ADDED_FIELDS))
+                   for line in map(json.loads, reply.text.split("\n")[:-1]))
+
+
 def judge_export(ledger, site, start, end, reply, findings):
     place = f"{reply.node} {reply.request}"
     if not findings.check("export", reply.status == 200, lambda: f"{place}: {reply.status} {reply.text}"):
         return
-    exported = Counter(tuple(line[name] for name in ("booked", "position", *FIELDS))
-                       for line in map(json.loads, reply.text.split("\n")[:-1]))
+    exported = exported_records(reply)
     saved = Counter(each for each in ledger.records(site) if start <= each[0] < end)
     for promise, surplus in (("nothing-lost", saved - exported), ("nothing-twice", exported - saved)):
         findings.check(promise, not surplus,

@@ -2,15 +2,17 @@
 
 import bisect
 import functools
+import json
 import math
 import re
 import sqlite3
 from fractions import Fraction
 
 from record import REGIONS
+from traffic import ADDED_FIELDS, added_values
 
 COLUMNS = ("booked, position, site, region, domain, parent_domain, path, section, status, status_class, bytes, "
-           "latency_us, step, event_step")
+           "latency_us, step, event_step, status_tens, country, asn, asn_block, cost")
 
 
 class PercentileDisc:
@@ -54,6 +56,14 @@ def section_of(path):
     return "/".join(path.split("/")[:2])
 
 
+def widened_positions(record, site):
+    """The batches whose added fields the site kept. No receipt says so, so the first export is asked. judge_columns
+    checks that the site had that choice, and judge_saving that the values are right and all nodes agree."""
+    replies = [reply for place, _, _, reply in record.exports if place == site and reply.status == 200]
+    lines = replies[0].text.split("\n")[:-1] if replies and record.added_fields else ()
+    return {line["position"] for line in map(json.loads, lines) if any(line.get(name) for name in ADDED_FIELDS)}
+
+
 class Ledger:
     """Each site's saved batches in the order of its log, as (receipt, when it came, batch)."""
 
@@ -66,11 +76,20 @@ class Ledger:
             entries.sort(key=lambda entry: entry[0]["position"])
         self.booked = {site: [sorted(max(r[0], receipt["sealed_before"]) for r in batch.records)
                               for receipt, _, batch in entries] for site, entries in self.entries.items()}
+        self.widened = {site: widened_positions(record, site) for site in REGIONS}
 
+    @functools.lru_cache(None)
     def records(self, site):
-        for receipt, _, batch in self.entries[site]:
-            for each in batch.records:
-                yield max(each[0], receipt["sealed_before"]), receipt["position"], *each
+        """As (booked, position, the founding fields, the added ones)."""
+        return [(max(each[0], receipt["sealed_before"]), receipt["position"], *each,
+                 *(added_values(each) if receipt["position"] in self.widened[site] else [None] * len(ADDED_FIELDS)))
+                for receipt, _, batch in self.entries[site] for each in batch.records]
+
+    @functools.lru_cache(None)
+    def last_narrow_sending(self, site):
+        """When the newest batch whose added fields the site dropped was first sent."""
+        return max((batch.replies[0].sent for receipt, _, batch in self.entries[site]
+                    if receipt["position"] not in self.widened[site]), default=0)
 
     @functools.lru_cache(None)
     def batches_in(self, site, start, end):
@@ -114,9 +133,10 @@ class Oracle:
         self.database.execute(f"CREATE TABLE requests ({COLUMNS})")
         rows = (
             (booked, position, site, region, domain, parent_of(domain), path, section_of(path), status, status // 100,
-             size, latency, booked // 2000 * 2000, ts // 10_000 * 10_000) for site, region in REGIONS.items()
-            for booked, position, ts, domain, path, status, size, latency in ledger.records(site))
-        self.database.executemany(f"INSERT INTO requests VALUES ({','.join('?' * 14)})", sorted(rows, key=lambda row: row[0]))
+             size, latency, booked // 2000 * 2000, ts // 10_000 * 10_000, status // 10, country, asn,
+             None if asn is None else asn // 16, cost) for site, region in REGIONS.items()
+            for booked, position, ts, domain, path, status, size, latency, country, asn, cost in ledger.records(site))
+        self.database.executemany(f"INSERT INTO requests VALUES ({','.join('?' * 19)})", sorted(rows, key=lambda row: row[0]))
         self.database.execute("CREATE INDEX by_time ON requests (booked)")
         self.truth_of = functools.lru_cache(40)(self.truth_of)
 
@@ -131,6 +151,11 @@ class Oracle:
         grouped = self.select(query, query.keys, self.covered(answer))
         return self.truth_of(f"SELECT *, {query.having or 1} AS _passes FROM ({grouped}) ORDER BY {order}",
                              query.keys, query.limit)
+
+    def lines(self, where, order, limit, answer):
+        """The table's own order is that of ties: by time, site, and the order of saving."""
+        return self.fetch(f"SELECT booked AS ts, site, domain, path, status, bytes, latency_us FROM requests "
+                          f"WHERE {self.covered(answer)} AND ({where}) ORDER BY {order}, rowid LIMIT {limit}")
 
     def rolled_up(self, query, answer, keys):
         return self.truth_of(self.select(query, keys, self.covered(answer)), keys, None)

@@ -61,7 +61,8 @@ class Producer:
             if self.habits.is_unruly and self.chance.random() < 0.15:
                 ts = traffic.stray_time(self.chance, ts, self.habits.may_be_ahead)
             batch.records.append(traffic.record_of(self.shape, self.chance, self.site, ts, self.serial))
-            lines.append("{" + self.habits.more_members + traffic.line_of(batch.records[-1], self.chance)[1:])
+            line = traffic.line_of(batch.records[-1], self.chance, self.record.added_fields)
+            lines.append("{" + self.habits.more_members + line[1:])
             for _ in range(self.bad_lines_due()):
                 lines.append(traffic.bad_line(self.chance, made))
                 batch.bad_lines.append(len(lines))

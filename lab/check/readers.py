@@ -179,10 +179,9 @@ class Readers:
             node = self.chance.choice([*HUBS * 3, *(node for site in REGIONS for node in nodes_of(site))])
             start = self.chance.randrange(self.record.began - 10_000, now()) // 5000 * 5000
             end = start + self.chance.choice((5000, 15_000, 60_000))
-            spawn(self.ask, node, name, start, end)
+            spawn(self.ask, node, name, QUERIES[name], start, end)
 
-    def ask(self, node, name, start, end):
-        reply = self.web.call(node, "POST", "/v1/sql", {"sql": QUERIES[name].sql, "from": start, "to": end}, timeout=15)
+    def ask(self, node, name, query, start, end):
+        reply = self.web.call(node, "POST", "/v1/sql", {"sql": query.sql, "from": start, "to": end}, timeout=15)
         if self.is_running:
-            self.record.subjects.append(Subject(f"sql:{name}", QUERIES[name],
-                                                readings=[Reading("sql", start, end, [reply])]))
+            self.record.subjects.append(Subject(f"sql:{name}", query, readings=[Reading("sql", start, end, [reply])]))

@@ -105,6 +105,12 @@ class Record:
     batches: list = field(default_factory=list)
     subjects: list = field(default_factory=list)
     exports: list = field(default_factory=list)  # (site, from, to, reply)
+    live_exports: list = field(default_factory=list)  # the same, but made while records came and nodes failed
+    searches: list = field(default_factory=list)  # for log lines: (WHERE, ORDER BY, LIMIT, reply)
+    added_fields: tuple = ()
+    columns_added: int = 0
+    joined: dict = field(default_factory=dict)  # site -> its `since`
+    join_asked: int = 0
     spells: list = field(default_factory=list)
     disk_changes: list = field(default_factory=list)  # (node, time)
     retired: dict = field(default_factory=dict)  # site -> its `until`
@@ -122,7 +128,7 @@ class Record:
 
     def sites_owing(self, query, answer):
         return {site for site in query.sites if answer["window"]["start"] < self.retired.get(site, math.inf)
-                and site not in answer.get("written_off", ())}
+                and answer["window"]["end"] > self.joined.get(site, 0) and site not in answer.get("written_off", ())}
 
     def clock(self, millis):
         return f"t={(millis - self.began) / 1000:.1f}s"

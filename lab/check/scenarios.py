@@ -11,9 +11,11 @@ from cluster import nodes_of
 from farewells import farewells
 from features import features
 from gaps import gaps
+from growth import growth
 from links import spawn
 from queries import QUERIES, TOP_HUNDREDS
 from record import HOMES, HUBS, REGIONS, Subject, now
+from rewrites import old_files, rewrites
 from thresholds import thresholds
 from traffic import drifting, flat, flood, hostile, monolith, risers, rivals, seesaw, skewed, sprawl, terraces
 from upgrade import first_upgrade, upgrade
@@ -671,5 +673,5 @@ def outage(world):
 
 USUAL = (features, arrears, lulls, dominoes, handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm,
          partitions, flooded, years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm,
-         farewells, thresholds, gaps)
-SCENARIOS = {each.__name__: each for each in (*USUAL, outage, upgrade, first_upgrade)}
+         farewells, thresholds, gaps, rewrites, growth)
+SCENARIOS = {each.__name__: each for each in (*USUAL, outage, old_files, upgrade, first_upgrade)}

@@ -3,9 +3,11 @@
 import base64
 import itertools
 import json
+import zlib
 from datetime import datetime, timedelta, timezone
 
 FIELDS = ("ts", "domain", "path", "status", "bytes", "latency_us")
+ADDED_FIELDS = ("country", "asn", "cost")
 STATUSES = (200,) * 12 + (206, 301, 304, 404, 404, 429, 499, 500, 503, 599)
 HOSTILE = ("", ".", "..", "a.", ".a.b", "a..b", "/", "//", "/a//b", "nodots", "o'brien.ie", 'q"uote.x.y', "back\\slash",
            "%", "_", "100%_a", "tab\there", "line\nbreak", "data: x\n\n", "nul\0byte", " ", "null", "É.é.fr",
@@ -151,9 +153,19 @@ def stray_time(chance, ts, may_be_ahead):
     return ts + (offset if may_be_ahead else min(offset, 0))
 
 
-def line_of(record, chance):
+def added_values(record):
+    """The record's values of ADDED_FIELDS. They follow from its other fields, and each is now and then null."""
+    mix = zlib.crc32(repr(record).encode())
+    return ((None, "", "de", "de", "de", "jp", "null", "Ü")[mix % 8], None if mix % 7 == 0 else (mix >> 8) % (1 + mix % 499),
+            None if mix % 5 == 0 else (mix >> 12) % 1000)
+
+
+def line_of(record, chance, added_fields=()):
     """Mostly plain, and now and then in one of the other spellings that JSON and the contract allow."""
     fields = dict(zip(FIELDS, record))
+    if added_fields:  # Every other null is left out.
+        fields |= {name: value for name, value in zip(added_fields, added_values(record))
+                   if value is not None or record[0] % 2}
     if chance.random() > 0.05:
         return json.dumps(fields, ensure_ascii=False, separators=(",", ":"))
     moment = datetime(1970, 1, 1, tzinfo=timezone.utc) + timedelta(milliseconds=record[0])

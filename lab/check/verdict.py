@@ -7,8 +7,10 @@ import multiprocessing
 from collections import Counter, defaultdict
 
 from judge_alerts import judge_alerts
+from judge_columns import judge_added_fields, judge_kept_from
 from judge_history import judge_history
 from judge_leases import judge_silence
+from judge_records import judge_records
 from judge_saving import judge_saving
 from judge_time import Timeline, is_usefulness_owed, judge_deadlines, judge_refusal
 from judge_truth import judge_coverage, judge_rows, judge_usefulness
@@ -140,6 +142,7 @@ class Court:
             check("no-quorum", not answer["final"], lambda: f"is final without a quorum: {answer['sites']}")
         judge_silence(self.record, self.ledger, reading, answer, check)
         judge_coverage(self.record, self.ledger, subject.query, answer, check)
+        judge_kept_from(self.record, self.ledger, subject.query, answer, check)
         truth = judge_rows(self.oracle, subject.query, answer, check)
         if reading.client.startswith("poll"):
             judge_deadlines(self.ledger, self.timeline, subject, reply, answer, check, findings.note_worst)
@@ -202,6 +205,8 @@ def judge(record):
         findings.check(promise, held, lambda: evidence)
     court = hear_in_worker.court = Court(record)
     judge_saving(record, court.ledger, findings)
+    judge_records(record, court.ledger, court.oracle, findings)
+    judge_added_fields(record, court.ledger, findings)
     judge_alerts(record, court.ledger, findings)
     with multiprocessing.get_context("fork").Pool(PROCESSES) as pool:
         for each in pool.imap(hear_in_worker, range(len(record.subjects))):

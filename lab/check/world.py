@@ -29,14 +29,16 @@ class World:
         """`queries` is a list of names, or how many to draw. `ahead` has the sites that get times in the future, which
         keep slices open: by docs/cube.md their followers may then total records instead of copying the leader's."""
         self.cluster.write_topology()
-        for name in self.chance.sample(self.cluster.names, len(self.cluster.names)):
+        founders = [site for site in REGIONS if site not in self.record.joined]
+        names = [*HUBS, *(node for site in founders for node in nodes_of(site))]
+        for name in self.chance.sample(names, len(names)):
             self.cluster.start(name)
-        if not self.cluster.await_healthy(self.cluster.names, 120):
+        if not self.cluster.await_healthy(names, 120):
             raise RuntimeError("the cluster did not start")
         self.record.began = now()
         self.record.is_skewed = getattr(shape, "is_skewed", False)
         spawn(self.supervise)
-        for site in REGIONS:
+        for site in founders:
             self.produce(site, "steady", shape, rate * 4 // 5)
             self.produce(site, "unruly", shape, rate // 5, is_unruly=True, may_be_ahead=site in ahead)
         for name in self.chance.sample(sorted(QUERIES), queries) if isinstance(queries, int) else queries:
