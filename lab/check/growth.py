@@ -94,7 +94,6 @@ def add_site(world, entry, shape):
     entry["since"] = world.record.joined[site] = now() // 5000 * 5000 + 35_000
     cluster.topology["sites"].append(entry)
     cluster.write_topology()
-    world.record.join_asked = now()
     cluster.operate("apply", "site", site)
     with world.faults.losing(nodes_of(site), "found"):
         for node in nodes_of(site):

@@ -49,6 +49,9 @@ class Timeline:
                 if spell.kind == "cut" and spell.start < since and until < spell.end}
         return len(REGIONS) - len(away) < QUORUMS[len(REGIONS)]
 
+    def sites_added_after(self, time):
+        return {spell.where for spell in self.record.spells if spell.what.startswith("found") and spell.start > time}
+
     def lost_its_hub(self, reading):
         first, last = reading.pages[0], reading.pages[-1]
         return any(spell.where == first.node and spell.what.startswith("kill") and first.sent <= spell.start <= last.got

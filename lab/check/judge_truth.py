@@ -43,6 +43,7 @@ def judge_coverage(record, ledger, query, answer, check):
     if answer["is_from_hub"]:
         complete = {site for site, entry in sites.items() if entry["complete"]}
         owing, written_off = record.sites_owing(query, answer), set(answer.get("written_off", ()))
+        owing -= answer["later_sites"] - {*sites, *answer["missing"]}
         check("every-site-named",
               {*sites, *answer["missing"]} - written_off == owing and not complete & {*answer["missing"]},
               lambda: f"sites {sites}, missing {answer['missing']}")

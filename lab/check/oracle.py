@@ -147,7 +147,7 @@ class Oracle:
 
     def truth(self, query, answer):
         """Over the records that the answer says it covers."""
-        order = ", ".join([*(f"{term} NULLS LAST" for term in query.order), *query.keys]) or "1"
+        order = ", ".join(f"{term} NULLS LAST" for term in (*query.order, *query.keys)) or "1"
         grouped = self.select(query, query.keys, self.covered(answer))
         return self.truth_of(f"SELECT *, {query.having or 1} AS _passes FROM ({grouped}) ORDER BY {order}",
                              query.keys, query.limit)

@@ -110,7 +110,6 @@ class Record:
     added_fields: tuple = ()
     columns_added: int = 0
     joined: dict = field(default_factory=dict)  # site -> its `since`
-    join_asked: int = 0
     spells: list = field(default_factory=list)
     disk_changes: list = field(default_factory=list)  # (node, time)
     retired: dict = field(default_factory=dict)  # site -> its `until`

@@ -138,6 +138,7 @@ class Court:
                   lambda: f"{len(answer['rows'])} of {answer['row_count']} rows; {reading.pages[-1].text[:200]}")
         answer["read_as"] = f"{self.record.clock(reply.got)} at {reply.node}"
         answer["may_lack_quorum"] = self.timeline.may_lack_quorum(reply.node, reply.got)
+        answer["later_sites"] = self.timeline.sites_added_after(max(reply.sent, reply.got - STREAM_LAG))
         if answer["is_from_hub"] and self.timeline.has_no_quorum(reading.end, reply.got):
             check("no-quorum", not answer["final"], lambda: f"is final without a quorum: {answer['sites']}")
         judge_silence(self.record, self.ledger, reading, answer, check)
