@@ -1,4 +1,4 @@
-"""Shows that the judges can fail: forges the record of `calm` or `features`, one lie at a time, and expects each to be caught."""
+"""Shows that the judges can fail: forges the record of `calm`, `features` or `growth`, one lie at a time, and expects each to be caught."""
 
 import copy
 import json
@@ -106,7 +106,14 @@ LIES_IN_FEATURE_RECORDS = (
         [(at + 60_000, labels, False) for at, labels, _ in record.notices])),
     ("own-alerts", in_notices(lambda at, labels, has_ended: (at, labels | {"site": "?"}, has_ended))),
 )
-LIES = {"calm": (LIES_IN_ANSWERS, LIES_IN_SAVING), "features": (LIES_IN_FEATURE_ANSWERS, LIES_IN_FEATURE_RECORDS)}
+LIES_ABOUT_GROWTH = (
+    ("bounds", "distinct-domains", in_rows(lambda row: row.update(domains=1, _bounds={"domains": [1, 2]}))),
+    ("exact", "countries", in_rows(lambda row: row.update(country=row["country"] or ""))),
+    ("kept-from", "countries", in_sites(kept_from={"country": 1, "cost": 1})),
+    ("every-site-named", "total", lambda answer: answer["sites"].pop("sao", None)),
+)
+LIES = {"calm": (LIES_IN_ANSWERS, LIES_IN_SAVING), "features": (LIES_IN_FEATURE_ANSWERS, LIES_IN_FEATURE_RECORDS),
+        "growth": (LIES_ABOUT_GROWTH, ())}
 
 
 def objections_to_answers(court, subject, promise):
