@@ -67,7 +67,7 @@ public final class Call {
 
     /** Tells the port's {@link ReadPacer} that the log has just saved this request's batch. */
     public void noteReceipt() {
-        LimitedConnection.of(request).noteReceipt();
+        LimitedConnection.of(request).noteReceipt(Request.getContentBytesRead(request));
     }
 
     boolean readsRecords() {

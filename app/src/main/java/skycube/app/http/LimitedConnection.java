@@ -100,8 +100,8 @@ final class LimitedConnection extends HttpConnection {
     }
 
     /** See {@link Call#noteReceipt}. */
-    void noteReceipt() {
-        port.pacer.onReceipt(Clock.elapsed());
+    void noteReceipt(long bodyBytes) {
+        port.pacer.onReceipt(bodyBytes, Clock.elapsed());
     }
 
     void endRequest() {

@@ -17,11 +17,14 @@ final class ReadPacer {
     private static final long LONGEST_CYCLE_MILLIS = 110;
     private static final long USUAL_CYCLE_MILLIS = 90;
 
+    /** A larger body gains nothing from waiting, and may need the whole cycle to arrive. */
+    private static final long MAX_BODY_BYTES = 1 << 20;
+
     private long burstAt = Long.MIN_VALUE / 2;
     private int receipts;
     private long pausesUntil = Long.MIN_VALUE / 2;
 
-    synchronized void onReceipt(long now) {
+    synchronized void onReceipt(long bodyBytes, long now) {
         long cycle = now - burstAt;
         if (cycle > BURST_MILLIS) {
             burstAt = now;
@@ -30,6 +33,7 @@ final class ReadPacer {
             pausesUntil = isInRhythm ? now + Math.min(cycle, USUAL_CYCLE_MILLIS) - WORK_MILLIS : now;
         }
         receipts++;
+        pausesUntil = bodyBytes > MAX_BODY_BYTES ? burstAt : pausesUntil;
     }
 
     /** How long the port waits before it even looks at its sockets. */

@@ -25,6 +25,14 @@ class ReadPacerTest {
     }
 
     @Test
+    void aLargeBodyEndsThePause() {
+        burstsAt(0, 90);
+        pacer.onReceipt(2_500_000, 91);
+
+        assertThat(pacer.millisUntilRead(0, 91)).isNotPositive();
+    }
+
+    @Test
     void nothingWaitsWithoutReceiptsOrWhileTheyComeOftenOrSeldom() {
         assertThat(pacer.millisUntilLook(0)).isNotPositive();
         for (long now : new long[] {0, 40, 80, 500}) {
@@ -38,7 +46,7 @@ class ReadPacerTest {
     private void burstsAt(long... times) {
         for (long time : times) {
             for (int receipt = 0; receipt < 3; receipt++) {
-                pacer.onReceipt(time);
+                pacer.onReceipt(300_000, time);
             }
         }
     }
