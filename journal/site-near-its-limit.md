@@ -49,12 +49,80 @@ The worst is a percentile, which scans again for each split.
   wrote up to 500 ms late, had come after the first batches and synced them. That checkpoint is now written when the epoch is applied. The test is unchanged, and can still lose that race on a starved machine.
 - Six tests of the cubes failed after the parallel scan, because their proxy injected faults only into `scan`. It now reaches `pieces` too.
 
-## What is left
+## The second round
 
-The last release's profile with HTTPS and forty producers, in ms of CPU a second of 1,067: reading the body through TLS 82, `TextDictionary` 77, zstd 57, the rest of parsing about 60, and `Samples` 43.
+### Why the first had gained so little
 
-- **Many small producers.** With forty, zstd takes 97 ms of CPU a second to compress small dictionaries, and most of the rest is Jetty's work for each request.
-- **A Java client** for binary batches, with retries. Only the encoder exists.
-- **The ahead-of-time cache** (trial: −19% in the first minute). `bin/dist` would train it. Its name should hold a checksum of the jars, since the JVM runs a stale one silently.
-- **A parser that learns a line's shape** (trial: −2%), sorted segments, and events in place of the remaining polls.
-- **An earlier roll-up** changes `Horizon.afterSeal`, which is replicated state, and costs a young site the 740 ns a record that an old one pays. It wants the cheaper pass over sorted segments first.
+The account is from `/proc/PID/task/*/schedstat` and async-profiler with kernel frames, on four cores of a busy machine.
+
+- **The benchmark made all three nodes total.** Each phase had producers with new names. The old ones fell silent, which holds the seals for 15 s and so ends the followers' rest. The measured ten seconds lay inside that: 400 ns.
+- **The trial's 2,020 ns were for another load.** Its producers sent to the leader over plain HTTP, and compiling was left out. Here reading through TLS was 470 ns, and compiling 150 to 400.
+- **The 90 ms pace did not hold.** After one early entry, as few commands made punctual producers seem behind, and so the next was early too. There were 14 entries a second, not 11.
+- **Code that runs once a batch finds every cache cold.** zstd takes 96 ns a record for batches of 500 in a loop, and 420 in a node. Formatting one file name took 60 µs.
+
+Eight producers with short lines and three queries, in the third minute, in ns a record for three nodes:
+
+| parsing, dictionaries | zstd | the rest of a request | forwarding | Ratis, its log and its transport | applying, record files | totalling | uplink | compiling | polling, other | all |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 280 | 150 | 560 | 200 | 450 | 250 | 190 | 110 | 180 | 240 | 2,610 |
+
+Of that, 22% was in the kernel, and 17% in code from the quick compiler. No one cost is large, and a request costs more than its records do.
+
+### What was kept
+
+All of these are rough. "Profile" compares the samples of two sites that ran side by side, and "pair" their whole CPU, once.
+
+| change | gain by itself | shown by |
+| --- | ---: | --- |
+| `ReadPacer`: requests wait in their sockets, and are read together before the next entry | 3% with eight producers, 18% with forty | pair, short lines |
+| Events in place of the polls for the catalog and for delayed receipts; a slower poll for recovery | 2% | threads |
+| zstd with a table a quarter of the size | 1% | profile |
+| Texts are looked up together, not as each line is parsed | 2% with long lines, none with short | profiles of two runs |
+| A `Lead` spans from one value to the next | none seen | profile |
+| One write for an entry's batches | under 1%; the kernel's fresh pages are the cost | profile |
+| A follower wakes its cube for many batches at once | under 1% | threads |
+| `EntryPace` remembers how many producers there are | not measured | |
+| The heap is not shrunk at the start; fewer collector threads; excluded code leaves its profiled form sooner | not measured in this form; see below | |
+
+### The JVM's settings
+
+Nine sites ran side by side on a quiet machine, once, each with eight producers. The figures are ms of CPU a second for three nodes. Differences under 3% are noise.
+
+| | first 80 s | next 80 s |
+| --- | ---: | ---: |
+| before this round | 979 | 573 |
+| with the table's second to sixth changes | 917 | 543 |
+| and the ahead-of-time cache | 871 | 518 |
+| and that cache, without the limits on the optimising compiler | 1,170 | 614 |
+| and streams, TLS and more kept from the optimising compiler, with lower thresholds | 873 | 525 |
+| and the serial collector with 24 MB for new objects, to stay in the cache | 935 | 596 |
+| and two collector threads, two copies at most, 600 MB for new objects | 842 | 534 |
+| and one carrier for virtual threads | 863 | 527 |
+| and a cheaper optimising compiler: no vectors, no unrolling, no traps | 959 | 572 |
+
+The cache cut compiling from 156 to 92 in the first 80 s. Releases have it. Checkouts do not, because training takes over a minute for each build. One carrier would let an export hold up all receipts.
+
+### What it gained
+
+Three runs each, in turn, on a quiet virtual machine of 32 cores (AMD EPYC): the median and range of ns a record. The nodes were under two minutes old, compiling is included, and
+[sorting](sorted-segments.md) had not begun. The worst run of f884822 waited long for its host. Only the count of records was checked. Receipts took at most 141 ms at p99.
+
+```
+bin/skycube site-cost --warm-up 48 --seconds 10 4,leader,binary 4 40
+```
+
+| 200,000 records/s over HTTPS from | f884822 | now | ratio | wanted |
+| --- | ---: | ---: | ---: | ---: |
+| four producers, as lines | 4,265 (3,820 to 5,730) | 3,142 (2,990 to 3,180) | 0.74 | 0.49 |
+| four, in binary to the leader; for f884822 as lines | 4,110 (3,685 to 6,476) | 1,552 (1,498 to 1,553) | 0.38 | 0.33 |
+| forty, as lines | 6,555 (6,475 to 10,169) | 5,227 (5,225 to 5,768) | 0.80 | 15% above four |
+
+**None of the three aims is met.** MORE
+
+### What is left
+
+- **A request costs about 0.6 ms besides its records,** in Jetty, virtual threads and their wake-ups. A thread for each producer's connection, with a parser for only this route, might save a tenth of a site's CPU. It would be a second HTTP server.
+- **Ratis takes about 7 ms an entry** over three nodes: a checksum in plain Java, zeros written before each entry, and several hand-overs between threads.
+- **The JDK decrypts TLS in place,** which passes by its fast routine for GCM: 110 ns a long line. Jetty reads one record for each system call: 200 more.
+- **A named producer's body is copied,** in case its bad lines must be listed again: 60 ns a long line.
+- Gathering 12 MB of batches instead of 3 gained nothing in `views leader --queries 400`. zstd's quicker levels save a fifth of its time and add 4 bytes a record, which cost more than that.
