@@ -57,7 +57,6 @@ The account is from `/proc/PID/task/*/schedstat` and async-profiler with kernel 
 
 - **The benchmark made all three nodes total.** Each phase had producers with new names. The old ones fell silent, which holds the seals for 15 s and so ends the followers' rest. The measured ten seconds lay inside that: 400 ns.
 - **The trial's 2,020 ns were for another load.** Its producers sent to the leader over plain HTTP, and compiling was left out. Here reading through TLS was 470 ns, and compiling 150 to 400.
-- **The 90 ms pace did not hold.** After one early entry, as few commands made punctual producers seem behind, and so the next was early too. There were 14 entries a second, not 11.
 - **Code that runs once a batch finds every cache cold.** zstd takes 96 ns a record for batches of 500 in a loop, and 420 in a node. Formatting one file name took 60 µs.
 
 Eight producers with short lines and three queries, in the third minute, in ns a record for three nodes:
@@ -81,8 +80,8 @@ All of these are rough. "Profile" compares the samples of two sites that ran sid
 | A `Lead` spans from one value to the next | none seen | profile |
 | One write for an entry's batches | under 1%; the kernel's fresh pages are the cost | profile |
 | A follower wakes its cube for many batches at once | under 1% | threads |
-| `EntryPace` remembers how many producers there are | not measured | |
-| The heap is not shrunk at the start; fewer collector threads; excluded code leaves its profiled form sooner | not measured in this form; see below | |
+| `EntryPace` remembers how many producers there are, so that one early entry does not cause more | none seen. We had taken a thread's 14 wake-ups a second for entries, of which there were 11 | the log's files |
+| Code that the optimising compiler never takes leaves its profiled form sooner | not measured in this form; see below | |
 
 ### The JVM's settings
 
@@ -101,6 +100,7 @@ Nine sites ran side by side on a quiet machine, once, each with eight producers.
 | and a cheaper optimising compiler: no vectors, no unrolling, no traps | 959 | 572 |
 
 The cache cut compiling from 156 to 92 in the first 80 s. Releases have it. Checkouts do not, because training takes over a minute for each build. One carrier would let an export hold up all receipts.
+Fewer collector threads and copies, with a heap that is not shrunk at the start, were committed and then reverted: a whole run showed no less time in the collector, and 2.2 GB resident against 1.2.
 
 ### What it gained
 
@@ -117,7 +117,7 @@ bin/skycube site-cost --warm-up 48 --seconds 10 4,leader,binary 4 40
 | four, in binary to the leader; for f884822 as lines | 4,110 (3,685 to 6,476) | 1,552 (1,498 to 1,553) | 0.38 | 0.33 |
 | forty, as lines | 6,555 (6,475 to 10,169) | 5,227 (5,225 to 5,768) | 0.80 | 15% above four |
 
-**None of the three aims is met.** MORE
+**None of the three aims is met.**
 
 ### What is left
 
