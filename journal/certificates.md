@@ -29,3 +29,5 @@ Whether a signer may still sign is now asked of its certificate. Each new editio
 Site nodes need not be reachable from the operator's machine, and need not have an operator's token. So the commands ask the hubs, to which each leader reports its three nodes ([upgrades.md](upgrades.md)).
 Clients cannot be checked. My own run made just that slip: its pooled clients kept the old `ca.pem`, and failed from the step `use` on.
 Cross-signing the new authority would only have moved that failure to `retire`.
+
+On secrets that 0.1.0 had made, a real shipper, `query watch` and psql with `verify-full` went through a revocation, a renewal and a replacement. All 796 lines counted once.
