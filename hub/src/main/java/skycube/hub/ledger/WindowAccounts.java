@@ -1,11 +1,11 @@
 package skycube.hub.ledger;
 
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ final class WindowAccounts {
     private static final Sum[] SUMS = Sum.values();
     private static final Totals NO_TERMS = Totals.narrow(Collections.nCopies(SUMS.length, Fold.COUNT));
 
-    private final Object2IntLinkedOpenHashMap<String> places = new Object2IntLinkedOpenHashMap<>(4);
+    private final Object2IntOpenHashMap<String> places = new Object2IntOpenHashMap<>(4);
     private final List<@Nullable SiteTotals> byPlace = new ArrayList<>();
     private final long[] sums = new long[SUMS.length];
 
@@ -54,8 +54,8 @@ final class WindowAccounts {
     }
 
     /** In the order of their arrival. */
-    Set<String> sites() {
-        return places.keySet();
+    Stream<String> sites() {
+        return places.keySet().stream().sorted(Comparator.comparingInt(places::getInt));
     }
 
     Stream<SiteTotals> all() {

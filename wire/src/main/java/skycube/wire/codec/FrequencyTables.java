@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrequencyTables {
     /** A context gets its own table once it has had this many among {@link #PERIOD} symbols of rare contexts. */
-    private static final int OFTEN = 24;
+    private static final int OFTEN = 48;
 
     private static final int PERIOD = 1 << 13;
 

@@ -63,8 +63,10 @@ final class Lane {
     private final List<Fold> folds;
     private final Exposure exposure;
     private final Rates rates;
-    private final ListedKeys listedKeys;
+
     private final Measure[] measures;
+    /** Most lanes never need it. */
+    private @Nullable ListedKeys listedKeys;
     /** The encoder's index from keys to slots, rebuilt when keys were forgotten. */
     private @Nullable Keys slots;
     /** The size of the largest recent table. */
@@ -94,7 +96,7 @@ final class Lane {
         roster = new Roster(Math.max(1, types.size()), offsets[measures.length]);
         exposure = new Exposure(memory.odds);
         rates = new Rates(memory, roster, exposure, id.table() >= 0 ? Kind.BUCKET : Kind.COUNT);
-        listedKeys = new ListedKeys(memory, roster, rates, exposure);
+
         Arrays.setAll(measures, index -> measure(folds.get(index + 1), offsets[index]));
     }
 
@@ -208,6 +210,7 @@ final class Lane {
         if (form == Form.BITS && exposure.beginsWindow()) {
             rates.beginWindow(known);
         }
+        listedKeys = listedKeys == null ? new ListedKeys(memory, roster, rates, exposure) : listedKeys;
         int cells =
                 form == Form.BITS ? listedKeys.byBits(coder, listing, known) : listedKeys.byGaps(coder, listing, known);
         rates.codeListed(coder, listing, cells, occasion);

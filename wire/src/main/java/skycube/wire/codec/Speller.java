@@ -71,9 +71,9 @@ final class Speller {
 
     /** The first byte that differs from the previous name's. It is the greater of the two, and often by little. */
     private int branch(Coder coder, int passed, int density, int value) {
-        contexts[0] = Odds.of(place(), -(density << 8 | passed));
+        contexts[0] = Odds.of(place(), -2 - passed);
         contexts[1] = Odds.of(passed, -2);
-        contexts[2] = Odds.of(place(), -1);
+        contexts[2] = Odds.of(Odds.of(place(), density), passed);
         contexts[3] = Odds.of(Odds.of(word, -3), passed);
         return letters.code(coder, contexts, 32 + density, value);
     }
