@@ -22,7 +22,7 @@ So 32 MB became under 23, which at 300 sites is 6.8 GB and misses the aim. The f
 names that all sites share. What is left above it is mostly small objects, 4 MB at either end. One table for all sites of a small window, and one array for all small lanes, would remove those.
 
 Bytes on the link did not move: 296, 129 and 332 kB a minute for the headline, bounded and 400 queries, and 910 at a refresh of 1 s, both with 32 and with 16 bits (`skycube trial --seed 7`).
-Whole runs grew by 0.05 to 0.3%. The conversions cost the listing's counts about a tenth more time.
+Whole runs grew by 0.05 to 0.3%, and by 0.5% together with the quicker spelling. The conversions cost the listing's counts about a tenth more time.
 
 **What failed.** Half the lines for the model of letters cost real paths 5.6%, a quarter 15%, and unequal shares of 0.6 MB 5.9%. It keeps its 1 MB. Growing totals by an eighth, where they had doubled, gained nothing that we could see.
 
