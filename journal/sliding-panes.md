@@ -1,4 +1,4 @@
-# Sliding windows from panes: built, and not yet fit to use
+# Sliding windows from panes
 
 **Problem.** Each open window of a sliding query has its own totals. A listing of an hour by the minute is sixty of them, at each site and at the hub.
 
@@ -18,7 +18,7 @@ The three headline queries alone took about as much as the last line, and one of
 | --- | --- |
 | Apply a shared block to its windows lazily | Each site's cells still go into sixty windows: nine times a plain minute (estimated). |
 | Add up the finals of a tumbling query when somebody reads | A final cannot give back one site, which a write-off needs. |
-| **Sites report panes; the hub merges each over its sites once, and adds up the merged panes** | It is the commit "Report a sliding listing by panes, and add them up at the hub", which is not merged. It takes listings of 15 slides or more, without percentiles or locations. |
+| **Sites report panes; the hub merges each over its sites once, and adds up the merged panes** | Chosen. It takes listings of 15 slides or more, without percentiles or locations. |
 
 ## What the simulator found
 
@@ -31,9 +31,27 @@ The three headline queries alone took about as much as the last line, and one of
 
 The last two were found by the last two kinds of scenario that were tried, so more are likely. All five are mended there, and its last 63 runs passed. Both come from following a series from before its seal, which `SeriesFollower` was not made for.
 
-## Before it can be used
+## What a second reading changed
 
-- Put such queries into the simulator's own scenarios, with long outages, held seals and expired records, and run thousands of seeds. Run real sites.
+- The mend for 2 let two pending answers write one final, and two large ones could have mixed their parts. A plan that uses panes now has a fingerprint of its own, so they share nothing.
+- A large final took `late` from its last pane alone. Whole windows and panes now make their coverage with the same code.
+
+`skycube simulate --panes` gives any scenario such listings. @@SEEDS On two real sites, with a leader killed and a link cut, eight finals of 60 slides equalled the one-time
+answers for their spans at both hubs. Four of them had SQL above the aggregation.
+
+## Rules stay whole
+
+A pane would have to send all that passes a sixtieth of the rule's threshold, so panes would cost bytes. Whole windows turned out cheap. These are from `skycube trial` with a window of 300 s and 200,000 records a second:
+
+| rule | kB a site-minute, tumbling | with 60 slides |
+| --- | --: | --: |
+| a domain's count of 5xx | 5 | 11 |
+| a domain's error rate | 8 | 29, with one site in place of two |
+
+The second takes a hub under 0.01 cores for that site. It takes the site roughly 0.1, since each of its 60 outboxes merges every increment. That is the part which could still be shared.
+
+## What is left
+
 - A window that ended during an outage keeps its last answer, or has none, until the site has sent all its panes.
 - There are no roll-ups, and `after` fetches no missed frames. In a flood the finals come from whole windows, at the old cost.
-- Rankings and HAVING, which alerts use, are still reported whole. So this adds a path and removes none.
+- A new chain sends all panes of the open windows again, although the hub has most of them.
