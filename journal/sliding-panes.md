@@ -36,7 +36,8 @@ The last two were found by the last two kinds of scenario that were tried, so mo
 - The mend for 2 let two pending answers write one final, and two large ones could have mixed their parts. A plan that uses panes now has a fingerprint of its own, so they share nothing.
 - A large final took `late` from its last pane alone. Whole windows and panes now make their coverage with the same code.
 
-`skycube simulate --panes` gives any scenario such listings. @@SEEDS On two real sites, with a leader killed and a link cut, eight finals of 60 slides equalled the one-time
+`skycube simulate --panes` gives any scenario such listings. 202 runs broke no promise: seeds 1 to 116, and 60 with `--operators`, 16 with `--leases` and 10 with `--slips`.
+On two real sites, with a leader killed and a link cut, eight finals of 60 slides equalled the one-time
 answers for their spans at both hubs. Four of them had SQL above the aggregation.
 
 ## Rules stay whole

@@ -8,7 +8,7 @@ Once that was eased, they collapsed again at 5.2 cores, because a hub that had f
 ## Method
 
 Times in the tables are **rough**: milliseconds of CPU a second by async-profiler, one run each, on six cores of a machine with a load of 50 to 200. To fit many sites, a patched copy of the lab ran five real
-uplinks and one hub, and every further site sent the frames of one of the five. That patch is not kept, since such sites cannot be audited. Changes were measured in groups, and a row gives the part of the profile that it concerns.
+uplinks and one hub, and every further site sent the frames of one of the five. That patch is not kept, since such sites cannot be audited. Changes were measured in groups, and a row gives the part of the profile that it concerns. The hub with 150 sites was overloaded in both runs, and made fewer revisions in the later one.
 
 ## Less work
 
@@ -19,13 +19,13 @@ uplinks and one hub, and every further site sent the frames of one of the five. 
 | Revisions and cuts are arrays, a site's totals have 10 objects in place of 18, and lanes write no references. The next four rows too | 150 sites, 3,000 domains | | |
 | … evaluating, with the rules of the next section | | 500 | 290 |
 | … showing answers, on the hub's thread | | 28 | 9 |
-| … checking frames, outside the decoders. They now check what they have just decoded | | 174 | about 110 |
+| … checking frames, outside the decoders. They now check what they have just decoded | | 174 | 112 |
 | … streams. Each site's entry is rendered once, and long texts bypass the generator | | 122 | 72 |
 | Coverage moves site by site on all cores, and orders are encoded there | share of the hub's thread at 300 sites | 24% while registering | 4 to 6% under traffic |
 | A catalog's piece is encoded once, and sites hear of changes in batches | registering at 300 sites | 102 s | 34 s |
 
 Orders are pruned only for views that have lost a query, views that withhold nothing keep none, a final window leaves memory at once and is deleted unread, and the bytes of a view are kept for
-all sites together. Each of those was a sweep of 3 to 9% of the hub's thread.
+all sites together. The pruning was 9% of the hub's thread. The others were not measured by themselves.
 
 ## Giving way instead of collapsing
 
