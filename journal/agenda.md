@@ -32,7 +32,9 @@ In `trial --queries 100` the agenda alone left freshness as it was (p99 6.0 and 
 On a quiet machine of 32 cores, ff799e43 ran 20 light sites and 10,000 queries, with 1,000 followed at 1 s and ten changes a second. In its first minute, compiling included,
 freshness was 1.5 / 2.7 / 4.7 s (p50, p99, worst), windows were final within 4.9 s, and the busier hub took 2.3 cores. That is one run.
 
-## What is left
+## What was left
+
+[three-hundred-sites-hub.md](three-hundred-sites-hub.md) takes these up.
 
 - **300 sites were not run with 10,000 queries.** An uplink with those queries took about a quarter of a core, since it goes through all its channels several times in each turn, so the
   light sites fill a machine long before the hub does. An agenda of channels comes first.

@@ -52,4 +52,15 @@ With 150 sites on the starved cores, an answer's age grew to 20 s and on before 
 
 Fewer objects were meant to cut the collector's third of the CPU. It stayed a third, since most of the heap is arrays: a full site takes 38 MB, half of it the decoder's.
 
-@@FINAL
+## The whole hub
+
+`skycube bench --light --seconds 120 --settle 5 --seed 31 --sites 60 --queries 4000 --hub-heap-mb 10000`, each version alone on a quiet machine of 32 cores. CPU is of the busier hub in the second minute.
+This is one pair of runs, without the audit.
+
+| version | cores | freshness, p50 / p99 / worst | end to final, worst |
+| --- | --: | --- | --: |
+| f884822 | 2.95 | 5.0 / 8.4 / 11.6 s | 14.2 s |
+| 28253d6c | 0.91 | 4.1 / 6.9 / 10.0 s | 9.6 s |
+
+**That is a third, and the goal was a tenth.** It is about thirty times the spike. The profile is now flat: decoding 26%, applying and storing 23%, evaluating 14%, streams 8%, the collector 7%.
+Decoding alone would take two thirds of a tenth. So that figure needs fixed tables in the codec and dense arrays by fleet-wide numbers, which cost 6% more bytes in the spike.
