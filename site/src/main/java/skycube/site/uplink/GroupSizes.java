@@ -75,7 +75,7 @@ final class GroupSizes {
         if (isRelative ? !proportion.canLimit(measure, shape) : measure >= shape.width()) {
             return rows;
         }
-        isInUse |= isRelative;
+        isInUse |= threshold.limitsGrowth();
         boolean completes = isSealed && threshold.limitsGrowth();
         completed = completes && completed == null ? new BitSet() : completed;
         long least = threshold.threshold(measure < shape.width() ? totals[measure] : 0);
@@ -85,7 +85,7 @@ final class GroupSizes {
             if (completes
                     ? amount > least
                             || (sentOf(row, 0) > 0 && !requireNonNull(completed).get(row))
-                    : amount > least && (!isRelative || amount > proportion.of(sizeOf(row, threshold))) || (isRelative && isMisleading(row, threshold))) {
+                    : amount > least && (!isRelative || amount > proportion.of(sizeOf(row, threshold)))) {
                 rows.set(row);
             }
         }
@@ -103,20 +103,6 @@ final class GroupSizes {
         return Optional.of(new Proportion(proportion.per(), proportion.factor(), (long) offset))
                 .filter(cap -> cap.canLimit(measure, shape))
                 .map(cap -> new RelativeCap(measure, cap));
-    }
-
-    private static final double PART = Double.parseDouble(System.getProperty("part", "0.5"));
-
-    private boolean isMisleading(int row, SendThreshold threshold) {
-        int measure = threshold.measure();
-        if (row >= sent.size() || measure >= shape.width() || threshold.limitsGrowth()) {
-            return false;
-        }
-        int per = threshold.proportion().per();
-        double factor = threshold.proportion().factor();
-        double sentExcess = sent.get(row, measure) - factor * sent.get(row, per);
-        double withheldExcess = unsent.groups().get(row, measure) - factor * unsent.groups().get(row, per);
-        return sentExcess > 0 && -withheldExcess >= PART * sentExcess;
     }
 
     private double leastOffset(SendThreshold threshold, BitSet among) {
