@@ -16,6 +16,9 @@ say how much it has of that group. Until it can, the new answer is wide. The hub
 The second also failed the test of what a top list saves on a calm link. So caps that are always low neither keep the bounds narrow nor leave the
 link room in a flood.
 
+**What such caps cost** has since been measured: 103 kB a site-minute for a top 100 of 50,000 domains by bytes, in a trial with three sites, against 10. No cheaper threshold can do it. One large response can lift
+any group into the list, so without a reply the hub must already know every group at the other sites to 2% of the hundredth row. The headline queries have about 5 kB to spare.
+
 **What did change.** The hold is measured from a [proved time](stale-site-not-named.md). An answer that
 has become overdue gives way at once to the one that is held, however wide.
 
