@@ -28,16 +28,21 @@ Whole runs grew by 0.05 to 0.3%, and by 0.5% together with the quicker spelling.
 
 The collector's pause goal went from 100 to 200 ms, since at 100 its young generation was seen as small as 370 MB. That change was not timed by itself.
 
+## Windows that were read back
+
+At 300 sites a tenth of the workers' time went on reading windows back from disk, mostly in order to add a report. Once the windows count for a quarter of the heap, any that had been idle for 10 s left memory, and
+that is no longer than a hub that is behind waits for reports. Open windows now get 40 s. The cause was found by reading, and the gain is not measured.
+
 ## New names
 
 Spelling took 30% of the CPU of the first 40 s, at eight binary choices a letter, most of them mixed from four contexts. Now a letter is one symbol wherever mixing has lately saved under 0.35 bits.
 
 | names | bytes before | after |
 | --- | ---: | ---: |
-| 50,000 made-up domains | 121,089 | +1.8% |
+| 50,000 made-up domains | 121,089 | +1.9% |
 | 100,000 of a flood | 617,874 | +0.4% |
-| 5,011 paths of a real log | 38,273 | -0.2% |
-| 32,000 hosts made of packages' names | 192,344 | +1 to 2% |
+| 5,011 paths of a real log | 38,273 | +0.2% |
+| 32,000 hosts made of packages' names | 192,344 | +2.8% |
 
 In the hub spelling fell by a third, from 0.18 to 0.12 s for each site. About one letter of each name is still mixed, and takes two fifths of the time. At 300 sites that is still some 4 s of all eight cores, so
 **3 s from the first second needs numbers that the whole fleet shares,** or names that cross once for all sites.

@@ -41,6 +41,11 @@ final class WindowCache {
     private static final int INDEX_VERSION = 1;
 
     private static final long IDLE_MILLIS = 120_000;
+    /** When memory is short, a window may be idle only this long. */
+    private static final long SEALED_IDLE_MILLIS = 10_000;
+    /** The same for an open one, which would only be read straight back for its next report. A hub that is behind gets those rarely. */
+    private static final long OPEN_IDLE_MILLIS = 40_000;
+
     private static final int MOST_DISCARDED_AT_ONCE = 20_000;
 
     private static final class Slot {
@@ -278,8 +283,8 @@ final class WindowCache {
         long held = 0;
         for (Use use : latestUses()) {
             held += use.windowTotals.memoryBytes();
-            // A window that is still being reported to would only be read straight back, and large ones spill anyway.
-            if (now - use.at > (held > memoryBytes ? 10_000 : IDLE_MILLIS)) {
+            long briefMillis = use.windowTotals.isOpen() ? OPEN_IDLE_MILLIS : SEALED_IDLE_MILLIS;
+            if (now - use.at > (held > memoryBytes ? briefMillis : IDLE_MILLIS)) {
                 use.slot.leaveMemory(use.windowTotals);
             }
         }
