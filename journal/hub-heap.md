@@ -56,3 +56,8 @@ Merging on arrival was not built. Overlapping runs do not add up, so a posting w
 
 A fifth of the hub's thread asked each site's session, in every turn, whether it had stored each waiting query, although changes gather for most of a second before the sites are offered them. Now it asks only after that.
 Another 4% kept a tree of each site's confirmed entries, which is now built when somebody asks. Each query is still compiled three times, and signed, on that thread.
+
+## At 300 sites
+
+One run of 81c2c0d3, which lacks only the 40 s for open windows, had no full collection. But the hub still fell behind, to a median of 16 s, and so held several minutes' windows: its heap came down to about 8.6 GB at best.
+Reading windows back was 8% of its samples late in the run. Registering took 34.6 s, against 34 s in the run just before these changes, so **the changes to registering gained no time.** What it waits for is not known.
