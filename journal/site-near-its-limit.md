@@ -117,7 +117,16 @@ bin/skycube site-cost --warm-up 48 --seconds 10 4,leader,binary 4 40
 | four, in binary to the leader; for f884822 as lines | 4,110 (3,685 to 6,476) | 1,552 (1,498 to 1,553) | 0.38 | 0.33 |
 | forty, as lines | 6,555 (6,475 to 10,169) | 5,227 (5,225 to 5,768) | 0.80 | 15% above four |
 
-**None of the three aims is met.**
+**None of the three aims is met.** These are single runs:
+
+| run | result |
+| --- | --- |
+| `site-cost --rate 2000000 --queries 400 --warm-up 20 --seconds 300 16`, on the quiet machine, with the three nodes on 8 cores and heaps of 4 GB | 1.98 million records/s at 3,133 ns each. Receipts took 589 ms at p99. The count was right; answers were not followed. |
+| One site, eight producers, short lines, 240 s from the start; rough | 2.75 CPU-s per million with three queries, against 3.02 before this round. With 400 it was 4.35, and no gain showed. The aims are 2.2 and 3.3. |
+| `site-cost --customers 10000 --http --short-lines 8`; rough | 4,073 ns. It was not run beside 400, but three queries cost over 2,500 at that age, so it is within twice. |
+| `bench --sites 1 --seconds 120 --peer lab/flink/run`; the CPU is rough | 333 kB a site-minute and 2.24 CPU-s per million, against Flink's 18,978 and 6.66. No violations. |
+
+At ten times the rate a record cost no less, though the costs of an entry and of a request are then spread thinly. The 400 queries explain only part of that. Profile that run first.
 
 ### What is left
 
