@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import skycube.cube.Disk;
 
 /** One open file of a log, which stays readable when it is renamed or deleted. */
@@ -49,18 +50,26 @@ public final class LogFile implements Closeable {
         return hasName;
     }
 
-    /** Whether it was not deleted. Java cannot ask that of an open file, so this looks among the process's descriptors. */
+    /** Whether it was not deleted. */
     public boolean isInSomeFolder() throws IOException {
+        return namesOfOpenFile(listed.id()).orElse(0) > 0;
+    }
+
+    /**
+     * How many names a file has, or empty if this process does not hold it open. Java cannot ask that of a channel, so this looks
+     * among the process's descriptors.
+     */
+    static OptionalInt namesOfOpenFile(ListedFile.Id id) throws IOException {
         for (Path descriptor : Disk.list(Path.of("/proc/self/fd"))) {
             try {
-                if (ListedFile.Id.of(descriptor).equals(listed.id())) {
-                    return (Integer) Files.getAttribute(descriptor, "unix:nlink") > 0;
+                if (ListedFile.Id.of(descriptor).equals(id)) {
+                    return OptionalInt.of((Integer) Files.getAttribute(descriptor, "unix:nlink"));
                 }
             } catch (FileSystemException _) {
                 // That descriptor has been closed since.
             }
         }
-        return false;
+        return OptionalInt.empty();
     }
 
     public long inode() {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /** Holds every file of the logs open, so that one that is moved away or deleted can still be read to its end. */
 public final class OpenFiles implements Closeable {
@@ -104,11 +105,16 @@ public final class OpenFiles implements Closeable {
         keepOpen(file);
     }
 
-    /** @throws NoSuchFileException if the name no longer leads to the file that was listed */
+    /**
+     * A file that was deleted just after it was opened is kept, since no later look could find it.
+     *
+     * @throws NoSuchFileException if the file that was opened may not be the one that was listed
+     */
     private static FileChannel openChannel(ListedFile listed) throws IOException {
         var channel = FileChannel.open(listed.path());
         try {
-            if (!ListedFile.Id.of(listed.path()).equals(listed.id())) {
+            if (!ListedFile.Id.of(listed.path()).equals(listed.id())
+                    && !LogFile.namesOfOpenFile(listed.id()).equals(OptionalInt.of(0))) {
                 throw new NoSuchFileException(listed.path().toString());
             }
             return channel;
