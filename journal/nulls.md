@@ -10,9 +10,9 @@
 | **A trailing fold that counts the nulls** | Chosen. It follows from the view, so the id omits it, and old chunks read as 0. A column of zeros costs the codec one flag a table |
 
 Null itself is in band: -1, or the byte FF. Both sort last as keys, so dictionaries and codecs needed nothing. Filters keep two values, and the binder decides by the number of NOTs whether a null passes.
-A hub cannot widen an open window of an older release, so it asks the sites again. The CPU that the column of zeros costs was not measured.
+A hub widens the open windows of an older release at its first start. At first it dropped them, which made each 503 until it was final. The CPU that the column of zeros costs was not measured.
 
-A condition that every value passes, such as `bytes >= 0`, was dropped from a released plan, and now leaves out nulls. Its id cannot stay, since the query without the condition has it. Letting such a query count nulls would differ from DuckDB, and a second lookup would touch every reader of finals. So a hub copies its finals once, at its first start.
+A condition that every value passes, such as `bytes >= 0`, was dropped from a released plan, and now leaves out nulls. Its id cannot stay, since the query without the condition has it. Letting such a query count nulls would differ from DuckDB, and a second lookup would touch every reader of finals. So a hub copies its finals once, at its first start. Its open windows start without totals, and regressed, so they are now kept back until they are final.
 
 **What failed.** Ranges were clamped to -1 as "below all values", so one far below zero matched nulls. `RandomHistoryTest` found it. A rule on a mean lost its pruning while made-up groups could have any number of nulls: 54 kB against a limit of 46 in `TrialTest`.
 

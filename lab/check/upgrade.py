@@ -44,6 +44,7 @@ def first_upgrade(world):
     """The steps from 0.1.0, which --dist must name."""
     cluster, new = world.cluster, f"{os.environ['SKYCUBE_NEXT']}/bin/skycube"
     world.begin(skewed(1.1))
+    world.register_over(150, 50, "top-bytes", "percentiles")  # These stay open through the upgrade.
     sleep(40)
     subprocess.run([new, "init", "--topology", cluster.folder / "topology.json"], check=True, capture_output=True)
     with ExitStack() as blackouts:

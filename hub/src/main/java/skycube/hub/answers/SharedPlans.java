@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,6 +64,7 @@ public final class SharedPlans implements KnownViews {
     private final Agenda<SharedPlan> agenda = new Agenda<>();
     private Fleet fleet;
     private long expiredBy;
+    private Consumer<Query> onNewFingerprint = _ -> {};
 
     SharedPlans(Fleet fleet, Store store, Finals finals, SiteNumbers siteNumbers) {
         this.siteNumbers = siteNumbers;
@@ -70,6 +72,11 @@ public final class SharedPlans implements KnownViews {
         this.fleet = fleet;
         this.store = store;
         this.finals = finals;
+    }
+
+    /** The listener hears once of each query that {@link FinalsBeforeNulls} migrates. */
+    void onNewFingerprint(Consumer<Query> listener) {
+        onNewFingerprint = listener;
     }
 
     Collection<SharedPlan> all() {
@@ -308,7 +315,7 @@ public final class SharedPlans implements KnownViews {
         long finalBefore = progress.signed();
         var query = new Query(definition, sharedPlan, finals, finalBefore);
         if (progress.remaining() == 0) {
-            new FinalsBeforeNulls(store, finals).copyTo(query, fleet.schema());
+            new FinalsBeforeNulls(store, finals, onNewFingerprint).copyTo(query, fleet.schema());
             store.write(List.of(progressOf(definition, finalBefore)));
         }
         return query;

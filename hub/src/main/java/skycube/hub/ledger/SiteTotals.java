@@ -399,11 +399,36 @@ public final class SiteTotals {
         other.sources().forEach(sources::learn);
     }
 
+    /** Fills these empty totals from those of a release without nulls, so every count of nulls is 0. It leaves out the coarse totals. */
+    void widenFrom(SiteTotals narrow) {
+        int width = shape.width();
+        Withheld withheld = narrow.withheld() instanceof Withheld old
+                ? new Withheld(
+                        Arrays.copyOf(old.caps(), width),
+                        Arrays.copyOf(old.totals(), width),
+                        old.pressed(),
+                        null,
+                        old.relativeCaps(),
+                        old.keys())
+                : null;
+        take(narrow.status(), withheld);
+        sources.set(narrow.sources());
+        current = (BitSet) narrow.current.clone();
+        delivered = Arrays.copyOf(narrow.delivered, width);
+        caps = narrow.caps == null ? null : Arrays.copyOf(narrow.caps, width);
+        ceilings = narrow.ceilings == null ? null : groups.widened(narrow.ceilings);
+        groups.widenFrom(narrow.groups);
+        for (int distribution = 0; distribution < histograms.size(); distribution++) {
+            histogram(distribution).widenFrom(narrow.histogram(distribution));
+        }
+    }
+
+    private Status status() {
+        return new Status(window, false, sealedAt, late, silentProducers, withheld(), List.copyOf(splits.values()));
+    }
+
     void write(ByteWriter out) {
-        Plain.write(
-                new Status(
-                        window, false, sealedAt(), late(), silentProducers(), withheld(), List.copyOf(splits.values())),
-                out);
+        Plain.write(status(), out);
         out.list(sources(), source -> source.write(out))
                 .bytes(current.toByteArray())
                 .flag(caps != null);

@@ -206,6 +206,28 @@ public final class Tally {
         }
     }
 
+    /** Fills this empty tally from one that has only its first measures. */
+    void widenFrom(Tally narrow) {
+        for (int row = 0; row < narrow.size(); row++) {
+            var _ = row(narrow.number(row));
+        }
+        own = widened(narrow.own);
+        inherited = narrow.inherited == null ? null : widened(narrow.inherited);
+    }
+
+    /** A copy with this tally's measures, of which the further ones are empty. */
+    Totals widened(Totals narrow) {
+        var wide = new Totals(own);
+        for (int row = 0; row < narrow.size(); row++) {
+            for (int measure = 0; measure < narrow.width(); measure++) {
+                var total = new ByteWriter();
+                narrow.write(row, measure, total);
+                wide.read(wide.ensure(row), measure, new ByteReader(total.toArray()));
+            }
+        }
+        return wide;
+    }
+
     void write(ByteWriter out) {
         out.varint(size()).flag(inherited != null);
         Totals known = known();

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,9 @@ final class WindowCache {
     /** The windows are trimmed whenever they have grown by this much, and may always keep as much. */
     private final long stepBytes;
 
+    /** The windows that wait for {@link #addNullCounts}. */
+    private final List<WindowId> outdated = new ArrayList<>();
+
     private long untrimmedBytes;
     private long reservedBytes;
     private long now;
@@ -95,7 +99,7 @@ final class WindowCache {
         this.workerPool = workerPool;
         now = start.elapsed();
         var shapes = new HashMap<Shape, Shape>();
-        var outdated = new ArrayList<WindowId>();
+
         store.scan(INDEX.prefix(), (key, value) -> {
             var in = new ByteReader(value);
             Slot slot = slots.computeIfAbsent(WindowId.ofKey(key), _ -> new Slot());
@@ -107,11 +111,7 @@ final class WindowCache {
                 outdated.add(WindowId.ofKey(key));
             }
         });
-        for (WindowId id : outdated) {
-            var changes = new ArrayList<Store.Change>();
-            discardAsLost(id, changes::add);
-            store.write(changes);
-        }
+
         // Every site will be waiting by the time that these are first needed.
         Iterator<WindowId> recent = slots.keySet().stream()
                 .filter(id -> id.window().end() > start.wall() - IDLE_MILLIS)
@@ -145,6 +145,26 @@ final class WindowCache {
             onChanged(windowTotals);
         }
         return windowTotals;
+    }
+
+    /** Rewrites the totals of a release without nulls in their views' present shapes. Those that cannot be are lost. */
+    void addNullCounts(LongFunction<Optional<Shape>> shapeOfView) {
+        for (WindowId id : outdated) {
+            if (find(id) instanceof WindowTotals narrow) {
+                var changes = new ArrayList<Store.Change>();
+                Shape wide = shapeOfView.apply(id.view()).orElse(null);
+                if (wide != null && narrow.rewriteAs(wide, stepBytes, changes::add)) {
+                    Slot slot = requireNonNull(slots.get(id));
+                    slot.shape = wide;
+                    slot.windowTotals = null;
+                    changes.add(index(id, slot));
+                } else {
+                    discardAsLost(id, changes::add);
+                }
+                store.write(changes);
+            }
+        }
+        outdated.clear();
     }
 
     /** Counts what the window now takes of the heap. */
@@ -259,7 +279,8 @@ final class WindowCache {
 
     /** Throws away totals that answers still rest on, and remembers that. */
     void discardAsLost(WindowId id, Consumer<Store.Change> changes) {
-        Slot slot = requireNonNull(slots.get(id));
+        Slot slot = slots.computeIfAbsent(id, _ -> new Slot());
+        slot.usedAt = now;
         slot.shape = null;
         slot.windowTotals = null;
         slot.wasCleared = true;
@@ -320,7 +341,7 @@ final class WindowCache {
                 .toList();
     }
 
-    /** Whether it has a sum, a distribution, or the keys of exact values. The sites are then asked for the window again. */
+    /** Whether it has a sum, a distribution, or the keys of exact values.  */
     private static boolean mayNeedNullCounts(Shape shape) {
         return shape.folds().contains(Fold.SUM)
                 || shape.distributions() > 0

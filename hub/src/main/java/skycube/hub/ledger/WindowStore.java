@@ -19,6 +19,7 @@ import skycube.cube.Keys;
 import skycube.cube.Now;
 import skycube.cube.Place;
 import skycube.cube.Series;
+import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.model.Capacity;
 import skycube.hub.model.SiteNumbers;
@@ -202,6 +203,18 @@ public final class WindowStore {
      */
     public boolean hasLostTotals(WindowId id) {
         return windowCache.hasLostTotals(id);
+    }
+
+    /** Migrates the totals of a release without nulls. Call it at the start, once the views are known. */
+    public void addNullCounts(LongFunction<Optional<Shape>> shapeOfView) {
+        windowCache.addNullCounts(shapeOfView);
+    }
+
+    /** Notes that answers for those windows were shown from totals which they no longer have. */
+    public void markLost(Stream<WindowId> ids) {
+        AtomicWrite changes = newWrite();
+        ids.forEach(id -> windowCache.discardAsLost(id, changes));
+        changes.commit();
     }
 
     /**

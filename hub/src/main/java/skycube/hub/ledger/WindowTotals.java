@@ -184,6 +184,22 @@ public final class WindowTotals {
         }
     }
 
+    /** Replaces the entries by the same totals with counts of nulls. Returns false if that shape differs otherwise, or they are too large. */
+    boolean rewriteAs(Shape wide, long maxSiteTotalsBytes, Consumer<Store.Change> changes) {
+        var narrow = new Shape(
+                wide.keys(), wide.folds().subList(0, Shape.widthBeforeNulls(wide.folds())), wide.distributions());
+        if (!narrow.equals(shape) || !bySite.all().allMatch(site -> site.fitsIn(maxSiteTotalsBytes))) {
+            return false;
+        }
+        var copy = new WindowTotals(id, wide);
+        for (int row = 0; row < keys.size(); row++) {
+            copy.keys.add(keys.get(row));
+        }
+        bySite.sites().forEach(site -> copy.findOrAdd(site).widenFrom(findOrAdd(site)));
+        copy.rewrite(changes);
+        return true;
+    }
+
     /** The most groups that it can come to have, if each record that the sites' totals lack is one. */
     public long mostGroups() {
         return keys.size()

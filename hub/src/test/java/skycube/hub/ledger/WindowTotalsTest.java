@@ -6,21 +6,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import skycube.cube.ByteWriter;
 import skycube.cube.Column;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Key;
+import skycube.cube.Now;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.MemoryStore;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.BlockTotals;
 import skycube.wire.Chain;
+import skycube.wire.Plain;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
@@ -215,6 +220,40 @@ final class WindowTotalsTest {
 
         IntStream.range(8, 16).forEach(this::reportPressed);
         assertThat(windowTotals.outgrows(100)).isTrue();
+    }
+
+    @Test
+    void theTotalsOfAReleaseWithoutNullsGainTheirCountsAndKeepTheirBounds() {
+        var narrow = new Shape(SHAPE.keys(), List.of(Fold.COUNT, Fold.SUM), 0);
+        var wide = new Shape(SHAPE.keys(), List.of(Fold.COUNT, Fold.SUM, Fold.NULLS), 0);
+        storeAsReleased(narrow);
+
+        new WindowCache(disk, WorkerPool.NONE, 1 << 30, new Now(0, 0)).addNullCounts(_ -> Optional.of(wide));
+
+        var restarted = new WindowCache(disk, WorkerPool.NONE, 1 << 30, new Now(0, 0));
+        assertThat(restarted.hasLostTotals(ID)).isFalse();
+        SiteTotals fra = restarted.find(ID).siteTotals("fra");
+        assertThat(List.of(0, 1, 2))
+                .map(measure -> fra.groups().known(0, measure))
+                .containsExactly(3L, 700L, 0L);
+        assertThat(List.of(0, 1, 2)).map(fra::total).containsExactly(7L, 790L, 0L);
+        assertThat(fra.caps()).containsExactly(2, 50, 0);
+        assertThat(fra.isExact(row(restarted.find(ID), "a"))).isTrue();
+    }
+
+    private void storeAsReleased(Shape shape) {
+        Partial block = Partial.empty(shape);
+        int row = block.groups().row(new Key().text("a"));
+        block.groups().set(row, 0, 3);
+        block.groups().set(row, 1, 700);
+        var withheld = new Withheld(new long[] {2, 50}, new long[] {4, 90}, false, null);
+        var status = new Status(ID.window(), true, Status.OPEN, 0, withheld, List.of());
+        var update = new Update("fra", OLD, 0, true, status, List.of(new BlockTotals.Named(block)));
+        new WindowTotals(ID, shape).apply(List.of(update), WorkerPool.NONE, this::write);
+        var index = new ByteWriter().flag(false).flag(true);
+        Plain.write(shape, index);
+        write(new Store.Put(
+                ID.key(StoreTable.WINDOW_INDEX).toArray(), index.flag(false).toArray()));
     }
 
     private void reportPressed(int site) {
