@@ -44,6 +44,10 @@ Older entries use [older names of classes](class-names.md).
 - [stock-retries-count-twice](stock-retries-count-twice.md): telling a retry from an honest equal batch, without a sequence number.
 - [shipper-layout-or-garbage](shipper-layout-or-garbage.md): which bad lines the finals wait for.
 - [site-near-its-limit](site-near-its-limit.md): blocking sockets under Ratis, the pace of entries, and binary batches.
+- [kafka](kafka.md): Kafka, exactly once.
+- [log-formats](log-formats.md): logs as they are.
+- [nulls](nulls.md): nulls without a new data path.
+- [sorted-segments](sorted-segments.md): sorting record files once they have ended.
 
 **A site's cube**
 - [aggregation](aggregation.md): totalling 400 views in the time of a few.
@@ -67,6 +71,11 @@ Older entries use [older names of classes](class-names.md).
 - [relative-caps](relative-caps.md): how sites stay silent about groups that cannot meet a floor, a ratio or a mean.
 - [codec-speed](codec-speed.md): decoding frames faster, without more bytes.
 - [tail-pages](tail-pages.md): a flood's tail as sorted pages, outside the chain.
+- [cold-groups](cold-groups.md): a flood's small groups stay in their increments.
+- [low-floors](low-floors.md): a flood under a floor that is lower than the number of sites.
+- [operators-bytes](operators-bytes.md): where 400 queries' bytes go, and why they miss 400 kB.
+- [percentile-bands](percentile-bands.md): histograms that are fine only near their percentiles.
+- [rules-at-many-sites](rules-at-many-sites.md): rules on ratios at 60 and 300 sites.
 
 **At a hub**
 - [sql](sql.md): the choice of parser, and evaluating a query over bounds.
@@ -93,6 +102,13 @@ Older entries use [older names of classes](class-names.md).
 - [short-heading](short-heading.md): a short heading, and many queries on one stream.
 - [sliding-panes](sliding-panes.md): sliding windows from panes, which are not in the product yet.
 - [token-conditions](token-conditions.md): where a token's condition joins a query, and the leaks around it.
+- [certificates](certificates.md): replacing certificates while the cluster runs.
+- [growing-schema](growing-schema.md): a schema that grows.
+- [hub-heap](hub-heap.md): what a site costs of a hub's heap.
+- [hub-returns](hub-returns.md): a hub's return must not make the other hub late.
+- [quotas](quotas.md): quotas by admission.
+- [three-hundred-sites-hub](three-hundred-sites-hub.md): a hub under hundreds of sites: what grew with sites times queries.
+- [upgrades](upgrades.md): upgrading node by node.
 
 **The sites' vote**
 - [claims](claims.md): the sites record a claim before a hub shows a final; what it costs, and what remains.
@@ -108,6 +124,7 @@ Older entries use [older names of classes](class-names.md).
 - [site-expressions](site-expressions.md): expressions that the sites work out.
 - [distinct-counts](distinct-counts.md): counting distinct clients by sending only the strays.
 - [try-corrupts-memory](try-corrupts-memory.md): why a lookup's values turned null.
+- [operators-spellings](operators-spellings.md): questions as operators and their tools spell them.
 
 **Judging it**
 - [simulator](simulator.md): the bugs that it found, those planted to test it, and what it cannot show.
@@ -124,6 +141,9 @@ Older entries use [older names of classes](class-names.md).
 - [independent-checks](independent-checks.md): the checks of the promises from outside, and all their runs.
 - [check-of-leases-and-votes](check-of-leases-and-votes.md): that check on leases, the vote, wider SQL and alerts.
 - [check-of-the-new-data-path](check-of-the-new-data-path.md): the rebuilt data path, checked from outside.
+- [runs-of-the-first-releases](runs-of-the-first-releases.md): runs of the first releases.
+- [sixty-sites-again](sixty-sites-again.md): sixty real sites, flooded, with a hub lost.
+- [three-hundred-sites](three-hundred-sites.md): 300 sites and 10,000 queries, on many machines.
 
 **Bugs in a site's log**
 - [accept-on-all-three](accept-on-all-three.md): accepting a loss gave up records that were still being copied.
@@ -263,6 +283,7 @@ Older entries use [older names of classes](class-names.md).
 - [written-off-site-returns-query](written-off-site-returns-query.md): a written-off site brought back a query that had been called unknown.
 - [wrong-answers-at-hubs](wrong-answers-at-hubs.md): four wrong answers that had passed for limits.
 - [emptied-hub-revives-alerts](emptied-hub-revives-alerts.md): a hub on an emptied disk revived resolved alerts.
+- [exact-answer-degrades](exact-answer-degrades.md): an exact answer became degraded at equal coverage.
 
 **Bugs under floods and costly requests**
 - [cold-compilers](cold-compilers.md): what a cold node compiles.
@@ -302,6 +323,8 @@ Older entries use [older names of classes](class-names.md).
 - [status-waits-for-turn](status-waits-for-turn.md): health, metrics and status waited for the hub's thread.
 - [stranger-fills-log](stranger-fills-log.md): a stranger could fill a hub's log.
 - [linear-status](linear-status.md): an idle hub froze on its own status.
+- [new-leader-in-flood](new-leader-in-flood.md): answers were late when a leader died just after a flooded window.
+- [watch-overflows](watch-overflows.md): a flooded listing stayed wide, and was held until it was 13.5 s stale.
 
 **Bugs of security**
 - [false-claims](false-claims.md): one site could move a hub's time.

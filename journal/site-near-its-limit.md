@@ -21,7 +21,7 @@ HTTPS and few producers. `bin/skycube site-cost` has all three.
 
 ## What it gained
 
-[Timed in turn on a quiet machine](../docs/performance.md#long-lines-over-https), binary batches to the leader cost 47% less than the last release's lines. **For lines, no gain showed beyond the runs' range** in the
+[Timed in turn on a quiet machine](runs-of-the-first-releases.md#long-lines-over-https), binary batches to the leader cost 47% less than the last release's lines. **For lines, no gain showed beyond the runs' range** in the
 measured ten seconds, though the first 22 s cost 26% less (8,247 against 11,197 ns), and whole runs, with hubs and load, 17% less. That is far short of the trials' sum, and of the 1,900 and 1,300 ns that were wanted.
 The cause is not known. The nodes were still young, and the JDK's ciphers now have to be compiled where gRPC's were native; wake-ups also cost more on 32 idle cores than on four busy ones. Profile
 it there, after five minutes of warm-up. The changes were not timed one by one.
