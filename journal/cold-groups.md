@@ -50,7 +50,13 @@ Each change by itself, from one run or profile on a busy machine:
 
 ## What remains
 
-The target of 10 CPU-s per million records is not reached. Of ten flooded sites' CPU, the uplinks' threads are now a fifth, the compilers a sixth, totalling an eighth and sorting tails a tenth. The rest is ingest and the log.
+Ten sites, flooded for two of five minutes on a busy machine, took 11.9 CPU-s per million records, where the target is 10. Freshness was 8.2 s at p99 and 13.9 s at most, where the target is 12:
+top lists are held for replies behind a backlog. Two earlier such runs were starved by other work, and broke the 15 s from their first minute on, with 17 and 42 s.
+
+A leader with a heap of 1.5 GB had 3.06 GB resident, a gigabyte of it in the spill. Once the heap is half full, increments begin there and so stay resident. With `MemorySegment.unload` on those, a heap of 2 GB
+still gave 3.3 GB, so that was not kept.
+
+Of ten flooded sites' CPU, the uplinks' threads are now a fifth, the compilers a sixth, totalling an eighth and sorting tails a tenth. The rest is ingest and the log.
 
 - A listing's tail is sorted and sent once for each length of window, and again for a copy of the query that names the site's region: six times here. A hub could merge a long window from the tails of short ones.
   That is also why pages take more bytes than frames did.

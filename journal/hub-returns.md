@@ -31,3 +31,12 @@ So the hub that stays still decodes each site's names and open windows once more
 **What went wrong.** At first every window was loaded again, since even a flooded one sends its first few groups whole. A window now remembers up to 1,000 such cells.
 
 Tests: `HubReturnTest`, `BacklogPaceTest`.
+
+## Sixty real sites
+
+With a hub killed in a flood, the stalest answer fell from 35 s to **18.5 s**. The 39 misses were top lists at the hub that had stayed, as the other returned. Their cause is not known.
+That run lacked [the fix of the watch lists](watch-overflows.md), and the refreshes' share of every other frame.
+
+The returned hub also lacked one final of 120 million rows ten minutes later. `FinalsCopier` asked for one part of 2,048 rows in each round trip, and that final has 59,000.
+It now asks up to 2 MB ahead. We found that by reading, and have not repeated the run. Test: `HubReturnTest.aLargeFinalIsCopiedManyPartsAtATime`.
+A copy still begins again from its first part after 5 s without a reply.

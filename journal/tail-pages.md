@@ -72,4 +72,4 @@ The first three have since been taken up: [a new leader](new-leader-in-flood.md)
   To end that, the hub that stayed must hand over its decoder and totals.
 - A site still merges each of a flood's keys into its window's table, which is two fifths of the uplink's thread and most of its memory. Dropping them needs a way to say that a named group is only nearly exact.
 - A threshold whose caps must sum to less than the number of sites fetches every site's tail, where some would do.
-- A hub copies a large final from the other at one part a round trip.
+- A hub copied a large final from the other at one part a round trip. [That is mended](hub-returns.md#sixty-real-sites).

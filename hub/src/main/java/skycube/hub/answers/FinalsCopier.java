@@ -38,6 +38,11 @@ final class FinalsCopier {
     private static final long RATE_MILLIS = 1_000;
     private static final long TIMEOUT_MILLIS = 5_000;
 
+    /** All copies together ask so far ahead. That is 20 MB/s at a round trip of 100 ms, and under a second of a thin link. */
+    private static final int BYTES_AHEAD = 2 << 20;
+
+    private static final int MOST_PARTS_AHEAD = 256;
+
     /** Each may have {@link #LEAST_AT_ONCE} more copies under way than the one before it. */
     enum Urgency {
         BULK,
@@ -54,7 +59,11 @@ final class FinalsCopier {
         final SharedPlan sharedPlan;
         final Key key;
         byte[] heading = {};
+
+        /** The part that comes next, and the first that has not been asked for. */
         int part;
+
+        int unaskedPart;
         long askedAt;
 
         Copy(SharedPlan sharedPlan, Span window) {
@@ -103,7 +112,7 @@ final class FinalsCopier {
         }
         var copy = new Copy(sharedPlan, window);
         copies.put(copy.key, copy);
-        ask(copy, now);
+        askThrough(0, copy, now);
         return true;
     }
 
@@ -157,7 +166,8 @@ final class FinalsCopier {
             finals.putPart(copy.key.plan, copy.key.window, copy.part, bytes);
         }
         if (copy.part++ < Finals.partsAfter(copy.heading)) {
-            ask(copy, now);
+            int ahead = Math.min(MOST_PARTS_AHEAD, BYTES_AHEAD / bytes.length) / copies.size();
+            askThrough(Math.min(copy.part + (isHeading ? 0 : ahead), Finals.partsAfter(copy.heading)), copy, now);
         } else {
             end(copy);
         }
@@ -254,8 +264,10 @@ final class FinalsCopier {
         ended.add(copy);
     }
 
-    private void ask(Copy copy, Now now) {
+    private void askThrough(int lastPart, Copy copy, Now now) {
         copy.askedAt = now.elapsed();
-        peer.send(new FinalWanted(copy.key.plan, copy.key.window, copy.part), now);
+        while (copy.unaskedPart <= lastPart) {
+            peer.send(new FinalWanted(copy.key.plan, copy.key.window, copy.unaskedPart++), now);
+        }
     }
 }

@@ -2,6 +2,7 @@ package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.site.Cube;
 import skycube.site.uplink.Uplink;
+import skycube.wire.CopyMessage;
 import skycube.wire.FrameMessage;
 import skycube.wire.Messages;
 
@@ -57,6 +59,27 @@ class HubReturnTest {
         List<Long> times = chains.newestBySite.values().stream().sorted().toList();
         assertThat(times).hasSize(40).allMatch(time -> time > Timeline.EPOCH + 25_000);
         assertThat(times.get(16) - times.getFirst()).isGreaterThan(1_000);
+    }
+
+    /** At one part for each round trip, a final of 120 million rows would take hours. */
+    @Test
+    void aLargeFinalIsCopiedManyPartsAtATime() {
+        Scenario scenario = Scenario.calm(
+                        new Load(50, 300, 1.1, false, 12), StandingQuery.of(Question.by("domain", Value.HITS), 30))
+                .with(Fault.Kind.FLOOD, 0, 35, 20, 2_000)
+                .with(Fault.Kind.WIPE_HUB, 0, 80, 5, 0);
+        var requestsByTime = new HashMap<Long, Integer>();
+
+        Recording.of(scenario, new Seams() {
+            @Override
+            public void onSend(String from, String to, byte[] message, long now) {
+                if (Messages.decode(message) instanceof CopyMessage.FinalWanted wanted && wanted.part() > 1) {
+                    requestsByTime.merge(now, 1, Integer::sum);
+                }
+            }
+        });
+
+        assertThat(Collections.max(requestsByTime.values())).isGreaterThan(3);
     }
 
     private static final class CountedLoads implements Seams {
