@@ -8,7 +8,7 @@ from links import spawn
 from queries import COUNT, Query, percentile
 from record import FOURTH_SITE, HUBS, REGIONS, now
 from rewrites import RecordReader
-from traffic import ADDED_FIELDS, skewed
+from traffic import ADDED_FIELDS, flood, skewed
 
 GROWN_SCHEMA = {
     "table": "requests",
@@ -64,9 +64,11 @@ def growth(world):
     with faults.killed(old_node, disk=faults.roll_back), faults.killed(old_hub, disk=faults.roll_back):
         sleep(2)
     with faults.squeezed(thin, share=0.003):
+        source = world.produce(thin, "flood", flood, 150)  # more than the link carries, so that distinct counts get bounds
         add_site(world, newcomer, shape)
         spawn(RecordReader(world).run)
         sleep(20)
+        source.is_running = False
     with faults.killed(*nodes_of(away)):
         faults.wipe(chance.choice(nodes_of(away)))
     with faults.killed(*HUBS, disk=faults.wipe):  # so that the sites must give the schema and every window again
@@ -94,7 +96,8 @@ def add_site(world, entry, shape):
     entry["since"] = world.record.joined[site] = now() // 5000 * 5000 + 35_000
     cluster.topology["sites"].append(entry)
     cluster.write_topology()
-    cluster.operate("apply", "site", site)
+    with world.faults.spell("stopped", [site], "add before its start"):
+        cluster.operate("apply", "site", site)
     with world.faults.losing(nodes_of(site), "found"):
         for node in nodes_of(site):
             cluster.start(node)

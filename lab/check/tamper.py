@@ -107,8 +107,8 @@ LIES_IN_FEATURE_RECORDS = (
     ("own-alerts", in_notices(lambda at, labels, has_ended: (at, labels | {"site": "?"}, has_ended))),
 )
 LIES_ABOUT_GROWTH = (
-    ("bounds", "distinct-domains", in_rows(lambda row: row.update(domains=1, _bounds={"domains": [1, 2]}))),
-    ("exact", "countries", in_rows(lambda row: row.update(country=row["country"] or ""))),
+    ("bounds", "distinct-domains", lambda answer: blur(answer, rows=[{"domains": 1, "_bounds": {"domains": [1, 2]}}])),
+    ("exact", "countries", in_rows(lambda row: row.update(country=None))),
     ("kept-from", "countries", in_sites(kept_from={"country": 1, "cost": 1})),
     ("every-site-named", "total", lambda answer: answer["sites"].pop("sao", None)),
 )
