@@ -13,12 +13,17 @@ Sites now rewrite their record files, a running fleet can gain columns, and the 
 
 ## What it found
 
-No run lost, doubled or changed a record, through 41 rounds of kills aimed at rewrites. None showed a false value or bound, or a final that differed or changed. The upgrade from 0.1.0 broke two promises, both through nulls:
+No run lost, doubled or changed a record, through 41 rounds of kills aimed at rewrites. None showed a false value or bound in a row, or a final that differed or changed. The upgrade from 0.1.0 broke two promises, both through nulls:
 
 - **A window with a sum or a percentile that was open at the upgrade was 503 at both hubs until it was final.** That lasted over 130 s for a window of 150 s. The reply blamed a failure, of which the log said nothing.
 - **Open windows of a query with `bytes >= 0` regressed:** a site left them, in 11 reads. Such a query has a new fingerprint, and only its finals were carried over.
 
 c49f4666 answers both. It keeps the second kind of window at 503 until it is final, which `old_files` still counts against it.
+
+**Open: 27 open answers lacked a site's `late`,** although 10 to 235 late records lay within its `through`. 25 were of a listing over 60 s by 5 s, and 2 of a distinct count. In each, that site was degraded by
+`dimensions` and `sketch`. The cause is not known.
+
+A new site whose file lacks the added columns dropped them from its first batch, 0.1 s after it became healthy. Its `kept_from` said so. The documents allow a site 15 s after its return, and the judge does not count a first start as one.
 
 ## The runs
 
@@ -41,6 +46,8 @@ All had five cores of a machine with a load of 80 to 240, mostly for two or thre
 | `growth` 93202* | bf6c98e8 | failed by its own errors: the oracle put null keys first, and a judge wanted the new site before it was added. The same record passed once those were mended |
 | `growth` 93206* | 36abde89 | failed by its own errors: it wanted the new site before its nodes had started, and two planted lies changed nothing that is judged. Only 1 distinct count in 2,153 had bounds, so a repeat was stopped, and a flood added |
 | `storm` 93107* | c119509e | passed |
+| `thresholds` 93108* | c119509e | failed: up to 17.5 s stale, 21 late refreshes, 10 marks |
+| `growth` 93207* | c119509e | failed: **the counts of late records**, the new site's first batch, up to 20 s stale, emptied hubs that took over 90 s, 17 listings with bounds, 4 marks, and a question that lacked a site |
 | second check: write-off 93301* | 9b2984ab | failed: 20 marks, 3 batches without a receipt at one site, 1 slow `/metrics`. The 410s are gone |
 | second check: hubs 93302* | 81c2c0d3 | failed: 1 mark, 1 cursor over a lost disk |
 | the tutorial and the walks, as written | bf6c98e8 | every command worked |
@@ -59,4 +66,6 @@ All had five cores of a machine with a load of 80 to 240, mostly for two or thre
 | `FloodedLinksTest`'s known bug | Stricter: the old run is the first of sixteen |
 | `RoundTripTest` | Its checksums were pinned anew four times. The codec's version is above the release's, as the test demands |
 | `LowFloorsTest` | New. Its author reports a limit raised from 600 to 720 after a failure. The history has no earlier version, so that could not be checked |
+| `lab/check/web.py` | It drops a connection that the node has closed while idle, and repeats no request |
+| the scenario `upgrade` | New. It excuses a 503 for `after`, which the usual judge still limits to 15 s |
 | the order of the oracle's table | It changes no truth |
