@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.wire.FormatVersions;
 
 /**
@@ -56,7 +56,7 @@ public final class DataFolder implements AutoCloseable {
 
     /**
      * @param advice what the operator should do if the folder is not this owner's
-     * @throws Failure if it is not; the folder is then unchanged
+     * @throws CommandFailure if it is not; the folder is then unchanged
      */
     public static DataFolder lock(Path path, String owner, String advice) {
         return lock(path, owner, advice, FormatVersions.WRITTEN);
@@ -74,7 +74,7 @@ public final class DataFolder implements AutoCloseable {
             var data = new DataFolder(folder, FileChannel.open(folder.resolve(LABEL_FILE), CREATE, READ, WRITE), label);
             try {
                 data.claim(readable, advice);
-            } catch (Failure | IOException e) {
+            } catch (CommandFailure | IOException e) {
                 data.close();
                 throw e;
             }
@@ -83,9 +83,9 @@ public final class DataFolder implements AutoCloseable {
         } catch (IOException e) {
             // A full disk is no mistake in the setup, so a supervisor should try again.
             int exitCode = path.toFile().getTotalSpace() > 0 && path.toFile().getUsableSpace() == 0
-                    ? Failure.BROKEN
-                    : Failure.MISCONFIGURED;
-            throw new Failure(exitCode, "cannot use the data folder " + path + ": " + e);
+                    ? CommandFailure.BROKEN
+                    : CommandFailure.MISCONFIGURED;
+            throw new CommandFailure(exitCode, "cannot use the data folder " + path + ": " + e);
         }
     }
 
@@ -95,7 +95,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     private static Stream<OwnerLabel> labelsInNames(Path folder) throws IOException {
-        return Disk.list(folder).stream()
+        return FileOperations.list(folder).stream()
                 .flatMap(entry -> OwnerLabel.fromFileName(entry.toFile().getName()).stream());
     }
 
@@ -123,7 +123,7 @@ public final class DataFolder implements AutoCloseable {
 
     private void claim(FormatVersions readable, String advice) throws IOException {
         if (!tryLock()) {
-            throw new Failure("another process is using the data folder " + path + "; stop it first");
+            throw new CommandFailure("another process is using the data folder " + path + "; stop it first");
         }
         var bytes = ByteBuffer.allocate(MAX_LABEL_BYTES);
         file.read(bytes, 0);
@@ -143,8 +143,8 @@ public final class DataFolder implements AutoCloseable {
         if (Files.notExists(named)) {
             Files.createFile(named);
         }
-        Disk.sync(path);
-        Disk.sync(Objects.requireNonNullElse(path.getParent(), path));
+        FileOperations.sync(path);
+        FileOperations.sync(Objects.requireNonNullElse(path.getParent(), path));
         byte[] line = next.line().getBytes(UTF_8);
         file.truncate(line.length).write(ByteBuffer.wrap(line), 0);
         file.force(true);
@@ -179,7 +179,7 @@ public final class DataFolder implements AutoCloseable {
             throws IOException {
         for (OwnerLabel label : found) {
             if (!readable.contains(label.version())) {
-                throw new Failure(
+                throw new CommandFailure(
                         "%s was written by %s version of Skycube, in format %d; this one reads formats %s. Nothing in it was changed. Run that version"
                                 .formatted(
                                         folder,
@@ -191,7 +191,7 @@ public final class DataFolder implements AutoCloseable {
         List<String> owners =
                 found.stream().map(OwnerLabel::owner).distinct().sorted().toList();
         if (owners.isEmpty() ? holdsData(folder) : !owners.equals(List.of(owner))) {
-            throw new Failure(
+            throw new CommandFailure(
                     "%s %s. Nothing in it was changed. %s".formatted(folder, describe(owners, owner), advice));
         }
     }
@@ -207,7 +207,7 @@ public final class DataFolder implements AutoCloseable {
 
     /** All data lies in subfolders. File systems keep {@code lost+found} and hidden folders of their own. */
     private static boolean holdsData(Path folder) throws IOException {
-        for (Path entry : Disk.list(folder)) {
+        for (Path entry : FileOperations.list(folder)) {
             String name = entry.toFile().getName();
             if (Files.isDirectory(entry) && !name.startsWith(".") && !name.equals("lost+found")) {
                 try (Stream<Path> files = Files.walk(entry.toRealPath())) {

@@ -11,7 +11,7 @@ public final class Halt {
     private Halt() {}
 
     /** For trouble that the operator can mend, found after the node has started. */
-    public static void with(Failure failure) {
+    public static void with(CommandFailure failure) {
         try {
             LOG.error("Stopping: {}", failure.getMessage());
         } finally {
@@ -22,12 +22,12 @@ public final class Halt {
     public static void because(Throwable cause) {
         if (cause instanceof TopologyRefusedException) {
             LOG.error("Stopping, since {}", cause.getMessage());
-            Runtime.getRuntime().halt(Failure.MISCONFIGURED);
+            Runtime.getRuntime().halt(CommandFailure.MISCONFIGURED);
         }
         try {
             LOG.error("Stopping, since going on could give wrong answers", cause);
         } finally {
-            Runtime.getRuntime().halt(Failure.BROKEN);
+            Runtime.getRuntime().halt(CommandFailure.BROKEN);
         }
     }
 }

@@ -31,7 +31,7 @@ public final class Main {
         var err = new PrintWriter(System.err, true, UTF_8);
         undecodable(arguments).ifPresent(text -> {
             err.println("skycube: this is not UTF-8, or the system lacks the locale C.UTF-8: " + text);
-            System.exit(Failure.MISCONFIGURED);
+            System.exit(CommandFailure.MISCONFIGURED);
         });
         int exitCode = commandLine(arguments).setOut(out).setErr(err).execute(arguments);
         out.flush();
@@ -59,16 +59,16 @@ public final class Main {
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((problem, command, _) -> {
-                    if (problem instanceof Failure failure) {
+                    if (problem instanceof CommandFailure failure) {
                         command.getErr().println("skycube: " + failure.getMessage());
                         return failure.exitCode();
                     }
                     if (problem instanceof TopologyRefusedException) {
                         command.getErr().println("skycube: " + problem.getMessage());
-                        return Failure.MISCONFIGURED;
+                        return CommandFailure.MISCONFIGURED;
                     }
                     problem.printStackTrace(command.getErr());
-                    return Failure.BROKEN;
+                    return CommandFailure.BROKEN;
                 });
     }
 }

@@ -24,9 +24,9 @@ public final class NodeOptions {
     private @Nullable String bind;
 
     /** Locks the data folder, and from here on stops the process when any thread dies of an exception. */
-    public Node open(Identity.Role role) {
+    public NodeSetup open(Identity.Role role) {
         Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Halt.because(cause));
-        Node opened = Node.open(Topology.load(topology), role, node, data, bind);
+        NodeSetup opened = NodeSetup.open(Topology.load(topology), role, node, data, bind);
         opened.credentials().followFiles();
         return opened;
     }

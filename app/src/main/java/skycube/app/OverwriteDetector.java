@@ -13,7 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Digest;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /**
  * Notices that a running node's folder was deleted, moved, or overwritten with a backup. The node would otherwise go on
@@ -50,12 +50,12 @@ public final class OverwriteDetector {
     }
 
     /** A damaged line or a failing disk shows no overwriting, and is left to the stores' own checks. */
-    Optional<Failure> check() {
+    Optional<CommandFailure> check() {
         if (written == null) {
             return Optional.empty();
         }
         try {
-            String found = new String(Disk.read(file, 0, LINE_BYTES), ISO_8859_1);
+            String found = new String(FileOperations.read(file, 0, LINE_BYTES), ISO_8859_1);
             return isIntact(found) && !found.equals(written)
                     ? Optional.of(failure("overwritten with a copy"))
                     : Optional.empty();
@@ -75,10 +75,11 @@ public final class OverwriteDetector {
         }
     }
 
-    private Failure failure(String what) {
-        return new Failure(("the data folder %s was %s while this node ran. Let that finish, and start the node again."
-                        + " It then catches up, as from any old or empty folder")
-                .formatted(folder, what));
+    private CommandFailure failure(String what) {
+        return new CommandFailure(
+                ("the data folder %s was %s while this node ran. Let that finish, and start the node again."
+                                + " It then catches up, as from any old or empty folder")
+                        .formatted(folder, what));
     }
 
     private static boolean isIntact(String line) {

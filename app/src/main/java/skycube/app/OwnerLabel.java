@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /**
  * Says whose a data folder is, and which format it has. It has two spellings, which later versions must keep.
@@ -30,7 +30,7 @@ record OwnerLabel(int version, String owner) {
 
     String line() {
         byte[] covered = (version == 1 ? owner : version + " " + owner).getBytes(UTF_8);
-        return "skycube %s %s %08x\n".formatted(version, owner, Disk.checksum(covered, 0, covered.length));
+        return "skycube %s %s %08x\n".formatted(version, owner, FileOperations.checksum(covered, 0, covered.length));
     }
 
     String fileName() {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.wire.FormatVersions;
 
 class DataFolderTest {
@@ -55,7 +55,7 @@ class DataFolderTest {
     void aFolderThatAnotherWasCopiedOverIsRefusedToBothOwners(@TempDir Path other) throws IOException {
         DataFolder.lock(folder, "hub east").close();
         DataFolder.lock(other, "hub west").close();
-        for (Path file : Disk.list(other)) {
+        for (Path file : FileOperations.list(other)) {
             Files.copy(file, folder.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
         }
 
@@ -66,7 +66,7 @@ class DataFolderTest {
     @Test
     void eitherLabelAloneKeepsOthersOutAndRestoresTheOther() throws IOException {
         DataFolder.lock(folder, "hub east").close();
-        List<Path> labels = Disk.list(folder);
+        List<Path> labels = FileOperations.list(folder);
         addData("store");
 
         assertThat(labels).hasSize(2);
@@ -102,7 +102,7 @@ class DataFolderTest {
         byte[] owner = "hub east".getBytes(StandardCharsets.UTF_8);
         Files.writeString(
                 folder.resolve("identity"),
-                "skycube 1 hub east %08x\n".formatted(Disk.checksum(owner, 0, owner.length)));
+                "skycube 1 hub east %08x\n".formatted(FileOperations.checksum(owner, 0, owner.length)));
         assertRefusedUnchanged("hub east", "an older version of Skycube, in format 1");
 
         Files.writeString(folder.resolve("identity"), new OwnerLabel(9, "hub east").line());
@@ -149,14 +149,15 @@ class DataFolderTest {
         Map<Path, String> before = contents();
         assertThatThrownBy(() -> DataFolder.lock(folder, owner))
                 .isInstanceOfSatisfying(
-                        Failure.class, failure -> assertThat(failure.exitCode()).isEqualTo(Failure.MISCONFIGURED))
+                        CommandFailure.class,
+                        failure -> assertThat(failure.exitCode()).isEqualTo(CommandFailure.MISCONFIGURED))
                 .hasMessageContaining(message);
         assertThat(contents()).isEqualTo(before);
     }
 
     private Map<Path, String> contents() throws IOException {
         var contents = new TreeMap<Path, String>();
-        for (Path entry : Disk.list(folder)) {
+        for (Path entry : FileOperations.list(folder)) {
             contents.put(entry, Files.isDirectory(entry) ? "" : Files.readString(entry));
         }
         return contents;

@@ -12,7 +12,7 @@ import skycube.app.security.ClusterId;
 import skycube.app.security.Credential;
 import skycube.app.security.Identity;
 import skycube.app.security.Provisioning;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.topology.Topology;
 
 /**
@@ -51,8 +51,8 @@ public record SmallCluster(Path folder, Topology topology) {
         return folder.resolve("topology.yaml");
     }
 
-    public Secrets secrets() {
-        return new Secrets(topology.secrets());
+    public SecretsFolder secrets() {
+        return new SecretsFolder(topology.secrets());
     }
 
     public ClusterId id() {
@@ -63,10 +63,10 @@ public record SmallCluster(Path folder, Topology topology) {
         return new Authority(Credential.read(secrets().authorityKey()));
     }
 
-    public Node open(String name) {
+    public NodeSetup open(String name) {
         try {
             var role = name.contains("-") ? Identity.Role.SITE : Identity.Role.HUB;
-            return Node.open(topology, role, name, Files.createTempDirectory(folder, name), null);
+            return NodeSetup.open(topology, role, name, Files.createTempDirectory(folder, name), null);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -8,7 +8,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import skycube.app.http.Json;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.security.Tls;
 
 /** An HTTP client that a test points at one node. */
@@ -22,7 +22,7 @@ public record Web(HttpClient client, URI base, String token) {
         return new Web(
                 client,
                 cluster.topology().url(cluster.topology().httpOf(node)),
-                Secrets.read(cluster.secrets().operatorToken()));
+                SecretsFolder.read(cluster.secrets().operatorToken()));
     }
 
     /** @param other null for none */

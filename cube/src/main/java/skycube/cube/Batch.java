@@ -67,7 +67,7 @@ public record Batch(int size, long[] times, List<Values> columns) {
 
     /** The length of its dictionaries' entries. */
     public long textBytes() {
-        if (columns instanceof PackedColumns packed) {
+        if (columns instanceof LazyBatchColumns packed) {
             return packed.textBytes();
         }
         long bytes = 0;

@@ -3,11 +3,11 @@ package skycube.cube;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import skycube.cube.PackedColumns.Packed;
+import skycube.cube.LazyBatchColumns.Packed;
 
 /**
  * A batch as bytes, for the log and for the disk. One node encodes a batch and three decode it, so decoding is what is
- * made cheap: numbers are only {@linkplain Packing bit-packed}, and text is compressed once per distinct value.
+ * made cheap: numbers are only {@linkplain PackedNumbers bit-packed}, and text is compressed once per distinct value.
  *
  * <pre>
  * magic, version  B7 01
@@ -39,8 +39,8 @@ public final class BatchCodec {
 
     /** A batch from {@link #decodeOnDemand} gives the bytes that it came from, at no cost. */
     public static byte[] encode(Batch batch) {
-        if (batch.columns() instanceof PackedColumns packed
-                && packed.source() instanceof PackedColumns.Source source
+        if (batch.columns() instanceof LazyBatchColumns packed
+                && packed.source() instanceof LazyBatchColumns.Source source
                 && source.times() == batch.times()
                 && source.times().length == batch.size()) {
             return source.bytes();
@@ -51,10 +51,10 @@ public final class BatchCodec {
         var out =
                 new ByteWriter(USUAL_RECORD_BYTES * batch.size()).oneByte(MAGIC).oneByte(VERSION);
         out.varint(batch.size()).varint(batch.columns().size());
-        Packing.write(batch.times(), batch.size(), out);
+        PackedNumbers.write(batch.times(), batch.size(), out);
         for (Batch.Values column : batch.columns()) {
             switch (column) {
-                case Batch.Integers(long[] values) -> Packing.write(values, batch.size(), out.oneByte(INTEGERS));
+                case Batch.Integers(long[] values) -> PackedNumbers.write(values, batch.size(), out.oneByte(INTEGERS));
                 case Batch.Texts texts -> writeTexts(texts, batch.size(), out.oneByte(TEXTS));
             }
         }
@@ -87,7 +87,7 @@ public final class BatchCodec {
             throw new CorruptException("a batch of " + bytes.length + " bytes has no room for its checksum");
         }
         expect("checksum", ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES), checksum(bytes));
-        long[] times = unpack(Packing.read(size, in, bytes), size, Long.MIN_VALUE, Long.MAX_VALUE);
+        long[] times = unpack(PackedNumbers.read(size, in, bytes), size, Long.MIN_VALUE, Long.MAX_VALUE);
         var columns = new ArrayList<Packed>();
         for (int index = 0; index < fields; index++) {
             int type = in.below(TEXTS + 1);
@@ -98,7 +98,7 @@ public final class BatchCodec {
             columns.add(type == TEXTS ? readTexts(size, in, bytes) : readIntegers(size, in, bytes));
         }
         expect("bytes after the last field", Integer.BYTES, in.remaining());
-        return new Batch(size, times, new PackedColumns(columns, new PackedColumns.Source(bytes, times)));
+        return new Batch(size, times, new LazyBatchColumns(columns, new LazyBatchColumns.Source(bytes, times)));
     }
 
     /** How many records the bytes claim to hold, which bounds what decoding them allocates besides text. */
@@ -118,25 +118,25 @@ public final class BatchCodec {
         for (int entry = 0; entry < texts.entries(); entry++) {
             numbers[entry] = offsets[entry + 1] - offsets[entry];
         }
-        Packing.write(numbers, texts.entries(), out.varint(texts.entries()));
+        PackedNumbers.write(numbers, texts.entries(), out.varint(texts.entries()));
         for (int record = 0; record < size; record++) {
             numbers[record] = texts.codes()[record];
         }
-        Packing.write(numbers, size, out);
+        PackedNumbers.write(numbers, size, out);
         int length = offsets[texts.entries()] - offsets[0];
         out.bytes(PooledZstd.compress(texts.bytes(), offsets[0], length));
     }
 
     private static Packed readIntegers(int size, ByteReader in, byte[] bytes) {
-        Packing values = Packing.read(size, in, bytes);
+        PackedNumbers values = PackedNumbers.read(size, in, bytes);
         return new Packed(0, () -> new Batch.Integers(unpack(values, size, Column.NULL, Column.MAX_INTEGER)));
     }
 
     private static Packed readTexts(int size, ByteReader in, byte[] bytes) {
         int entries = in.below(Math.max(size, bytes.length) + 1);
-        int[] offsets = unpackOffsets(Packing.read(entries, in, bytes), entries);
+        int[] offsets = unpackOffsets(PackedNumbers.read(entries, in, bytes), entries);
         int length = offsets[entries];
-        Packing codes = Packing.read(size, in, bytes);
+        PackedNumbers codes = PackedNumbers.read(size, in, bytes);
         int frameLength = in.count();
         int frame = in.skip(frameLength);
         return new Packed(
@@ -148,7 +148,7 @@ public final class BatchCodec {
                         unpackCodes(codes, size, entries)));
     }
 
-    private static long[] unpack(Packing packed, int count, long least, long most) {
+    private static long[] unpack(PackedNumbers packed, int count, long least, long most) {
         long[] values = new long[count];
         for (int i = 0; i < count; i++) {
             values[i] = within(packed.get(i), least, most);
@@ -156,7 +156,7 @@ public final class BatchCodec {
         return values;
     }
 
-    private static int[] unpackOffsets(Packing lengths, int entries) {
+    private static int[] unpackOffsets(PackedNumbers lengths, int entries) {
         int[] offsets = new int[entries + 1];
         for (int entry = 0, end = 0; entry < entries; entry++) {
             end += (int) within(lengths.get(entry), 0, MAX_TEXT_BYTES - end);
@@ -165,7 +165,7 @@ public final class BatchCodec {
         return offsets;
     }
 
-    private static int[] unpackCodes(Packing packed, int size, int entries) {
+    private static int[] unpackCodes(PackedNumbers packed, int size, int entries) {
         int[] codes = new int[size];
         for (int record = 0; record < size; record++) {
             codes[record] = (int) within(packed.get(record), 0, entries - 1);
@@ -174,7 +174,7 @@ public final class BatchCodec {
     }
 
     private static int checksum(byte[] bytes) {
-        return Disk.checksum(bytes, 0, bytes.length - Integer.BYTES);
+        return FileOperations.checksum(bytes, 0, bytes.length - Integer.BYTES);
     }
 
     private static long within(long value, long least, long most) {

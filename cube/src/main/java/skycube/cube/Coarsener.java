@@ -6,8 +6,8 @@ import java.util.List;
 public final class Coarsener {
     private final List<Column> fine;
     private final List<Column> coarse;
-    private final Key source = new Key();
-    private final Key result = new Key();
+    private final GroupKeyBuilder source = new GroupKeyBuilder();
+    private final GroupKeyBuilder result = new GroupKeyBuilder();
 
     public Coarsener(Schema schema, List<Column> keys) {
         fine = keys;
@@ -24,11 +24,11 @@ public final class Coarsener {
     }
 
     /** The result is overwritten by the next call. */
-    public Key of(Keys keys, int row) {
+    public GroupKeyBuilder of(NumberedKeySet keys, int row) {
         byte[] key = source.clear().encoded(keys, row).bytes();
         result.clear();
         for (int column = 0, at = 0; column < fine.size(); column++) {
-            int end = Key.skip(fine.get(column).type(), key, at);
+            int end = GroupKeyBuilder.skip(fine.get(column).type(), key, at);
             if (coarse.get(column) instanceof Column.Level level && !level.equals(fine.get(column))) {
                 append(level, key, at, end);
             } else {
@@ -40,9 +40,9 @@ public final class Coarsener {
     }
 
     private void append(Column.Level level, byte[] key, int from, int to) {
-        Coarsening rule = level.rule();
+        CoarseningRule rule = level.rule();
         if (level.type() == Column.Type.INTEGER) {
-            result.integer(rule.apply(Key.integerAt(key, from)));
+            result.integer(rule.apply(GroupKeyBuilder.integerAt(key, from)));
         } else {
             // Separators are never escaped, so the rule can cut the encoded text. Its terminator follows.
             result.encoded(key, rule.start(key, from, to - 1), rule.end(key, from, to - 1))

@@ -5,7 +5,7 @@ public sealed interface Column {
     /** Every integer in a record lies in 0 to this, so that a sum can only grow. */
     long MAX_INTEGER = 1L << 40;
 
-    /** It stands for null in an integer column, in a {@link Batch}, a {@link Key} and a {@link Filter} alike. */
+    /** It stands for null in an integer column, in a {@link Batch}, a {@link GroupKeyBuilder} and a {@link Filter} alike. */
     long NULL = -1;
 
     /** Every time lies in 0 to this many milliseconds since the epoch, which is in the year 10889. */
@@ -57,7 +57,7 @@ public sealed interface Column {
     }
 
     /** A coarser level of a dimension, computed from it. */
-    record Level(String name, Field source, Coarsening rule) implements Column {
+    record Level(String name, Field source, CoarseningRule rule) implements Column {
         @Override
         public Type type() {
             return source.type();
@@ -72,9 +72,9 @@ public sealed interface Column {
         @Override
         public String canonical() {
             String applied = switch (rule) {
-                case Coarsening.AfterFirst(char separator) -> "after_first '" + separator + "'";
-                case Coarsening.BeforeSecond(char separator) -> "before_second '" + separator + "'";
-                case Coarsening.DivideBy(long divisor) -> "divide_by " + divisor;
+                case CoarseningRule.AfterFirst(char separator) -> "after_first '" + separator + "'";
+                case CoarseningRule.BeforeSecond(char separator) -> "before_second '" + separator + "'";
+                case CoarseningRule.DivideBy(long divisor) -> "divide_by " + divisor;
             };
             return name + "(" + source.name() + " " + applied + ")";
         }
@@ -130,7 +130,7 @@ public sealed interface Column {
     }
 
     /** An expression's value, as text that is never null. Sites work it out for groups, and not for each record. */
-    record Computed(Scalar scalar) implements Column {
+    record Computed(ScalarExpression scalar) implements Column {
         @Override
         public String name() {
             return scalar.sql();
@@ -165,7 +165,7 @@ public sealed interface Column {
         }
     }
 
-    /** Bytes that sort as one {@link FirstRecords.ByScalar} of a view's order does, so that a hub need not work it out. */
+    /** Bytes that sort as one {@link RecordListingSpec.ByScalar} of a view's order does, so that a hub need not work it out. */
     record SortKey(int term) implements Column {
         @Override
         public String name() {
@@ -188,7 +188,7 @@ public sealed interface Column {
             return Type.TEXT;
         }
 
-        public String of(Place place) {
+        public String of(SiteLocation place) {
             return this == site ? place.site() : place.region();
         }
     }

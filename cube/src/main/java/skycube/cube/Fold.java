@@ -9,7 +9,7 @@ public enum Fold {
     /** Counts the nulls that a sum or a distribution has passed over. It merges as a count, and is nearly always 0. */
     NULLS(0);
 
-    /** As an upper bound, no limit. The word of a {@linkplain Sums large sum} stays at it, and means "this or more". */
+    /** As an upper bound, no limit. The word of a {@linkplain LargeSumConverter large sum} stays at it, and means "this or more". */
     public static final long UNBOUNDED = Long.MAX_VALUE;
 
     private final long identity;

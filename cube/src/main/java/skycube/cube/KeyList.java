@@ -1,6 +1,6 @@
 package skycube.cube;
 
-/** A few keys that lie in one array, to be looked up together by {@link Keys#addAll}. */
+/** A few keys that lie in one array, to be looked up together by {@link NumberedKeySet#addAll}. */
 public final class KeyList {
     /** Enough misses to keep the memory busy, and few enough for what they fetch to stay in the nearest cache. */
     static final int CAPACITY = 64;

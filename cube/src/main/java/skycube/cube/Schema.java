@@ -119,8 +119,8 @@ public record Schema(String table, List<Field> fields, List<Level> levels, Map<S
                 "requests",
                 List.of(domain, path, status, bytes, latency),
                 List.of(
-                        new Level("parent_domain", domain, new Coarsening.AfterFirst('.')),
-                        new Level("section", path, new Coarsening.BeforeSecond('/')),
-                        new Level("status_class", status, new Coarsening.DivideBy(100))));
+                        new Level("parent_domain", domain, new CoarseningRule.AfterFirst('.')),
+                        new Level("section", path, new CoarseningRule.BeforeSecond('/')),
+                        new Level("status_class", status, new CoarseningRule.DivideBy(100))));
     }
 }

@@ -10,8 +10,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides where a new {@link Slab} lies. As a rule, small ones go on the heap. Large ones go into the {@link Spill}, and so do
- * middling ones once the heap is half full. One that neither has room for is refused with a {@link Spill.NoRoomException}. The
+ * Decides where a new {@link Slab} lies. As a rule, small ones go on the heap. Large ones go into the {@link SpillFiles}, and so do
+ * middling ones once the heap is half full. One that neither has room for is refused with a {@link SpillFiles.NoRoomException}. The
  * table that wanted it is then half changed, and must be thrown away.
  */
 public final class SlabPlacement {
@@ -52,7 +52,7 @@ public final class SlabPlacement {
         return new SlabPlacement(bytes -> {
             try {
                 return map(bytes);
-            } catch (Spill.NoRoomException e) {
+            } catch (SpillFiles.NoRoomException e) {
                 if (bytes > MAX_ARRAY_BYTES) {
                     throw e;
                 }
@@ -75,17 +75,17 @@ public final class SlabPlacement {
     private static @Nullable MemorySegment mapIfLarge(long bytes) {
         if (bytes <= SMALL_BYTES) {
             return bytes > TINY_BYTES && isHeapFullerThan(FULL_SHARE, 0)
-                    ? Spill.inUse().mapIfEasy(bytes)
+                    ? SpillFiles.inUse().mapIfEasy(bytes)
                     : null;
         }
         if (bytes <= MAX_HEAP_BYTES && !isHeapFullerThan(TIGHT_SHARE, 0)) {
             return null;
         }
         try {
-            return Spill.inUse().map(bytes);
-        } catch (Spill.NoRoomException e) {
+            return SpillFiles.inUse().map(bytes);
+        } catch (SpillFiles.NoRoomException e) {
             if (isHeapFullerThan(FULL_SHARE, bytes)) {
-                Spill.inUse().collect(); // What fills it may be garbage.
+                SpillFiles.inUse().collect(); // What fills it may be garbage.
             }
             if (bytes > MAX_ARRAY_BYTES || isHeapFullerThan(FULL_SHARE, bytes)) {
                 throw e;

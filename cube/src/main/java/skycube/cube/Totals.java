@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rows of totals, one for each fold, addressed by number. A new row holds the totals of no records.
  *
- * <p>Each total is one word. A {@linkplain Sums large sum} is also kept in full, so merging is exact however far sums
+ * <p>Each total is one word. A {@linkplain LargeSumConverter large sum} is also kept in full, so merging is exact however far sums
  * grow. It takes 2^23 records to make one, which bounds their number. A sum that is given as the word {@link
  * Fold#UNBOUNDED} has no limit, and keeps none when it is merged.
  */
-public sealed class Totals permits Cells {
+public sealed class Totals permits KeyedTotals {
     /** In bytes, this varint stands in for a large sum, which follows it. No true sum is negative. */
     private static final long LARGE_SUM_FOLLOWS = Long.MIN_VALUE;
 
@@ -102,15 +102,15 @@ public sealed class Totals permits Cells {
         return folds[measure] == Fold.SUM && get(row, measure) == Fold.UNBOUNDED;
     }
 
-    /** A sum in full, or {@link Sums#NO_LIMIT}. */
+    /** A sum in full, or {@link LargeSumConverter#NO_LIMIT}. */
     public final BigInteger sum(int row, int measure) {
         BigInteger large = largeSums == null ? null : largeSums.get(index(row, measure));
-        return large != null ? large : Sums.of(get(row, measure));
+        return large != null ? large : LargeSumConverter.of(get(row, measure));
     }
 
     public final void setSum(int row, int measure, BigInteger sum) {
-        set(row, measure, Sums.wordOf(sum));
-        if (isLargeSum(row, measure) && Sums.isFinite(sum)) {
+        set(row, measure, LargeSumConverter.wordOf(sum));
+        if (isLargeSum(row, measure) && LargeSumConverter.isFinite(sum)) {
             largeSums = largeSums != null ? largeSums : new Long2ObjectOpenHashMap<>();
             if (largeSums.put(index(row, measure), sum) == null && largeSums.size() > MAX_LARGE_SUMS) {
                 throw new IllegalStateException("more large sums than any site's records can make");
@@ -190,7 +190,7 @@ public sealed class Totals permits Cells {
         }
     }
 
-    /** Writes one total as a varint, or else {@link #LARGE_SUM_FOLLOWS} and the sum as {@link Sums#write} has it. */
+    /** Writes one total as a varint, or else {@link #LARGE_SUM_FOLLOWS} and the sum as {@link LargeSumConverter#write} has it. */
     public final void write(int row, int measure, ByteWriter out) {
         write(get(row, measure), largeSums == null ? null : largeSums.get(index(row, measure)), out);
     }
@@ -198,7 +198,7 @@ public sealed class Totals permits Cells {
     /** The same, for a total that is in no table. */
     public static void write(long word, @Nullable BigInteger largeSum, ByteWriter out) {
         if (largeSum != null) {
-            Sums.write(largeSum, out.varint(LARGE_SUM_FOLLOWS));
+            LargeSumConverter.write(largeSum, out.varint(LARGE_SUM_FOLLOWS));
         } else {
             out.varint(word);
         }
@@ -208,7 +208,7 @@ public sealed class Totals permits Cells {
     public final void read(int row, int measure, ByteReader in) {
         long word = in.varint();
         if (word == LARGE_SUM_FOLLOWS && folds[measure] == Fold.SUM) {
-            setSum(row, measure, Sums.read(in));
+            setSum(row, measure, LargeSumConverter.read(in));
         } else {
             set(row, measure, word);
         }
@@ -218,7 +218,7 @@ public sealed class Totals permits Cells {
     public final long merge(int row, int measure, ByteReader in) {
         long word = in.varint();
         if (word == LARGE_SUM_FOLLOWS && folds[measure] == Fold.SUM) {
-            addToSum(row, measure, Sums.read(in));
+            addToSum(row, measure, LargeSumConverter.read(in));
             return Fold.UNBOUNDED;
         }
         merge(row, measure, word);
@@ -253,7 +253,7 @@ public sealed class Totals permits Cells {
         long index = index(row, measure);
         long merged = fold.merge(word(index), value);
         if (merged == Fold.UNBOUNDED && fold == Fold.SUM) {
-            addToSum(row, measure, Sums.of(value));
+            addToSum(row, measure, LargeSumConverter.of(value));
         } else {
             setWord(index, merged);
         }

@@ -19,7 +19,7 @@ public record View(
         List<Column> keys,
         List<Measure> measures,
         List<Distribution> distributions,
-        @Nullable FirstRecords first) {
+        @Nullable RecordListingSpec first) {
     /** A total over the group's records that pass the filter. Only a count has no column, and the others pass over nulls. */
     public record Measure(Fold fold, @Nullable Column column, Filter filter) {
         public static final Measure RECORDS = new Measure(Fold.COUNT, null, Filter.ALL);
@@ -125,14 +125,14 @@ public record View(
     }
 
     /** All that a site needs DuckDB for. */
-    public Stream<Scalar> scalars() {
+    public Stream<ScalarExpression> scalars() {
         return Stream.concat(
                 computedColumns().map(Column.Computed::scalar),
-                Stream.ofNullable(first).flatMap(FirstRecords::scalars));
+                Stream.ofNullable(first).flatMap(RecordListingSpec::scalars));
     }
 
-    public Shape shape() {
-        return new Shape(
+    public ViewShape shape() {
+        return new ViewShape(
                 keys.stream().map(Column::type).toList(),
                 measures.stream().map(Measure::fold).toList(),
                 distributions.size());

@@ -14,8 +14,8 @@ class SchemaGrowthTest {
     private static final Field PATH = new Field("path", Type.TEXT, 0, false);
     private static final Field BYTES = new Field("bytes", Type.INTEGER, 0, true);
     private static final Field CITY = new Field("city", Type.TEXT, 0, false);
-    private static final Level SECTION = new Level("section", PATH, new Coarsening.BeforeSecond('/'));
-    private static final Level COUNTRY = new Level("country", CITY, new Coarsening.AfterFirst('.'));
+    private static final Level SECTION = new Level("section", PATH, new CoarseningRule.BeforeSecond('/'));
+    private static final Level COUNTRY = new Level("country", CITY, new CoarseningRule.AfterFirst('.'));
     private static final Schema FOUNDING = schema(List.of(PATH, BYTES));
     private static final Schema FILE = schema(List.of(CITY, PATH, BYTES), COUNTRY, SECTION);
     private static final Schema GROWN = grown(FOUNDING, FILE);
@@ -58,7 +58,7 @@ class SchemaGrowthTest {
                 schema(List.of(new Field("path", Type.TEXT, 0, false, true))),
                 "cannot become a text dimension that is optional");
         assertRefused(
-                schema(FILE.fields(), COUNTRY, new Level("section", PATH, new Coarsening.BeforeSecond('-'))),
+                schema(FILE.fields(), COUNTRY, new Level("section", PATH, new CoarseningRule.BeforeSecond('-'))),
                 "cannot become the level section(path before_second '-')");
         assertRefused(
                 schema(List.of(CITY, PATH, BYTES, new Field("event_ts", Type.TEXT, 0, false)), COUNTRY, SECTION),

@@ -87,8 +87,8 @@ final class TotalsTest {
         totals.merge(0, SUM, Fold.UNBOUNDED);
         totals.merge(1, SUM, bytesOf(0));
 
-        assertThat(totals.sum(0, SUM)).isEqualTo(Sums.NO_LIMIT);
-        assertThat(totals.sum(1, SUM)).isEqualTo(Sums.NO_LIMIT);
+        assertThat(totals.sum(0, SUM)).isEqualTo(LargeSumConverter.NO_LIMIT);
+        assertThat(totals.sum(1, SUM)).isEqualTo(LargeSumConverter.NO_LIMIT);
     }
 
     @Test

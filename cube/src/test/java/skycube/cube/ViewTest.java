@@ -18,12 +18,12 @@ class ViewTest {
     @Test
     void levelsOfOneNameGiveDifferentIdsWhereverTheyAreUsed() {
         Stream<Level> levels = Stream.of(
-                new Level("level", STATUS, new Coarsening.DivideBy(100)),
-                new Level("level", STATUS, new Coarsening.DivideBy(10)),
-                new Level("level", PORT, new Coarsening.DivideBy(100)),
-                new Level("level", PATH, new Coarsening.BeforeSecond('/')),
-                new Level("level", PATH, new Coarsening.BeforeSecond('.')),
-                new Level("level", PATH, new Coarsening.AfterFirst('/')));
+                new Level("level", STATUS, new CoarseningRule.DivideBy(100)),
+                new Level("level", STATUS, new CoarseningRule.DivideBy(10)),
+                new Level("level", PORT, new CoarseningRule.DivideBy(100)),
+                new Level("level", PATH, new CoarseningRule.BeforeSecond('/')),
+                new Level("level", PATH, new CoarseningRule.BeforeSecond('.')),
+                new Level("level", PATH, new CoarseningRule.AfterFirst('/')));
 
         assertThat(levels.flatMap(ViewTest::viewsUsing).map(View::id)).doesNotHaveDuplicates();
     }

@@ -27,7 +27,7 @@ final class FormatFile {
 
     private final Map<String, String> settings = new LinkedHashMap<>();
     /** The columns for which the layout must have a field. */
-    private final Set<String> required = new HashSet<>(Set.of(Mapping.TIME));
+    private final Set<String> required = new HashSet<>(Set.of(FieldMapping.TIME));
 
     FormatFile(String text) {
         add(text);
@@ -50,10 +50,10 @@ final class FormatFile {
     void set(String name, String value) {
         if (!name.equals("like")) {
             settings.put(NOT_COLUMNS.contains(name) || name.startsWith(COLUMN) ? name : COLUMN + name, value);
-        } else if (List.of(Formats.STOCK.split(", ", -1)).contains(value)) {
-            Formats.read(value).settings.forEach(settings::putIfAbsent);
+        } else if (List.of(FormatResolver.STOCK.split(", ", -1)).contains(value)) {
+            FormatResolver.read(value).settings.forEach(settings::putIfAbsent);
         } else {
-            throw new FormatException("like must name one of " + Formats.STOCK);
+            throw new FormatException("like must name one of " + FormatResolver.STOCK);
         }
     }
 
@@ -63,24 +63,24 @@ final class FormatFile {
     }
 
     LineFormat toFormat() {
-        if (!settings.containsKey(COLUMN + Mapping.TIME)) {
+        if (!settings.containsKey(COLUMN + FieldMapping.TIME)) {
             throw new FormatException("it does not say where ts comes from");
         }
-        var asWritten = new Mapping(settings.entrySet().stream()
+        var asWritten = new FieldMapping(settings.entrySet().stream()
                 .filter(setting -> setting.getKey().startsWith(COLUMN))
                 .map(setting -> column(setting.getKey().substring(COLUMN.length()), setting.getValue()))
                 .toList());
-        Layout layout = layout(asWritten.fields());
-        var mapping = new Mapping(asWritten.columns().stream()
+        LineLayout layout = layout(asWritten.fields());
+        var mapping = new FieldMapping(asWritten.columns().stream()
                 .map(column -> fitted(column, layout))
                 .toList());
         Optional<Pattern> skip = Optional.ofNullable(settings.get("skip")).map(FormatFile::pattern);
         var format = new MappedFormat(settings.toString(), layout, skip, mapping, delay());
-        return settings.get("envelope") instanceof String member ? new Envelope(member, format) : format;
+        return settings.get("envelope") instanceof String member ? new JsonWrappedFormat(member, format) : format;
     }
 
-    private Mapping.Column fitted(Mapping.Column asWritten, Layout layout) {
-        Mapping.Column column = asWritten.readableBy(layout);
+    private FieldMapping.Column fitted(FieldMapping.Column asWritten, LineLayout layout) {
+        FieldMapping.Column column = asWritten.readableBy(layout);
         if (column.sources().isEmpty() && required.contains(column.name())) {
             throw new FormatException("the layout has no field for %s = %s"
                     .formatted(column.name(), settings.get(COLUMN + column.name())));
@@ -98,12 +98,12 @@ final class FormatFile {
         return Duration.ofSeconds(seconds);
     }
 
-    private Layout layout(Set<String> fields) {
+    private LineLayout layout(Set<String> fields) {
         String[] words = (settings.getOrDefault("layout", "") + " ").split(" ", 2);
         return switch (words[0]) {
             case "json" -> new JsonLayout(fields);
-            case "nginx" -> new NginxTemplate(words[1]);
-            case "tabs" -> new TabLayout(words[1]);
+            case "nginx" -> new NginxLineParser(words[1]);
+            case "tabs" -> new W3cExtendedLayout(words[1]);
             case "regex" ->
                 new RegexLayout(
                         pattern(words[1].strip()), named(Escapes.values(), settings.getOrDefault("escapes", "none")));
@@ -111,8 +111,8 @@ final class FormatFile {
         };
     }
 
-    private static Mapping.Column column(String name, String choices) {
-        var sources = new ArrayList<Mapping.Source>();
+    private static FieldMapping.Column column(String name, String choices) {
+        var sources = new ArrayList<FieldMapping.Source>();
         Object otherwise = null;
         for (String choice : choices.split("\\|", -1)) {
             String[] words = choice.strip().split("\\s+", 2);
@@ -123,11 +123,12 @@ final class FormatFile {
                         ? Long.valueOf(words[1])
                         : words[1].equals("null") ? null : words[1];
             } else {
-                sources.add(new Mapping.Source(named(Unit.values(), words[0]), List.of(words[1].split("\\s+", -1))));
+                sources.add(
+                        new FieldMapping.Source(named(Unit.values(), words[0]), List.of(words[1].split("\\s+", -1))));
                 otherwise = sources.getLast().unit().usualDefault();
             }
         }
-        return new Mapping.Column(name, List.copyOf(sources), otherwise, !choices.endsWith("default null"));
+        return new FieldMapping.Column(name, List.copyOf(sources), otherwise, !choices.endsWith("default null"));
     }
 
     private static <T extends Enum<T>> T named(T[] constants, String word) {

@@ -16,7 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A JSON object, perhaps after syslog's prefix. A nested member's name has dots, as in {@code request.host}. An array stands for its first element. */
-final class JsonLayout implements Layout {
+final class JsonLayout implements LineLayout {
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)

@@ -26,7 +26,9 @@ public interface LineFormat {
 
     /** The meaning of what {@link #timeOf} gives, if it has one. */
     static Optional<Long> millisOf(String time) {
-        return Times.millisOf(time.strip().replace("\"", "")).stream().boxed().findFirst();
+        return LogTimeParser.millisOf(time.strip().replace("\"", "")).stream()
+                .boxed()
+                .findFirst();
     }
 
     /** @param text a line that is not blank, without its end or a byte order mark */
@@ -48,8 +50,8 @@ public interface LineFormat {
     }
 
     default ParsedLine parse(byte[] line) {
-        byte[] text = Lines.textOf(line);
-        if (Lines.isBlank(text)) {
+        byte[] text = LineBoundaries.textOf(line);
+        if (LineBoundaries.isBlank(text)) {
             return new ParsedLine.NoRequest();
         }
         for (byte each : text) {

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** @param skip matches the lines that a server writes beside its requests */
-record MappedFormat(String description, Layout layout, Optional<Pattern> skip, Mapping mapping, Duration delay)
+record MappedFormat(String description, LineLayout layout, Optional<Pattern> skip, FieldMapping mapping, Duration delay)
         implements LineFormat {
     @Override
     public Set<String> fields() {
@@ -19,12 +19,13 @@ record MappedFormat(String description, Layout layout, Optional<Pattern> skip, M
     public ParsedLine parseText(byte[] text) {
         var line = new String(text, ISO_8859_1);
         try {
-            return skip.isPresent() && skip.get().matcher(new BoundedText(line)).lookingAt()
+            return skip.isPresent()
+                            && skip.get().matcher(new RegexReadLimiter(line)).lookingAt()
                     ? new ParsedLine.NoRequest()
                     : layout.split(line, mapping::apply);
         } catch (BadValue e) {
             return ParsedLine.Misfit.ofValue(String.valueOf(e.getMessage()));
-        } catch (BoundedText.TooManyReads _) {
+        } catch (RegexReadLimiter.TooManyReads _) {
             return ParsedLine.Misfit.ofValue(
                     "the line can be split in too many ways. Have the server put the values that can hold spaces between quotes");
         }

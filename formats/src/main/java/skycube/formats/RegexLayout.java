@@ -5,7 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The fields are the named groups of a regular expression. */
-record RegexLayout(Pattern pattern, Escapes escapes) implements Layout {
+record RegexLayout(Pattern pattern, Escapes escapes) implements LineLayout {
     @Override
     public boolean has(String name) {
         return pattern.namedGroups().containsKey(name);
@@ -13,7 +13,7 @@ record RegexLayout(Pattern pattern, Escapes escapes) implements Layout {
 
     @Override
     public ParsedLine split(String line, Function<Fields, ParsedLine> mapping) {
-        Matcher groups = pattern.matcher(new BoundedText(line.stripTrailing()));
+        Matcher groups = pattern.matcher(new RegexReadLimiter(line.stripTrailing()));
         return groups.matches()
                 ? mapping.apply(name -> groups.group(name) instanceof String value ? escapes.undo(value) : "")
                 : ParsedLine.Misfit.ofLayout("the line does not have the format's layout");

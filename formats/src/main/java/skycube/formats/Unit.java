@@ -35,7 +35,7 @@ enum Unit {
     /** A missing number is null, and never 0. */
     @Nullable
     Object usualDefault() {
-        return compareTo(REQUEST_PATH) <= 0 ? Values.NO_TEXT : null;
+        return compareTo(REQUEST_PATH) <= 0 ? LogValueParser.NO_TEXT : null;
     }
 
     /** Gives a String or a Long. Empty text and a negative number mean that there is no value. */
@@ -43,12 +43,12 @@ enum Unit {
         String first = fields.getFirst();
         return switch (this) {
             case TEXT -> String.join(" ", fields);
-            case HOST -> RequestFields.domainOf(first);
-            case TARGET -> RequestFields.pathOfTarget(first);
-            case RELATIVE_PATH -> RequestFields.pathOfTarget(first.startsWith("/") ? first : "/" + first);
-            case REQUEST_HOST -> RequestFields.domainOfTarget(RequestFields.targetOf(first));
-            case REQUEST_PATH -> RequestFields.pathOfTarget(RequestFields.targetOf(first));
-            case TIME, UTC_TIME -> nanosOf(String.join(" ", fields)) / Times.NANOS_PER_MILLI;
+            case HOST -> HostPathNormalizer.domainOf(first);
+            case TARGET -> HostPathNormalizer.pathOfTarget(first);
+            case RELATIVE_PATH -> HostPathNormalizer.pathOfTarget(first.startsWith("/") ? first : "/" + first);
+            case REQUEST_HOST -> HostPathNormalizer.domainOfTarget(HostPathNormalizer.targetOf(first));
+            case REQUEST_PATH -> HostPathNormalizer.pathOfTarget(HostPathNormalizer.targetOf(first));
+            case TIME, UTC_TIME -> nanosOf(String.join(" ", fields)) / LogTimeParser.NANOS_PER_MILLI;
             case NUMBER -> sum(fields, 0);
             case SECONDS -> sum(fields, 6);
             case MILLISECONDS -> sum(fields, 3);
@@ -58,19 +58,19 @@ enum Unit {
     }
 
     private long nanosOf(String time) {
-        return Times.nanosOf(time, this == TIME ? ZoneId.systemDefault() : ZoneOffset.UTC);
+        return LogTimeParser.nanosOf(time, this == TIME ? ZoneId.systemDefault() : ZoneOffset.UTC);
     }
 
     private static long sum(List<String> fields, int places) {
         BigDecimal sum = null;
         for (String field : fields) {
             for (String item : field.indexOf(' ') < 0 ? new String[] {field} : LIST_SEPARATOR.split(field, -1)) {
-                BigDecimal number = Values.isMissing(item) ? null : Values.decimal(item);
+                BigDecimal number = LogValueParser.isMissing(item) ? null : LogValueParser.decimal(item);
                 if (number != null && number.signum() >= 0) {
                     sum = sum == null ? number : sum.add(number);
                 }
             }
         }
-        return sum == null ? -1 : Values.shifted(sum, places);
+        return sum == null ? -1 : LogValueParser.shifted(sum, places);
     }
 }

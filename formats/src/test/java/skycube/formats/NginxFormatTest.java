@@ -22,7 +22,7 @@ class NginxFormatTest {
     private static final String HEAD = "$msec $uri $status $bytes_sent ";
     private static final String HEAD_VALUES = "1799082005.123 /a 200 9 ";
 
-    private final LineFormat standard = Formats.of("nginx", Optional.empty(), Map.of());
+    private final LineFormat standard = FormatResolver.of("nginx", Optional.empty(), Map.of());
 
     @Test
     void aCombinedLineWithHostAndRequestTimeBecomesARecord() {
@@ -49,7 +49,7 @@ class NginxFormatTest {
 
     @Test
     void anyFormatWithTheNeededVariablesWillDo() {
-        var format = Formats.nginx(
+        var format = FormatResolver.nginx(
                 "${msec}|$server_name|$status|$bytes_sent|$request_time|$upstream_cache_status|\"$uri\"",
                 Map.of("cache", "$upstream_cache_status"));
 
@@ -79,14 +79,15 @@ class NginxFormatTest {
     $request_time $host:$server_port | 5.125 a.example:443
     """)
     void listsSpacesAndFormsOfAHostChangeNoField(String layout, String values) {
-        assertThat(convert(Formats.nginx(HEAD + layout, Map.of()), HEAD_VALUES + values))
+        assertThat(convert(FormatResolver.nginx(HEAD + layout, Map.of()), HEAD_VALUES + values))
                 .isEqualTo("""
 {"ts":1799082005123,"domain":"a.example","path":"/a","status":200,"bytes":9,"latency_us":5125000}""");
     }
 
     @Test
     void aLineThatFitsInTwoWaysIsNotGuessedAt() {
-        var format = Formats.nginx(HEAD + "$request_time $http_x_forwarded_for $host $http_user_agent", Map.of());
+        var format =
+                FormatResolver.nginx(HEAD + "$request_time $http_x_forwarded_for $host $http_user_agent", Map.of());
 
         assertThat(convert(format, HEAD_VALUES + "5.125 10.0.0.1 a.example curl"))
                 .contains("\"a.example\"");
@@ -96,7 +97,7 @@ class NginxFormatTest {
 
     @Test
     void aHeaderFullOfSpacesDoesNotStallTheShipper() {
-        var format = Formats.nginx(HEAD + "$http_a $http_b $http_c $http_d $host $request_time", Map.of());
+        var format = FormatResolver.nginx(HEAD + "$http_a $http_b $http_c $http_d $host $request_time", Map.of());
 
         assertThat(convert(format, HEAD_VALUES + "x ".repeat(4_000))).contains("too many ways");
     }
@@ -118,7 +119,8 @@ class NginxFormatTest {
 
     @Test
     void aFormatMayBeCopiedFromTheConfigurationAndALineMayEndInSpaces() {
-        var format = Formats.nginx(LAYOUT.replace("\"", "\\\"").replace(" $host ", "\\t$host\\t") + " ", Map.of());
+        var format =
+                FormatResolver.nginx(LAYOUT.replace("\"", "\\\"").replace(" $host ", "\\t$host\\t") + " ", Map.of());
 
         assertThat(convert(format, LINE.replace(" img.example ", "\timg.example\t") + " \r"))
                 .isEqualTo(RECORD);
@@ -127,7 +129,7 @@ class NginxFormatTest {
 
     @Test
     void otherLineEndsAndEncodingsAreNamedAndZerosBeforeALineAreNot() {
-        var endsInAnyText = Formats.nginx(LAYOUT + " $http_via", Map.of());
+        var endsInAnyText = FormatResolver.nginx(LAYOUT + " $http_via", Map.of());
 
         assertThat(convert(endsInAnyText, LINE + " a\rb")).contains("carriage return");
         assertThat(convert(standard, String.join("\0", LINE.split("")))).contains("UTF-16");
@@ -136,7 +138,7 @@ class NginxFormatTest {
 
     @Test
     void aFormatThatLacksATimeIsRefusedByName() {
-        assertThatThrownBy(() -> Formats.nginx(LAYOUT.replace("$time_local", ""), Map.of()))
+        assertThatThrownBy(() -> FormatResolver.nginx(LAYOUT.replace("$time_local", ""), Map.of()))
                 .hasMessageContaining("no field for ts = time msec");
     }
 

@@ -4,12 +4,12 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
-import skycube.hub.answers.Answers;
+import skycube.hub.answers.AnswerComponents;
 import skycube.hub.fleet.ActiveFleet;
-import skycube.hub.fleet.FleetKeeper;
+import skycube.hub.fleet.FleetManager;
 import skycube.hub.fleet.FleetVoting;
-import skycube.hub.links.Links;
-import skycube.hub.model.HubParts;
+import skycube.hub.links.LinkComponents;
+import skycube.hub.model.HubDependencies;
 import skycube.wire.FreshnessBudget;
 
 /**
@@ -23,13 +23,13 @@ final class Readiness {
 
     private static final Logger LOG = LoggerFactory.getLogger(Readiness.class);
 
-    private final HubParts parts;
-    private final Links links;
-    private final Answers answers;
+    private final HubDependencies parts;
+    private final LinkComponents links;
+    private final AnswerComponents answers;
     private final ActiveFleet active;
     private final FleetVoting voting;
-    private final FleetKeeper keeper;
-    private final CatchUp catchUp;
+    private final FleetManager keeper;
+    private final CatchUpTracker catchUp;
 
     private volatile Optional<String> waitingFor = Optional.of("starting");
     private boolean hasServed;
@@ -42,12 +42,12 @@ final class Readiness {
     private volatile boolean isPeerUp;
 
     Readiness(
-            HubParts parts,
-            Links links,
-            Answers answers,
+            HubDependencies parts,
+            LinkComponents links,
+            AnswerComponents answers,
             ActiveFleet active,
             FleetVoting voting,
-            FleetKeeper keeper,
+            FleetManager keeper,
             Now start) {
         this.parts = parts;
         this.links = links;
@@ -56,7 +56,7 @@ final class Readiness {
         this.voting = voting;
         this.keeper = keeper;
         ranAt = start;
-        catchUp = new CatchUp(
+        catchUp = new CatchUpTracker(
                 links,
                 keeper,
                 voting,

@@ -4,30 +4,30 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import skycube.cube.Now;
-import skycube.hub.answers.Answers;
-import skycube.hub.answers.SiteNeed;
-import skycube.hub.catalog.Registry;
+import skycube.hub.answers.AnswerComponents;
+import skycube.hub.answers.SiteObligations;
+import skycube.hub.catalog.HubCatalogStore;
 import skycube.hub.fleet.ActiveFleet;
-import skycube.hub.fleet.FleetKeeper;
+import skycube.hub.fleet.FleetManager;
 import skycube.hub.fleet.FleetVoting;
-import skycube.hub.links.Links;
+import skycube.hub.links.LinkComponents;
 import skycube.hub.links.SiteReceiver;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.SiteStatus;
 
 /** Gathers a hub's status from its parts, with work that grows with sites plus queries. Only the hub's thread calls it. */
 record StatusReporter(
-        HubParts parts,
-        Registry registry,
-        Links links,
-        Answers answers,
+        HubDependencies parts,
+        HubCatalogStore registry,
+        LinkComponents links,
+        AnswerComponents answers,
         ActiveFleet active,
         FleetVoting voting,
-        FleetKeeper keeper) {
+        FleetManager keeper) {
     HubStatus report(Optional<String> waitingFor, Now now) {
         long time = links.sites().latestTime(now);
-        Function<SiteReceiver, SiteNeed> needs = answers.surveySites(now);
+        Function<SiteReceiver, SiteObligations> needs = answers.surveySites(now);
         List<SiteStatus> sites = links.sites().all().stream()
                 .map(receiver -> statusOf(receiver, needs.apply(receiver), waitingFor.isEmpty(), time, now))
                 .filter(site -> !site.isRetired()
@@ -50,7 +50,7 @@ record StatusReporter(
                 sites);
     }
 
-    private SiteStatus statusOf(SiteReceiver receiver, SiteNeed need, boolean isServing, long time, Now now) {
+    private SiteStatus statusOf(SiteReceiver receiver, SiteObligations need, boolean isServing, long time, Now now) {
         boolean isRetired = isServing && need.isRetired();
         return receiver.status(
                 parts.name(),

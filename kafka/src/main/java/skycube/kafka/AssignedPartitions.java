@@ -18,8 +18,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.formats.Lines;
-import skycube.shipper.refusal.Refusal;
+import skycube.formats.LineBoundaries;
+import skycube.shipper.refusal.ShipperStopException;
 
 /** Keeps a {@link PartitionFeed} for each partition that the group has given this member, and fetches their records. */
 final class AssignedPartitions implements ConsumerRebalanceListener {
@@ -61,7 +61,7 @@ final class AssignedPartitions implements ConsumerRebalanceListener {
     }
 
     long batchBytes() {
-        return Math.clamp(ALL_BATCHES_BYTES / Math.max(1, feeds.size()), MIN_BATCH_BYTES, Lines.BATCH_BYTES);
+        return Math.clamp(ALL_BATCHES_BYTES / Math.max(1, feeds.size()), MIN_BATCH_BYTES, LineBoundaries.BATCH_BYTES);
     }
 
     /** Those that are still assigned begin again at what the group has committed. */
@@ -136,9 +136,10 @@ final class AssignedPartitions implements ConsumerRebalanceListener {
     private void passDeletedRecords(TopicPartition partition, long wanted) {
         long beginning = consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L);
         if (wanted >= beginning) {
-            throw new Refusal(("Kafka has lost records of %s before the offset %d, and gives their offsets to others."
-                            + " Go on under a new --group")
-                    .formatted(partition, wanted));
+            throw new ShipperStopException(
+                    ("Kafka has lost records of %s before the offset %d, and gives their offsets to others."
+                                    + " Go on under a new --group")
+                            .formatted(partition, wanted));
         }
         LOG.error("Kafka deleted the offsets {} to {} of {} before they were read", wanted, beginning, partition);
         consumer.seek(partition, beginning);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Digest;
-import skycube.shipper.refusal.Refusal;
+import skycube.shipper.refusal.ShipperStopException;
 
 /** One member of a consumer group. Its thread fetches records, and has each partition's feed cut, commit and send them. */
 public final class KafkaSource implements AutoCloseable {
@@ -57,7 +57,7 @@ public final class KafkaSource implements AutoCloseable {
     private long batchTimes;
     private long sentRecords;
     private long rejectedRecords;
-    private @Nullable Refusal obstacle;
+    private @Nullable ShipperStopException obstacle;
     private volatile boolean isStopping;
 
     /** It waits until the site answers. */

@@ -9,15 +9,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.formats.LineFormat;
 import skycube.shipper.accounting.BodyWriter;
-import skycube.shipper.accounting.LineFates;
+import skycube.shipper.accounting.ReceiptLineOutcomes;
 import skycube.shipper.delivery.Batch;
-import skycube.shipper.delivery.Courier;
+import skycube.shipper.delivery.BatchVerdict;
 import skycube.shipper.delivery.LeaseChange;
-import skycube.shipper.delivery.Verdict;
-import skycube.shipper.refusal.Refusal;
+import skycube.shipper.delivery.RetryingSender;
+import skycube.shipper.refusal.ShipperStopException;
 
 /** Makes one partition's requests to the site. Each call blocks for as long as the site is away. For one thread at a time. */
-record PartitionSender(String producer, String site, LineFormat format, Courier courier) {
+record PartitionSender(String producer, String site, LineFormat format, RetryingSender courier) {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionSender.class);
 
     /** Several servers write to a partition, so the earliest of this many last records says how far a batch has got. */
@@ -30,7 +30,7 @@ record PartitionSender(String producer, String site, LineFormat format, Courier 
             Progress progress,
             int records,
             List<RejectedRecord> rejected,
-            @Nullable Refusal obstacle) {
+            @Nullable ShipperStopException obstacle) {
         Outcome(Progress progress) {
             this(progress, 0, List.of(), null);
         }
@@ -39,7 +39,7 @@ record PartitionSender(String producer, String site, LineFormat format, Courier 
     /** Takes the lease, and finds where to go on. */
     Outcome resume(Progress committed) throws InterruptedException {
         if (committed.hasBatch() && !committed.site().equals(site)) {
-            throw new Refusal(
+            throw new ShipperStopException(
                     ("--to names the site %s, but the group's last batch went to %s, which may have saved it. Run once more"
                                     + " with the nodes of %2$s. If that site is gone, set the group's offsets with Kafka's own tools")
                             .formatted(site, committed.site()));
@@ -72,14 +72,18 @@ record PartitionSender(String producer, String site, LineFormat format, Courier 
         Progress after = Progress.at(progress.batchEnd(), site);
         try {
             return switch (deliverOnceInService(batch)) {
-                case Verdict.Receipt receipt ->
+                case BatchVerdict.Receipt receipt ->
                     new Outcome(after, records.size(), rejectedAmong(records, batch, receipt), null);
-                case Verdict.OutOfService(String detail, boolean _) ->
-                    new Outcome(Progress.at(progress.done(), site), 0, List.of(), new Refusal(Refusal.By.SITE, detail));
-                case Verdict.OtherSite(String name, boolean _) ->
-                    throw new Refusal("--to names nodes of both " + site + " and " + name);
+                case BatchVerdict.OutOfService(String detail, boolean _) ->
+                    new Outcome(
+                            Progress.at(progress.done(), site),
+                            0,
+                            List.of(),
+                            new ShipperStopException(ShipperStopException.By.SITE, detail));
+                case BatchVerdict.OtherSite(String name, boolean _) ->
+                    throw new ShipperStopException("--to names nodes of both " + site + " and " + name);
             };
-        } catch (Courier.SequenceConflict conflict) {
+        } catch (RetryingSender.SequenceConflict conflict) {
             LOG.warn(
                     "The offsets {} to {} of {} were saved by another member, or under another format."
                             + " In the second case, those that it rejected are not kept",
@@ -90,9 +94,9 @@ record PartitionSender(String producer, String site, LineFormat format, Courier 
         }
     }
 
-    private Verdict deliverOnceInService(Batch batch) throws InterruptedException {
-        Verdict verdict = courier.deliver(batch);
-        while (verdict instanceof Verdict.OutOfService(String detail, boolean isForGood) && !isForGood) {
+    private BatchVerdict deliverOnceInService(Batch batch) throws InterruptedException {
+        BatchVerdict verdict = courier.deliver(batch);
+        while (verdict instanceof BatchVerdict.OutOfService(String detail, boolean isForGood) && !isForGood) {
             LOG.warn("Waiting: {}", detail);
             Thread.sleep(OUT_OF_SERVICE_MILLIS);
             verdict = courier.deliver(batch);
@@ -113,13 +117,13 @@ record PartitionSender(String producer, String site, LineFormat format, Courier 
     }
 
     private static List<RejectedRecord> rejectedAmong(
-            List<ConsumerRecord<byte[], byte[]>> records, Batch batch, Verdict.Receipt receipt) {
+            List<ConsumerRecord<byte[], byte[]>> records, Batch batch, BatchVerdict.Receipt receipt) {
         var rejected = new ArrayList<RejectedRecord>();
         if (receipt.rejectedCount() > 0 || receipt.hasUncounted()) {
-            var fates = new LineFates(batch.body(), receipt);
+            var fates = new ReceiptLineOutcomes(batch.body(), receipt);
             for (int index = 0; index < records.size(); index++) {
-                LineFates.Fate fate = fates.of(index + 1);
-                if (fate.kind() == LineFates.Kind.DOES_NOT_COUNT) {
+                ReceiptLineOutcomes.Fate fate = fates.of(index + 1);
+                if (fate.kind() == ReceiptLineOutcomes.Kind.DOES_NOT_COUNT) {
                     rejected.add(new RejectedRecord(records.get(index), fate.reason()));
                 }
             }

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import skycube.formats.LineFormat;
-import skycube.shipper.delivery.Courier;
+import skycube.shipper.delivery.RetryingSender;
 
 /**
  * @param clientSettings for Kafka's clients: the brokers, and how to authenticate
@@ -19,7 +19,7 @@ public record SourceOptions(
         Map<String, String> clientSettings,
         Optional<Start> start,
         LineFormat format,
-        Supplier<Courier> couriers) {
+        Supplier<RetryingSender> couriers) {
     public enum Start {
         BEGINNING,
         END

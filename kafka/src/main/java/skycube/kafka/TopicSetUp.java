@@ -15,7 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
-import skycube.shipper.refusal.Refusal;
+import skycube.shipper.refusal.ShipperStopException;
 
 /** Prepares the topics and the group at each start, so that a slip shows before any record is read. */
 record TopicSetUp(Admin admin, SourceOptions options) {
@@ -34,7 +34,7 @@ record TopicSetUp(Admin admin, SourceOptions options) {
                 throw new TimeoutException(
                         "no broker answers. Check --brokers, and the security.protocol in --kafka-config", e);
             }
-            throw new Refusal("cannot read %s as the group %s, or make %s: %s"
+            throw new ShipperStopException("cannot read %s as the group %s, or make %s: %s"
                     .formatted(options.topic(), options.group(), options.rejectedTopic(), e.getCause()));
         }
     }
@@ -59,7 +59,7 @@ record TopicSetUp(Admin admin, SourceOptions options) {
             return;
         }
         if (options.start().isEmpty() && !beginnings.equals(ends)) {
-            throw new Refusal(
+            throw new ShipperStopException(
                     ("the group %s is new to %s, whose earlier records the site would count in the present window."
                                     + " Give --start=end to leave them out, or --start=beginning")
                             .formatted(options.group(), options.topic()));
@@ -77,7 +77,7 @@ record TopicSetUp(Admin admin, SourceOptions options) {
             if (!(e.getCause() instanceof UnknownMemberIdException)) {
                 throw e;
             } else if (since.keySet().stream().noneMatch(ends::containsKey)) {
-                throw new Refusal(
+                throw new ShipperStopException(
                         "the group " + options.group() + " is reading another topic; give each its own --group");
             }
         }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import skycube.formats.LineFormat;
 import skycube.shipper.delivery.Batch;
-import skycube.shipper.delivery.Courier;
+import skycube.shipper.delivery.RetryingSender;
 
 /** The record at each offset has a time of as many milliseconds after {@link #FIRST_MILLIS}. */
 @Timeout(60)
@@ -20,7 +20,7 @@ class PartitionFeedTest {
     private static final long FIRST_MILLIS = 1_799_000_000_000L;
 
     private final List<Batch> sent = new ArrayList<>();
-    private Courier.Reply reply = new Courier.Reply(200, "{\"rejected_count\":0}", 0);
+    private RetryingSender.Reply reply = new RetryingSender.Reply(200, "{\"rejected_count\":0}", 0);
 
     @Test
     void aBatchIsSentOnlyOnceItsEndIsCommitted() throws InterruptedException {
@@ -69,7 +69,7 @@ class PartitionFeedTest {
     void aBatchThatARetiredSiteTurnsAwayIsFreeToGoToAnother() throws InterruptedException {
         PartitionFeed feed = resumed(new Progress(0, 3, "fra"));
         fetch(feed, 0, 3);
-        reply = new Courier.Reply(503, "{\"out_of_service\":\"retired\"}", 0);
+        reply = new RetryingSender.Reply(503, "{\"out_of_service\":\"retired\"}", 0);
 
         commitAndSend(feed);
 
@@ -77,11 +77,11 @@ class PartitionFeedTest {
     }
 
     private PartitionFeed resumed(Progress committed) throws InterruptedException {
-        Courier.Destination site = batch -> {
+        RetryingSender.Destination site = batch -> {
             sent.add(batch);
             return reply;
         };
-        var sender = new PartitionSender("edge-0", "fra", LineFormat.JSON, new Courier(List.of(site), _ -> {}));
+        var sender = new PartitionSender("edge-0", "fra", LineFormat.JSON, new RetryingSender(List.of(site), _ -> {}));
         var feed = new PartitionFeed(sender, committed, _ -> {});
         awaitOutcome(feed);
         return feed;

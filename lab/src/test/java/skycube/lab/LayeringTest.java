@@ -103,7 +103,7 @@ class LayeringTest {
                 .resideInAnyPackage("skycube.hub..", "skycube.app.hub..", "skycube.wire..")
                 .should()
                 .dependOnClassesThat()
-                .haveNameMatching("skycube\\.cube\\.(Batch|Booked).*|skycube\\.(app\\.)?site\\..*")
+                .haveNameMatching("skycube\\.cube\\.(Batch|PositionedBatch).*|skycube\\.(app\\.)?site\\..*")
                 .check(ALL);
     }
 

@@ -14,7 +14,7 @@ class PackageCyclesTest {
         slices().matching("skycube.(**)")
                 .should()
                 .beFreeOfCycles()
-                .ignoreDependency(nameMatching("skycube\\.app\\.Node(Options)?(\\$.*)?"), alwaysTrue())
+                .ignoreDependency(nameMatching("skycube\\.app\\.Node(Options|Setup)(\\$.*)?"), alwaysTrue())
                 .ignoreDependency(alwaysTrue(), nameMatching("skycube\\.site\\.log\\.LogConfig(\\$.*)?"))
                 .ignoreDependency("skycube.wire.FrameCodec", "skycube.wire.codec.LearningCodec")
                 .check(LayeringTest.ALL);
@@ -27,7 +27,7 @@ class PackageCyclesTest {
                 .resideInAPackage("skycube.hub.answers..")
                 .should()
                 .dependOnClassesThat()
-                .haveNameMatching("skycube\\.hub\\.links\\.(Links|Connections|CatalogExchange|FrameIntake)")
+                .haveNameMatching("skycube\\.hub\\.links\\.(LinkComponents|Connections|CatalogExchange|FrameIntake)")
                 .check(LayeringTest.ALL);
     }
 }

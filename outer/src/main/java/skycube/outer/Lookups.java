@@ -47,12 +47,13 @@ public final class Lookups {
         return name -> named(name).map(Version::table);
     }
 
-    /** @throws Unanswered if it has not come yet */
+    /** @throws UnansweredException if it has not come yet */
     public LookupTable upload(long id) {
         return Optional.ofNullable(byUpload.getIfPresent(id))
                 .or(() -> index.get().whole(id).map(upload -> version(upload).table()))
-                .orElseThrow(() -> new Unanswered(
-                        Unanswered.Reason.NOT_YET, "the query's lookup has not reached this hub yet; ask again"));
+                .orElseThrow(() -> new UnansweredException(
+                        UnansweredException.Reason.NOT_YET,
+                        "the query's lookup has not reached this hub yet; ask again"));
     }
 
     private Version version(LookupUpload upload) {

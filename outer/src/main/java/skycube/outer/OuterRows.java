@@ -9,43 +9,43 @@ import skycube.cube.Digest;
 import skycube.duckdb.JsonValue;
 import skycube.duckdb.ResultTable;
 import skycube.duckdb.TypedColumn;
-import skycube.outer.cut.Cut;
+import skycube.outer.cut.CutQuery;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 
-/** The rows that the outer SQL gave, with the bounds that its {@link Cut} allows. */
+/** The rows that the outer SQL gave, with the bounds that its {@link CutQuery} allows. */
 public final class OuterRows implements Rows {
     private final ResultTable result;
-    private final Cut cut;
+    private final CutQuery cut;
     private final boolean isExact;
     /** The main part's rows. It is null if the result is exact, or if the parts cover different positions. */
     private final @Nullable Rows part;
 
-    private OuterRows(ResultTable result, Cut cut, boolean isExact, @Nullable Rows part) {
+    private OuterRows(ResultTable result, CutQuery cut, boolean isExact, @Nullable Rows part) {
         this.result = result;
         this.cut = cut;
         this.isExact = isExact;
         this.part = part;
     }
 
-    static OuterRows exact(ResultTable result, Cut cut) {
+    static OuterRows exact(ResultTable result, CutQuery cut) {
         return new OuterRows(result, cut, true, null);
     }
 
-    static OuterRows bounded(ResultTable result, Cut cut, @Nullable Rows part) {
+    static OuterRows bounded(ResultTable result, CutQuery cut, @Nullable Rows part) {
         return new OuterRows(result, cut, false, part);
     }
 
     /** No rows, for an answer that can say nothing of them. */
-    public static OuterRows unknown(Cut cut) {
+    public static OuterRows unknown(CutQuery cut) {
         return ofBlocks(List.of(), cut);
     }
 
     /** The exact rows whose {@link #blocks} those are. */
-    public static OuterRows ofBlocks(List<byte[]> blocks, Cut cut) {
+    public static OuterRows ofBlocks(List<byte[]> blocks, CutQuery cut) {
         var columns = new ArrayList<>(cut.typedColumns());
         if (cut.membership().hasRowColumn()) {
-            columns.add(new TypedColumn(Cut.ROW_COLUMN, "BIGINT"));
+            columns.add(new TypedColumn(CutQuery.ROW_COLUMN, "BIGINT"));
         }
         return exact(ResultTable.ofBlocks(columns, blocks), cut);
     }
@@ -99,7 +99,7 @@ public final class OuterRows implements Rows {
                 : null;
         var shown = new ArrayList<Row.Value>();
         boolean maybe = !isExact && (!followsPart() || (source != null && source.maybe()));
-        for (Cut.Output column : cut.columns()) {
+        for (CutQuery.Output column : cut.columns()) {
             Object value = values.get(shown.size());
             Optional<Row.Value> known = isExact ? Optional.of(exact(value)) : bounded(column, value, values, source);
             shown.add(known.orElseGet(() -> new Row.Bounded(number(value), null, null)));
@@ -114,11 +114,11 @@ public final class OuterRows implements Rows {
 
     /** It is empty if no bounds can be carried to that column. */
     private static Optional<Row.Value> bounded(
-            Cut.Output column, @Nullable Object value, List<@Nullable Object> row, @Nullable Row source) {
-        if (column.bounds() == Cut.Bounds.KEY) {
+            CutQuery.Output column, @Nullable Object value, List<@Nullable Object> row, @Nullable Row source) {
+        if (column.bounds() == CutQuery.Bounds.KEY) {
             return Optional.of(exact(value));
         }
-        if (column.bounds() == Cut.Bounds.OF_PART && source != null) {
+        if (column.bounds() == CutQuery.Bounds.OF_PART && source != null) {
             return Optional.of(source.values().get(column.partColumn()));
         }
         int ends = column.endsColumn();

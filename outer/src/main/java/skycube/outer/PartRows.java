@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import skycube.outer.cut.Cut;
-import skycube.outer.cut.Merge;
+import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.OutputMergeRule;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 
@@ -18,12 +18,12 @@ import skycube.sql.Rows;
  */
 final class PartRows implements Iterator<List<?>> {
     private final Iterator<Row> rows;
-    private final List<Merge> merges;
+    private final List<OutputMergeRule> merges;
     private @Nullable List<@Nullable Object> next;
     private long place;
 
-    /** @param merges see {@link Cut#merges} */
-    PartRows(Rows part, List<Merge> merges) {
+    /** @param merges see {@link CutQuery#merges} */
+    PartRows(Rows part, List<OutputMergeRule> merges) {
         this.rows = part.iterator();
         this.merges = merges;
         advance();
@@ -55,7 +55,7 @@ final class PartRows implements Iterator<List<?>> {
     private List<@Nullable Object> valuesOf(Row row) {
         var values = new ArrayList<@Nullable Object>(row.values().size() + 1);
         for (Row.Value value : row.values()) {
-            boolean countsRows = !merges.isEmpty() && merges.get(values.size()) == Merge.NONZERO_ROWS;
+            boolean countsRows = !merges.isEmpty() && merges.get(values.size()) == OutputMergeRule.NONZERO_ROWS;
             values.add(countsRows && value.shown() instanceof Long count ? (Object) Math.min(count, 1) : value.shown());
         }
         values.add(place++);
@@ -64,15 +64,16 @@ final class PartRows implements Iterator<List<?>> {
 
     private boolean canMerge(List<@Nullable Object> one, List<@Nullable Object> other) {
         for (int column = 0; column < merges.size(); column++) {
-            Merge merge = merges.get(column);
-            if (merge == Merge.NONE || (merge == Merge.KEY && !Objects.equals(one.get(column), other.get(column)))) {
+            OutputMergeRule merge = merges.get(column);
+            if (merge == OutputMergeRule.NONE
+                    || (merge == OutputMergeRule.KEY && !Objects.equals(one.get(column), other.get(column)))) {
                 return false;
             }
         }
         return !merges.isEmpty();
     }
 
-    private static @Nullable Object merge(Merge merge, @Nullable Object one, @Nullable Object other) {
+    private static @Nullable Object merge(OutputMergeRule merge, @Nullable Object one, @Nullable Object other) {
         if (!(one instanceof Number first) || !(other instanceof Number second)) {
             return one == null ? other : one;
         }

@@ -18,7 +18,7 @@ import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
-import skycube.outer.cut.Cut;
+import skycube.outer.cut.CutQuery;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 
@@ -56,7 +56,7 @@ class FoldingTest {
     @MethodSource("spellings")
     void anotherSpellingHasTheSameViewAndPrunesAlike(List<String> pair) throws Exception {
         Plan plain = Plan.compile(Schema.CDN, pair.getFirst());
-        Cut cut = Oracle.cut(pair.getLast());
+        CutQuery cut = Oracle.cut(pair.getLast());
         Plan respelled = onlyPart(cut);
 
         assertThat(cut.outer()).isEmpty();
@@ -89,7 +89,7 @@ class FoldingTest {
                 "SELECT status, meaning, count(*) AS n FROM requests LEFT JOIN meanings USING (status) GROUP BY ALL ORDER BY n DESC LIMIT 10"
             })
     void aTopListIsPrunedAtTheSitesWhateverLiesAboveIt(String sql) throws Exception {
-        Cut cut = Oracle.cut(sql);
+        CutQuery cut = Oracle.cut(sql);
 
         assertThat(onlyPart(cut).limit()).isPresent();
         assertThat(cut.warnings()).isEmpty();
@@ -109,7 +109,7 @@ class FoldingTest {
                 "SELECT domain, sum(greatest(bytes, 1024)), sum(least(100, latency_us)) FROM requests GROUP BY 1 ORDER BY 2 DESC LIMIT 3"
             })
     void aTopListInAnotherSpellingIsPrunedAndKeepsItsMeaning(String sql) throws Exception {
-        Cut cut = Oracle.cut(sql);
+        CutQuery cut = Oracle.cut(sql);
 
         assertThat(Plan.compile(Schema.CDN, cut.parts().get(cut.membership().part()))
                         .limit())
@@ -176,7 +176,7 @@ class FoldingTest {
     })
     void aThresholdFromALookupIsAnUpperLimitOnlyIfMoreRecordsCanBreakIt(String having, boolean isUpperLimit)
             throws Exception {
-        Cut cut = Oracle.cut(
+        CutQuery cut = Oracle.cut(
                 "SELECT domain FROM requests JOIN owners USING (domain) GROUP BY domain, price HAVING " + having);
 
         assertThat(cut.membership().hasUpperLimit()).isEqualTo(isUpperLimit);
@@ -249,7 +249,7 @@ class FoldingTest {
                 "SELECT count(*) FROM requests WHERE ts > now() - INTERVAL 62 SECOND AND ts < now() - INTERVAL 21 SECOND";
 
         Answer answer = oracle.product
-                .answer(new Question(sql, OptionalLong.empty(), OptionalLong.empty(), 1_000), () -> false)
+                .answer(new OneTimeQuestion(sql, OptionalLong.empty(), OptionalLong.empty(), 1_000), () -> false)
                 .answer();
 
         assertThat(answer.window()).isEqualTo(new Span(PlainSites.END - 65_000, PlainSites.END));
@@ -257,13 +257,13 @@ class FoldingTest {
         assertThat(Oracle.rowsOf(answer).getFirst().values().getFirst().shown())
                 .isEqualTo(oracle.truth(sql).getFirst().getFirst());
         assertThatThrownBy(() -> oracle.product.answer(
-                        new Question(
+                        new OneTimeQuestion(
                                 "SELECT count(*) FROM requests", OptionalLong.empty(), OptionalLong.empty(), 1_000),
                         () -> false))
                 .hasMessageContaining("needs a beginning");
     }
 
-    private static Plan onlyPart(Cut cut) {
+    private static Plan onlyPart(CutQuery cut) {
         assertThat(cut.parts()).hasSize(1);
         return Plan.compile(Schema.CDN, cut.parts().getFirst());
     }

@@ -20,7 +20,7 @@ import skycube.duckdb.JsonValue;
 import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
-import skycube.outer.cut.Cut;
+import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.TableCatalog;
 import skycube.sql.Plan;
 import skycube.sql.Row;
@@ -78,7 +78,7 @@ public final class Oracle {
             });
 
     final PlainSites sites;
-    final OneTimeSql product;
+    final OneTimeSqlRunner product;
     private final Schema schema;
 
     Oracle(int records, long seed) {
@@ -102,15 +102,16 @@ public final class Oracle {
     private Oracle(int records, long seed, Schema schema) {
         this.schema = schema;
         sites = new PlainSites(records, seed);
-        product = new OneTimeSql(schema, POOL, sites, CATALOG);
+        product = new OneTimeSqlRunner(schema, POOL, sites, CATALOG);
     }
 
-    public static Cut cut(String sql) throws InterruptedException {
-        return new Oracle(0, 0).product.describe(new Question(sql, PlainSites.SPAN, TIMEOUT_MILLIS), () -> false);
+    public static CutQuery cut(String sql) throws InterruptedException {
+        return new Oracle(0, 0)
+                .product.describe(new OneTimeQuestion(sql, PlainSites.SPAN, TIMEOUT_MILLIS), () -> false);
     }
 
     Answer answer(String sql) throws InterruptedException {
-        return product.answer(new Question(sql, PlainSites.SPAN, TIMEOUT_MILLIS), () -> false)
+        return product.answer(new OneTimeQuestion(sql, PlainSites.SPAN, TIMEOUT_MILLIS), () -> false)
                 .answer();
     }
 
@@ -147,9 +148,9 @@ public final class Oracle {
      */
     void check(String sql, String oracleSql) throws InterruptedException {
         List<List<Object>> truth = truth(oracleSql);
-        Cut cut;
+        CutQuery cut;
         try {
-            cut = product.describe(new Question(sql, PlainSites.SPAN, TIMEOUT_MILLIS), () -> false);
+            cut = product.describe(new OneTimeQuestion(sql, PlainSites.SPAN, TIMEOUT_MILLIS), () -> false);
         } catch (RuntimeException e) {
             throw new AssertionError(sql + "\n" + e, e);
         }
@@ -163,7 +164,7 @@ public final class Oracle {
                 LOOKUPS.values().forEach(session::load);
                 List<Answer> parts = sites.answer(plans, PlainSites.SPAN, 0, () -> false);
                 Answer answer = cut.hasOuter()
-                        ? new OuterSql(cut, plans).answer(session, PlainSites.SPAN, parts)
+                        ? new OuterSqlRunner(cut, plans).answer(session, PlainSites.SPAN, parts)
                         : parts.getFirst();
                 assertThat(answer.isFinal() || seed > 0).as(about).isTrue();
                 if (answer.exact()) {

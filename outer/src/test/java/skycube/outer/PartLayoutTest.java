@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.hub.model.Answer;
-import skycube.outer.cut.Cut;
+import skycube.outer.cut.CutQuery;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 
@@ -72,7 +72,8 @@ class PartLayoutTest {
 
     @Test
     void distinctValuesAreCountedOnTheirWayToTheOuterSql() throws Exception {
-        Cut cut = Oracle.cut("SELECT site, count(DISTINCT bytes), sum(bytes), max(ts) FROM requests GROUP BY site");
+        CutQuery cut =
+                Oracle.cut("SELECT site, count(DISTINCT bytes), sum(bytes), max(ts) FROM requests GROUP BY site");
         Answer part = new PlainSites(2_000, 1)
                 .answer(Plan.compile(Schema.CDN, cut.parts().getFirst()), PlainSites.SPAN);
 

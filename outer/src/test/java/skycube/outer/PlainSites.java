@@ -16,22 +16,22 @@ import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.cube.Filter;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Keys;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.NullText;
-import skycube.cube.Place;
+import skycube.cube.NumberedKeySet;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
-import skycube.sql.Groups;
+import skycube.sql.BoundedGroups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 
 /** Answers parts from a list of records in the plainest way, and can be told to know less than all. */
-public final class PlainSites implements PartSource {
+public final class PlainSites implements PartAnswerSource {
     static final long END = 1_799_020_860_000L;
     public static final Span SPAN = new Span(END - 180_000, END);
 
@@ -39,8 +39,8 @@ public final class PlainSites implements PartSource {
             List.of("a.com", "a.b.com", "www.b.com", "B.com", "\uff21.de", "\ud83d\ude00.de", "it's.x.org", "", "17");
     private static final List<String> PATHS =
             List.of("/", "/a", "/a/b?x=1", "/video/1", "/video/\u00e9", "/%ff", "/a_b/%20");
-    private static final List<Place> PLACES =
-            List.of(new Place("fra", "europe"), new Place("ams", "europe"), new Place("gru", "america"));
+    private static final List<SiteLocation> PLACES = List.of(
+            new SiteLocation("fra", "europe"), new SiteLocation("ams", "europe"), new SiteLocation("gru", "america"));
 
     final List<Map<String, Object>> records;
     final List<Span> askedSpans = new ArrayList<>();
@@ -73,7 +73,7 @@ public final class PlainSites implements PartSource {
         String domain = DOMAINS.get(random.nextInt(1 + random.nextInt(DOMAINS.size())));
         String path = PATHS.get(random.nextInt(PATHS.size()));
         long status = new long[] {200, 200, 200, 204, 404, 500, 503, 20}[random.nextInt(8)];
-        Place place = PLACES.get(random.nextInt(PLACES.size()));
+        SiteLocation place = PLACES.get(random.nextInt(PLACES.size()));
         return Map.ofEntries(
                 Map.entry("ts", booked),
                 Map.entry("event_ts", booked - (random.nextInt(4) == 0 ? random.nextLong(4_000_000_000L) : 0)),
@@ -102,7 +102,7 @@ public final class PlainSites implements PartSource {
     }
 
     Answer answer(Plan plan, Span span) {
-        Groups groups = totals(plan, span);
+        BoundedGroups groups = totals(plan, span);
         Result result = plan.evaluate(blur == null ? groups : blurred(plan, groups));
         var sites = List.of(new Answer.Coverage("fra", 7, true, 0, Set.of()));
         return new Answer(
@@ -120,17 +120,17 @@ public final class PlainSites implements PartSource {
                 List.of());
     }
 
-    private Groups totals(Plan plan, Span span) {
-        var keys = new Keys();
+    private BoundedGroups totals(Plan plan, Span span) {
+        var keys = new NumberedKeySet();
         var members = new ArrayList<List<Map<String, Object>>>();
         for (Map<String, Object> record : withComputedColumns(plan.view())) {
             long booked = (Long) record.get("ts");
-            var place = new Place((String) record.get("site"), (String) record.get("region"));
+            var place = new SiteLocation((String) record.get("site"), (String) record.get("region"));
             if (span.start() <= booked
                     && booked < span.end()
                     && plan.covers(place)
                     && passes(record, plan.view().filter())) {
-                var key = new Key();
+                var key = new GroupKeyBuilder();
                 for (Column column : plan.groupBy()) {
                     key = column.type() == Column.Type.TEXT
                             ? (text(record, column) instanceof String text
@@ -152,7 +152,7 @@ public final class PlainSites implements PartSource {
                                 .map(percentile -> members.stream().mapToLong(group -> value(plan, percentile, group))))
                 .map(LongStream::toArray)
                 .toArray(long[][]::new);
-        return new Groups(keys, totals, totals, null);
+        return new BoundedGroups(keys, totals, totals, null);
     }
 
     private List<Map<String, Object>> withComputedColumns(View view) {
@@ -184,7 +184,7 @@ public final class PlainSites implements PartSource {
     }
 
     /** Some groups have withheld a part of their counts and sums, or all. */
-    private Groups blurred(Plan plan, Groups exact) {
+    private BoundedGroups blurred(Plan plan, BoundedGroups exact) {
         long[][] low = Stream.of(exact.low()).map(long[]::clone).toArray(long[][]::new);
         long[][] high = Stream.of(exact.low()).map(long[]::clone).toArray(long[][]::new);
         List<Fold> folds = plan.view().shape().folds();
@@ -201,7 +201,7 @@ public final class PlainSites implements PartSource {
                 most[slot] = low[0][row] == 0 ? Math.max(most[slot], high[slot][row]) : most[slot];
             }
         }
-        return new Groups(exact.keys(), low, high, most[0] == 0 ? null : new Groups.Bounds(least, most))
+        return new BoundedGroups(exact.keys(), low, high, most[0] == 0 ? null : new BoundedGroups.Bounds(least, most))
                 .withTotals(Stream.of(exact.low())
                         .mapToLong(column -> LongStream.of(column).sum())
                         .toArray());

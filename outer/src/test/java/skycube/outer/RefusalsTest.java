@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skycube.cube.Schema;
 import skycube.duckdb.DuckDbException;
-import skycube.outer.cut.Cutter;
+import skycube.outer.cut.QueryCutter;
 import skycube.sql.SqlException;
 
 /** In these queries, {@code ^} marks the place that the refusal must name. */
@@ -74,7 +74,7 @@ class RefusalsTest {
             """)
     void aStandingQueryMayDoLess(String sql, String problem) throws Exception {
         try (var session = Oracle.POOL.open(60_000, () -> false)) {
-            assertThatThrownBy(() -> Cutter.standing(session, Schema.CDN, Oracle.CATALOG, sql, _ -> true))
+            assertThatThrownBy(() -> QueryCutter.standing(session, Schema.CDN, Oracle.CATALOG, sql, _ -> true))
                     .hasMessageContaining(problem);
         }
     }

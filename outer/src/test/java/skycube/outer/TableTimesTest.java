@@ -48,8 +48,8 @@ class TableTimesTest {
             }
         });
 
-        new OneTimeSql(Schema.CDN, Oracle.POOL, new PlainSites(0, 0), catalog)
-                .answer(new Question(sql, OptionalLong.empty(), OptionalLong.empty(), 1_000), () -> false);
+        new OneTimeSqlRunner(Schema.CDN, Oracle.POOL, new PlainSites(0, 0), catalog)
+                .answer(new OneTimeQuestion(sql, OptionalLong.empty(), OptionalLong.empty(), 1_000), () -> false);
 
         assertThat(asked).containsExactly(limits);
     }

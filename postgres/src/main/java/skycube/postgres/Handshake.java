@@ -8,7 +8,7 @@ import skycube.postgres.protocol.Request;
 import skycube.postgres.protocol.SqlState;
 
 /** Takes a connection from its first byte to its password. */
-record Handshake(Connection connection, Optional<SSLContext> tls, Connections connections) {
+record Handshake(Connection connection, Optional<SSLContext> tls, ConnectionLimiter connections) {
     /** A client may ask for Kerberos and for TLS before it starts. */
     private static final int MAX_OPENINGS = 3;
 

@@ -22,7 +22,7 @@ final class Portal implements AutoCloseable {
     private final StatementRunner runner;
     private final ResultBudget.Share memory;
     private final @Nullable List<Field> fields;
-    private @Nullable Outcome outcome;
+    private @Nullable StatementResult outcome;
 
     /** @param described the columns that the client expects, if it was told of any */
     Portal(
@@ -40,7 +40,7 @@ final class Portal implements AutoCloseable {
     }
 
     void describe(ReplyWriter out) throws IOException, InterruptedException {
-        if (StatementRunner.givesRows(statement) && outcome() instanceof Outcome.Rows rows) {
+        if (StatementRunner.givesRows(statement) && outcome() instanceof StatementResult.Rows rows) {
             out.rowDescription(rows.fields(), formats);
         } else {
             out.signal(Signal.NO_DATA);
@@ -50,9 +50,9 @@ final class Portal implements AutoCloseable {
     /** @param maxRows 0 for all that are left */
     void execute(int maxRows, ReplyWriter out) throws IOException, InterruptedException {
         switch (outcome()) {
-            case Outcome.Done(String tag) when tag.isEmpty() -> out.signal(Signal.EMPTY_QUERY);
-            case Outcome.Done(String tag) -> out.complete(tag);
-            case Outcome.Rows rows -> send(rows, maxRows == 0 ? Long.MAX_VALUE : maxRows, out);
+            case StatementResult.Done(String tag) when tag.isEmpty() -> out.signal(Signal.EMPTY_QUERY);
+            case StatementResult.Done(String tag) -> out.complete(tag);
+            case StatementResult.Rows rows -> send(rows, maxRows == 0 ? Long.MAX_VALUE : maxRows, out);
         }
     }
 
@@ -61,7 +61,7 @@ final class Portal implements AutoCloseable {
         memory.release();
     }
 
-    private void send(Outcome.Rows result, long maxRows, ReplyWriter out) throws IOException {
+    private void send(StatementResult.Rows result, long maxRows, ReplyWriter out) throws IOException {
         if (result.notice().isPresent()) {
             out.notice(result.notice().get());
             outcome = result.withoutNotice();
@@ -75,26 +75,26 @@ final class Portal implements AutoCloseable {
             out.signal(Signal.PORTAL_SUSPENDED);
         } else {
             out.complete("SELECT " + sent);
-            outcome = new Outcome.Rows(result.fields(), Collections.emptyIterator(), 0, Optional.empty());
+            outcome = new StatementResult.Rows(result.fields(), Collections.emptyIterator(), 0, Optional.empty());
             memory.remove(result.memoryBytes());
         }
     }
 
-    private Outcome outcome() throws InterruptedException {
+    private StatementResult outcome() throws InterruptedException {
         if (outcome == null) {
-            Outcome given = runner.run(statement);
-            outcome = given instanceof Outcome.Rows rows ? kept(rows) : given;
+            StatementResult given = runner.run(statement);
+            outcome = given instanceof StatementResult.Rows rows ? kept(rows) : given;
         }
         return outcome;
     }
 
-    private Outcome.Rows kept(Outcome.Rows rows) {
+    private StatementResult.Rows kept(StatementResult.Rows rows) {
         if (fields != null && fields.size() != rows.fields().size()) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error("the statement's columns have changed; prepare it again");
         }
         formats.requireFit(rows.fields().size());
         memory.add(rows.memoryBytes());
-        return new Outcome.Rows(
+        return new StatementResult.Rows(
                 fields != null ? fields : rows.fields(), rows.rows(), rows.memoryBytes(), rows.notice());
     }
 }

@@ -40,18 +40,18 @@ public final class PostgresServer implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket();
     private final LongAdder failures = new LongAdder();
     private final Optional<SSLContext> tls;
-    private final Database.Login login;
+    private final QueryBackend.Login login;
     private final Limits limits;
-    private final Connections connections;
+    private final ConnectionLimiter connections;
     private final ResultBudget budget;
 
     /** @param tls if it is present, no client is served without it */
-    public PostgresServer(InetSocketAddress address, Optional<SSLContext> tls, Database.Login login, Limits limits)
+    public PostgresServer(InetSocketAddress address, Optional<SSLContext> tls, QueryBackend.Login login, Limits limits)
             throws IOException {
         this.tls = tls;
         this.login = login;
         this.limits = limits;
-        connections = new Connections(limits);
+        connections = new ConnectionLimiter(limits);
         budget = new ResultBudget(limits.resultBytes());
         listener.setReuseAddress(true);
         listener.bind(address, BACKLOG);
@@ -135,7 +135,7 @@ public final class PostgresServer implements AutoCloseable {
         }
     }
 
-    private Database databaseOf(String token) {
+    private QueryBackend databaseOf(String token) {
         return login.open(token)
                 .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION.error("the session's token has been revoked"));
     }

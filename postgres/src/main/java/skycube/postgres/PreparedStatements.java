@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.postgres.protocol.ArrayParameters;
 import skycube.postgres.protocol.Field;
-import skycube.postgres.protocol.Parameters;
+import skycube.postgres.protocol.ParameterDecoder;
 import skycube.postgres.protocol.Request;
 import skycube.postgres.protocol.SqlState;
 import skycube.postgres.text.ParameterFiller;
@@ -73,7 +73,7 @@ final class PreparedStatements {
     private record Given(Request.Bind bind, List<Integer> types) implements ParameterFiller.Constants {
         @Override
         public String value(int index) {
-            return Parameters.constant(
+            return ParameterDecoder.constant(
                     bind.values().get(index), types.get(index), bind.formats().isBinary(index));
         }
 
@@ -93,7 +93,7 @@ final class PreparedStatements {
     private record Examples(List<Integer> types) implements ParameterFiller.Constants {
         @Override
         public String value(int index) {
-            return Parameters.example(types.get(index));
+            return ParameterDecoder.example(types.get(index));
         }
 
         @Override

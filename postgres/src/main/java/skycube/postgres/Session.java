@@ -32,7 +32,7 @@ final class Session implements AutoCloseable {
     Session(
             Connection connection,
             Settings settings,
-            Supplier<Database> database,
+            Supplier<QueryBackend> database,
             DuckDbPool catalogPool,
             ResultBudget budget) {
         this.connection = connection;

@@ -49,7 +49,7 @@ final class SessionCommands {
         return isInTransaction;
     }
 
-    Outcome.Done run(Statement statement) {
+    StatementResult.Done run(Statement statement) {
         String verb = statement.at(0).value();
         Token last = statement.at(statement.tokens().size() - 1);
         switch (verb) {
@@ -61,7 +61,7 @@ final class SessionCommands {
             case "discard" -> discard(last);
             default -> {} // There is nothing to go back to, and nothing to listen to.
         }
-        return new Outcome.Done(
+        return new StatementResult.Done(
                 switch (verb) {
                     case "start" -> "START TRANSACTION";
                     case "end" -> "COMMIT";
@@ -70,17 +70,18 @@ final class SessionCommands {
                 });
     }
 
-    Outcome.Rows show(Statement statement) {
+    StatementResult.Rows show(Statement statement) {
         String name = nameOf(statement, 1, statement.tokens().size());
         if (name.equals("all")) {
-            return new Outcome.Rows(
+            return new StatementResult.Rows(
                     List.of(new TypedColumn("name", "VARCHAR"), new TypedColumn("setting", "VARCHAR")),
                     settings.all().entrySet().stream()
                             .map(one -> List.of(one.getKey(), one.getValue()))
                             .toList(),
                     0);
         }
-        return new Outcome.Rows(List.of(new TypedColumn(name, "VARCHAR")), List.of(List.of(settings.get(name))), 0);
+        return new StatementResult.Rows(
+                List.of(new TypedColumn(name, "VARCHAR")), List.of(List.of(settings.get(name))), 0);
     }
 
     private void set(Statement statement) {

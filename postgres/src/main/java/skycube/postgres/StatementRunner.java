@@ -17,12 +17,12 @@ import skycube.postgres.catalog.CatalogQuery;
 import skycube.postgres.protocol.Field;
 import skycube.postgres.protocol.PostgresError;
 import skycube.postgres.protocol.SqlState;
-import skycube.postgres.text.Respelling;
 import skycube.postgres.text.Statement;
+import skycube.postgres.text.TokenRewriteRule;
 
 /** Hands each statement to whoever answers it: the session itself, the catalog, or the database. */
 record StatementRunner(
-        Supplier<Database> database,
+        Supplier<QueryBackend> database,
         DuckDbPool catalogPool,
         Settings settings,
         SessionCommands commands,
@@ -41,12 +41,12 @@ record StatementRunner(
         return !statement.tokens().isEmpty() && !SessionCommands.isCommand(statement);
     }
 
-    Outcome run(Statement statement) throws InterruptedException {
+    StatementResult run(Statement statement) throws InterruptedException {
         if (!givesRows(statement)) {
-            return statement.tokens().isEmpty() ? new Outcome.Done("") : commands.run(statement);
+            return statement.tokens().isEmpty() ? new StatementResult.Done("") : commands.run(statement);
         }
         return cancellable(isCancelled -> {
-            Optional<Outcome.Rows> own = withoutDatabase(statement, isCancelled);
+            Optional<StatementResult.Rows> own = withoutDatabase(statement, isCancelled);
             return own.isPresent() ? own.get() : ask(statement, isCancelled);
         });
     }
@@ -54,14 +54,14 @@ record StatementRunner(
     /** @param statement one that {@link #givesRows} */
     List<Field> describe(Statement statement) throws InterruptedException {
         return cancellable(isCancelled -> {
-            Optional<Outcome.Rows> own = withoutDatabase(statement, isCancelled);
+            Optional<StatementResult.Rows> own = withoutDatabase(statement, isCancelled);
             return own.isPresent()
                     ? own.get().fields()
-                    : Outcome.Rows.fieldsOf(database.get().describe(questionOf(statement), isCancelled));
+                    : StatementResult.Rows.fieldsOf(database.get().describe(questionOf(statement), isCancelled));
         });
     }
 
-    private Optional<Outcome.Rows> withoutDatabase(Statement statement, BooleanSupplier isCancelled)
+    private Optional<StatementResult.Rows> withoutDatabase(Statement statement, BooleanSupplier isCancelled)
             throws InterruptedException {
         String verb = statement.at(0).value();
         if (WRITES.contains(verb)) {
@@ -78,26 +78,27 @@ record StatementRunner(
         return query.isPresent() ? Optional.of(ask(query.get(), isCancelled)) : Optional.empty();
     }
 
-    private Outcome.Rows ask(CatalogQuery query, BooleanSupplier isCancelled) throws InterruptedException {
-        Database allowed = database.get();
+    private StatementResult.Rows ask(CatalogQuery query, BooleanSupplier isCancelled) throws InterruptedException {
+        QueryBackend allowed = database.get();
         if (query.columnsIfEmpty().orElse(null) instanceof List<TypedColumn> columns) {
-            return new Outcome.Rows(columns, List.of(), 0);
+            return new StatementResult.Rows(columns, List.of(), 0);
         }
         try (var session = catalogPool.open(CATALOG_MILLIS, isCancelled)) {
             ResultTable result = query.run(session, allowed::relations, settings.all());
-            return new Outcome.Rows(query.columnsOf(result), result, result.memoryBytes());
+            return new StatementResult.Rows(query.columnsOf(result), result, result.memoryBytes());
         }
     }
 
-    private Outcome.Rows ask(Statement statement, BooleanSupplier isCancelled) throws InterruptedException {
-        Database.Answer answer = database.get().answer(questionOf(statement), settings.timeoutMillis(), isCancelled);
+    private StatementResult.Rows ask(Statement statement, BooleanSupplier isCancelled) throws InterruptedException {
+        QueryBackend.Answer answer =
+                database.get().answer(questionOf(statement), settings.timeoutMillis(), isCancelled);
         if (answer.shortfall().isPresent() && !settings.allowsPartialAnswers()) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.error(answer.shortfall()
                             .get() + ". Ask again, wait longer with SET skycube.timeout, or take such answers with SET "
                     + Settings.PARTIAL + " = on");
         }
-        return new Outcome.Rows(
-                Outcome.Rows.fieldsOf(answer.columns()),
+        return new StatementResult.Rows(
+                StatementResult.Rows.fieldsOf(answer.columns()),
                 answer.rows().iterator(),
                 answer.memoryBytes(),
                 Stream.concat(answer.shortfall().stream(), answer.remark().stream())
@@ -105,7 +106,7 @@ record StatementRunner(
     }
 
     private static String questionOf(Statement statement) {
-        return Respelling.OF_QUESTIONS.apply(statement).text();
+        return TokenRewriteRule.OF_QUESTIONS.apply(statement).text();
     }
 
     /** Work that is cancelled may end in any way, also with a part of its answer. Whatever it gives is then dropped. */

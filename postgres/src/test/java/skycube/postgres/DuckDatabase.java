@@ -13,7 +13,7 @@ import skycube.duckdb.TypedColumn;
 import skycube.postgres.catalog.Relation;
 
 /** Stands in for a hub: DuckDB answers over a hundred records, a second apart. A question that holds the word "hang" waits until it is cancelled. */
-final class DuckDatabase implements Database, AutoCloseable {
+final class DuckDatabase implements QueryBackend, AutoCloseable {
     static final long NOON = 1_799_409_600_000L;
 
     private static final List<TypedColumn> COLUMNS = List.of(

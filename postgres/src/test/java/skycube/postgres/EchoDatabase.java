@@ -8,7 +8,7 @@ import skycube.duckdb.TypedColumn;
 import skycube.postgres.catalog.Relation;
 
 /** Answers each question with its own text. One that holds the word "many" gets a million rows of it, which pass for 40 MB. */
-final class EchoDatabase implements Database {
+final class EchoDatabase implements QueryBackend {
     private static final List<TypedColumn> COLUMNS = List.of(new TypedColumn("question", "VARCHAR"));
 
     @Override

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import skycube.postgres.protocol.Parameters;
+import skycube.postgres.protocol.ParameterDecoder;
 import skycube.postgres.protocol.PgType;
 import skycube.postgres.text.Statement;
 import skycube.postgres.text.Token;
@@ -65,7 +65,7 @@ class FuzzTest {
         for (int round = 0; round < 20_000; round++) {
             String value = sql();
 
-            List<Statement> read = Statement.allIn(Parameters.constant(value.getBytes(UTF_8), 0, false));
+            List<Statement> read = Statement.allIn(ParameterDecoder.constant(value.getBytes(UTF_8), 0, false));
 
             assertThat(read.stream()
                             .flatMap(statement -> statement.tokens().stream())

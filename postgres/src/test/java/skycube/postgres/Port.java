@@ -21,7 +21,7 @@ final class Port implements AutoCloseable {
     final Set<String> tokens = ConcurrentHashMap.newKeySet();
     final PostgresServer server;
 
-    Port(Database database, PostgresServer.Limits limits) {
+    Port(QueryBackend database, PostgresServer.Limits limits) {
         tokens.add(TOKEN);
         try {
             server = new PostgresServer(

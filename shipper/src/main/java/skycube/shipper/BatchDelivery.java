@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.shipper.delivery.Batch;
-import skycube.shipper.delivery.Courier;
-import skycube.shipper.delivery.SiteMarks;
-import skycube.shipper.delivery.Verdict;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.delivery.BatchVerdict;
+import skycube.shipper.delivery.FileFingerprintClient;
+import skycube.shipper.delivery.RetryingSender;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 import skycube.shipper.state.PendingBatch;
 import skycube.shipper.state.ShipperCheckpoint;
 
@@ -16,26 +16,30 @@ import skycube.shipper.state.ShipperCheckpoint;
  * goes to another only if it is unsent.
  */
 record BatchDelivery(
-        ShipperCheckpoint checkpoint, Courier courier, SiteMarks marks, ReadAhead readAhead, WhenUnsure whenUnsure) {
+        ShipperCheckpoint checkpoint,
+        RetryingSender courier,
+        FileFingerprintClient marks,
+        ReadAhead readAhead,
+        UncertainLinesPolicy whenUnsure) {
     /**
      * Returns a receipt, or that the site is out of service, or the other site to which the operator does not want the batch to go.
      *
      * @param isUnsent whether no site can have the batch yet
      */
-    Verdict deliver(boolean isUnsent, OptionalLong sentThroughMillis) throws IOException, InterruptedException {
+    BatchVerdict deliver(boolean isUnsent, OptionalLong sentThroughMillis) throws IOException, InterruptedException {
         PendingBatch pending = checkpoint.pending();
         var batch = new Batch(
                 checkpoint.producer(), checkpoint.openSequence(), checkpoint.site(), pending.body(), sentThroughMillis);
-        Verdict verdict = readAhead.during(() -> {
-            Optional<Verdict> other = marks.set(pending.marksToSet(), batch.site());
+        BatchVerdict verdict = readAhead.during(() -> {
+            Optional<BatchVerdict> other = marks.set(pending.marksToSet(), batch.site());
             return other.isPresent() ? other.get() : courier.deliver(batch);
         });
-        if (verdict instanceof Verdict.OtherSite(String name, boolean wasFirstAttempt)
+        if (verdict instanceof BatchVerdict.OtherSite(String name, boolean wasFirstAttempt)
                 && (batch.site().equals(Batch.NO_SITE) || (isUnsent && wasFirstAttempt) || decideToMove(name))) {
             bindTo(name);
             return deliver(true, sentThroughMillis);
         }
-        if (verdict instanceof Verdict.OutOfService) {
+        if (verdict instanceof BatchVerdict.OutOfService) {
             bindTo(Batch.NO_SITE);
         }
         return verdict;

@@ -8,14 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
-import skycube.formats.Lines;
 import skycube.formats.ParsedLine;
-import skycube.shipper.files.Content;
 import skycube.shipper.files.ListedFile;
+import skycube.shipper.files.LogContent;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.LogFinder;
-import skycube.shipper.refusal.Refusal;
+import skycube.shipper.refusal.ShipperStopException;
 
 /** Prints the records that a format makes of some files, of any age and in order. It needs no site and no state. */
 public final class DryRun {
@@ -40,7 +40,7 @@ public final class DryRun {
         records = 0;
         misfits = 0;
         ListedFile listed = ListedFile.at(LogFinder.checked(path), path, ListedFile.Role.LIVE)
-                .orElseThrow(() -> new Refusal(path + " does not exist"));
+                .orElseThrow(() -> new ShipperStopException(path + " does not exist"));
         try (var file = new LogFile(FileChannel.open(path), listed)) {
             file.refresh();
             printAll(file.content(), path);
@@ -55,10 +55,10 @@ public final class DryRun {
         }
     }
 
-    private void printAll(Content content, Path path) throws IOException {
+    private void printAll(LogContent content, Path path) throws IOException {
         long offset = 0;
         for (byte[] bytes = nextLines(content, 0); bytes.length > 0; bytes = nextLines(content, offset)) {
-            for (byte[] line : Lines.forwards(bytes).toList()) {
+            for (byte[] line : LineBoundaries.forwards(bytes).toList()) {
                 printLine(line, path);
             }
             offset += bytes.length;
@@ -66,9 +66,9 @@ public final class DryRun {
     }
 
     /** The last line of the file needs no line feed. */
-    private static byte[] nextLines(Content content, long offset) throws IOException {
-        byte[] bytes = content.read(offset, Lines.MAX_LINE_BYTES);
-        return Lines.wholeLength(bytes) == 0 ? bytes : Lines.whole(bytes);
+    private static byte[] nextLines(LogContent content, long offset) throws IOException {
+        byte[] bytes = content.read(offset, LineBoundaries.MAX_LINE_BYTES);
+        return LineBoundaries.wholeLength(bytes) == 0 ? bytes : LineBoundaries.whole(bytes);
     }
 
     private void printLine(byte[] line, Path path) throws IOException {

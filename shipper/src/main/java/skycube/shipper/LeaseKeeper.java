@@ -12,10 +12,10 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.LeaseChange;
-import skycube.shipper.follow.Reading;
-import skycube.shipper.refusal.Refusal;
+import skycube.shipper.delivery.RetryingSender;
+import skycube.shipper.follow.BatchLines;
+import skycube.shipper.refusal.ShipperStopException;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
@@ -35,7 +35,7 @@ final class LeaseKeeper {
 
     private final SendOptions options;
     private final Duration delay;
-    private final Courier courier;
+    private final RetryingSender courier;
     private final ShipperCheckpoint checkpoint;
     private final ReadAhead readAhead;
     private final Set<String> warnings = new HashSet<>();
@@ -46,14 +46,18 @@ final class LeaseKeeper {
      * The site keeps the greatest time that it was told, and holds its seal where it stands for a new lease with a time
      * that is unknown.
      */
-    private volatile long sentThroughMillis = Reading.UNKNOWN;
+    private volatile long sentThroughMillis = BatchLines.UNKNOWN;
 
-    private long toldMillis = Reading.UNKNOWN;
+    private long toldMillis = BatchLines.UNKNOWN;
     private long nextTryNanos = System.nanoTime();
 
     /** @param delay how long after their time lines may appear in the logs */
     LeaseKeeper(
-            SendOptions options, Duration delay, Courier courier, ShipperCheckpoint checkpoint, ReadAhead readAhead) {
+            SendOptions options,
+            Duration delay,
+            RetryingSender courier,
+            ShipperCheckpoint checkpoint,
+            ReadAhead readAhead) {
         this.delay = delay;
         this.options = options;
         this.courier = courier;
@@ -90,7 +94,7 @@ final class LeaseKeeper {
     }
 
     void onSentThrough(long millis) {
-        sentThroughMillis = millis == Reading.UNKNOWN ? sentThroughMillis : millis - delay.toMillis();
+        sentThroughMillis = millis == BatchLines.UNKNOWN ? sentThroughMillis : millis - delay.toMillis();
     }
 
     long sentThroughMillis() {
@@ -165,13 +169,14 @@ final class LeaseKeeper {
         return change;
     }
 
-    private void note(Courier.Reply reply) {
+    private void note(RetryingSender.Reply reply) {
         if (reply.mayPass()) {
             return;
         }
         if (reply.status()
                 == 401) { // An idle shipper would otherwise hold the finals with a token that has been replaced.
-            throw new Refusal(Refusal.By.SITE, "the site refused the lease with " + reply.detail());
+            throw new ShipperStopException(
+                    ShipperStopException.By.SITE, "the site refused the lease with " + reply.detail());
         }
         toldMillis = sentThroughMillis;
         checkpoint
@@ -187,7 +192,7 @@ final class LeaseKeeper {
         }
     }
 
-    private void checkEnded(Courier.Reply reply, List<URI> nodes) {
+    private void checkEnded(RetryingSender.Reply reply, List<URI> nodes) {
         if (reply.status() != 200 && reply.status() != 404) {
             LOG.warn(
                     "The lease at {} could not be given back ({}). If `skycube lease"

@@ -7,22 +7,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import skycube.shipper.delivery.SiteMarks;
+import skycube.shipper.delivery.FileFingerprintClient;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.follow.LogFollower;
-import skycube.shipper.follow.LogLines;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.follow.RawLineChunk;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /** Asks the site whether it has lines of the new logs already, as it has if a state was lost. */
 record LostStateCheck(
-        FollowOptions options, ShipperCheckpoint checkpoint, LogFollower logs, SiteMarks marks, ReadAhead readAhead) {
+        FollowOptions options,
+        ShipperCheckpoint checkpoint,
+        LogFollower logs,
+        FileFingerprintClient marks,
+        ReadAhead readAhead) {
     void run() throws IOException, InterruptedException {
         List<Long> known = askForMarks();
         if (!known.isEmpty()) {
             List<LogFile> files = logs.filesWithAnyOf(known);
-            Predicate<LogLines> isInDoubt = lines -> !Collections.disjoint(known, lines.marks());
+            Predicate<RawLineChunk> isInDoubt = lines -> !Collections.disjoint(known, lines.marks());
             if ((!files.isEmpty() || checkpoint.backlog().holds(isInDoubt)) && !decideToResend(files)) {
                 logs.skip(files);
                 checkpoint.backlog().discard(isInDoubt);
@@ -45,7 +49,7 @@ record LostStateCheck(
     }
 
     private boolean decideToResend(List<LogFile> files) {
-        if (options.fromEnd() && !checkpoint.hasMadeBatch() && options.whenUnsure() == WhenUnsure.REFUSE) {
+        if (options.fromEnd() && !checkpoint.hasMadeBatch() && options.whenUnsure() == UncertainLinesPolicy.REFUSE) {
             return false; // The state has only lines that an earlier start read while it waited for this answer.
         }
         String names =

@@ -3,8 +3,8 @@ package skycube.shipper;
 import java.net.URI;
 import java.util.List;
 import java.util.function.Function;
-import skycube.shipper.accounting.OldLines;
-import skycube.shipper.delivery.Courier;
+import skycube.shipper.accounting.OldLinesPolicy;
+import skycube.shipper.delivery.RetryingSender;
 
 /**
  * @param nodes the nodes of one site
@@ -13,7 +13,7 @@ import skycube.shipper.delivery.Courier;
  */
 public record SendOptions(
         List<URI> nodes,
-        Function<List<URI>, Courier> connect,
+        Function<List<URI>, RetryingSender> connect,
         boolean takesLease,
-        OldLines oldLines,
+        OldLinesPolicy oldLines,
         boolean resendsRejected) {}

@@ -13,18 +13,18 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.shipper.accounting.BatchBodies;
-import skycube.shipper.accounting.LineAccounts;
+import skycube.shipper.accounting.BatchAssembler;
+import skycube.shipper.accounting.RejectedLinePolicy;
 import skycube.shipper.delivery.Batch;
-import skycube.shipper.delivery.Courier;
-import skycube.shipper.delivery.SiteMarks;
-import skycube.shipper.delivery.Verdict;
+import skycube.shipper.delivery.BatchVerdict;
+import skycube.shipper.delivery.FileFingerprintClient;
+import skycube.shipper.delivery.RetryingSender;
+import skycube.shipper.follow.BatchLines;
 import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.follow.LogFollower;
-import skycube.shipper.follow.Reading;
-import skycube.shipper.refusal.Refusal;
-import skycube.shipper.state.Backlog;
-import skycube.shipper.state.RejectedLines;
+import skycube.shipper.refusal.ShipperStopException;
+import skycube.shipper.state.ReadAheadSpoolFile;
+import skycube.shipper.state.RejectedLineStore;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /** Reads, notes down, sends, settles the receipt, and begins again. One batch is under way at a time. */
@@ -37,9 +37,9 @@ public final class Shipper implements Closeable {
     private final SendOptions sending;
     private final Limits limits;
     private final ShipperCheckpoint checkpoint;
-    private final RejectedLines rejected;
-    private final LineAccounts accounts;
-    private final BatchBodies bodies;
+    private final RejectedLineStore rejected;
+    private final RejectedLinePolicy accounts;
+    private final BatchAssembler bodies;
     private final LogFollower logs;
     private final ReadAhead readAhead;
     private final LeaseKeeper lease;
@@ -54,13 +54,13 @@ public final class Shipper implements Closeable {
         this.options = options;
         this.sending = sending;
         this.limits = limits;
-        Courier courier = sending.connect().apply(sending.nodes());
+        RetryingSender courier = sending.connect().apply(sending.nodes());
         Optional<ShipperCheckpoint> stored = ShipperCheckpoint.load(options.state());
         checkpoint = stored.orElseGet(() -> new ShipperCheckpoint(options.state(), newProducerName()));
-        rejected = new RejectedLines(options.state(), checkpoint);
-        accounts = new LineAccounts(options.format(), checkpoint, rejected);
+        rejected = new RejectedLineStore(options.state(), checkpoint);
+        accounts = new RejectedLinePolicy(options.format(), checkpoint, rejected);
         wasHolding = accounts.holdsLease();
-        bodies = new BatchBodies(options.format(), sending.oldLines(), checkpoint.standings());
+        bodies = new BatchAssembler(options.format(), sending.oldLines(), checkpoint.standings());
         logs = new LogFollower(options, checkpoint.progress(), checkpoint.whereabouts());
         try {
             beginLogs(stored.isEmpty() || (options.fromEnd() && checkpoint.isUnused()));
@@ -70,7 +70,8 @@ public final class Shipper implements Closeable {
         }
         readAhead = new ReadAhead(logs, checkpoint, limits);
         lease = new LeaseKeeper(sending, options.format().delay(), courier, checkpoint, readAhead);
-        delivery = new BatchDelivery(checkpoint, courier, new SiteMarks(courier), readAhead, options.whenUnsure());
+        delivery = new BatchDelivery(
+                checkpoint, courier, new FileFingerprintClient(courier), readAhead, options.whenUnsure());
     }
 
     /**
@@ -93,7 +94,7 @@ public final class Shipper implements Closeable {
                 return finish();
             }
             return once ? List.of("the shipper was stopped before it had sent all lines") : List.of();
-        } catch (Refusal refusal) {
+        } catch (ShipperStopException refusal) {
             ShipperCheckpoint stored = ShipperCheckpoint.load(options.state()).orElseThrow();
             if (once || !stored.hasMadeBatch()) {
                 lease.leaveAsFound(stored);
@@ -104,7 +105,7 @@ public final class Shipper implements Closeable {
 
     /** Any thread may call it. */
     public ShipperStats stats() {
-        Backlog.Range backlog = checkpoint.backlog().range();
+        ReadAheadSpoolFile.Range backlog = checkpoint.backlog().range();
         return new ShipperStats(
                 checkpoint.producer(),
                 accounts.countedLines(),
@@ -167,7 +168,8 @@ public final class Shipper implements Closeable {
         }
         if (rejected.isFull(limits.maxRejectedBytes())) {
             String why = "%s has no room for more lines that do not count.".formatted(rejected.folder());
-            waitBecause(new Refusal(why + " Mend their cause and start again, or move its files away"), once);
+            waitBecause(
+                    new ShipperStopException(why + " Mend their cause and start again, or move its files away"), once);
             return false;
         }
         if (!checkpoint.backlog().isEmpty()) {
@@ -184,7 +186,7 @@ public final class Shipper implements Closeable {
         return once && look.isDone() && checkpoint.backlog().isEmpty();
     }
 
-    private void ship(Reading reading, boolean once) throws IOException, InterruptedException {
+    private void ship(BatchLines reading, boolean once) throws IOException, InterruptedException {
         boolean isIdle = reading.parts().isEmpty();
         if (!isIdle) {
             checkpoint.beginBatch(bodies.of(reading.parts()));
@@ -208,14 +210,14 @@ public final class Shipper implements Closeable {
         do {
             // A lease that stands still is not renewed either, so that an operator can end it.
             switch (delivery.deliver(isUnsent, accounts.holdsLease() ? OptionalLong.empty() : lease.timeForBatch())) {
-                case Verdict.Receipt receipt -> accounts.settle(receipt);
-                case Verdict.OtherSite _ -> checkpoint.endBatch();
-                case Verdict.OutOfService(String detail, boolean isForGood) -> {
+                case BatchVerdict.Receipt receipt -> accounts.settle(receipt);
+                case BatchVerdict.OtherSite _ -> checkpoint.endBatch();
+                case BatchVerdict.OutOfService(String detail, boolean isForGood) -> {
                     if (isForGood) {
                         lease.giveBack();
                     }
                     String why = detail + ". The lines wait in --state and in their files, for this or another --to";
-                    waitBecause(new Refusal(Refusal.By.SITE, why), once);
+                    waitBecause(new ShipperStopException(ShipperStopException.By.SITE, why), once);
                 }
             }
         } while (checkpoint.hasBatch() && !isStopping);
@@ -224,7 +226,7 @@ public final class Shipper implements Closeable {
     }
 
     /** No line can go on for now. A shipper that follows its logs says why, and spools for a while. */
-    private void waitBecause(Refusal obstacle, boolean once) throws IOException, InterruptedException {
+    private void waitBecause(ShipperStopException obstacle, boolean once) throws IOException, InterruptedException {
         if (once) {
             throw obstacle;
         }

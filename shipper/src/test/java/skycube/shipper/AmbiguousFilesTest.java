@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.files.Compression;
-import skycube.shipper.follow.RotationPlaces;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.follow.RotatedLocationTracker;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
@@ -139,11 +139,11 @@ class AmbiguousFilesTest extends ShippingFixture {
         assertThatThrownBy(this::ship).hasMessageContaining("holds lines that were read from");
         assertEachSavedOnce();
 
-        whenUnsure = WhenUnsure.SEND;
+        whenUnsure = UncertainLinesPolicy.SEND;
         site.crashes = () -> site.saved.size() > written.size();
         assertThatThrownBy(this::ship).isInstanceOf(FakeSite.Crash.class);
         site.crashes = () -> false;
-        whenUnsure = WhenUnsure.REFUSE;
+        whenUnsure = UncertainLinesPolicy.REFUSE;
         ship();
 
         assertThat(site.records()).hasSize(written.size() + cut.size());
@@ -195,7 +195,7 @@ class AmbiguousFilesTest extends ShippingFixture {
 
         assertEachSavedOnce();
         assertThat(ShipperCheckpoint.load(state).orElseThrow().whereabouts().places())
-                .hasSize(RotationPlaces.MAX_PER_LOG);
+                .hasSize(RotatedLocationTracker.MAX_PER_LOG);
     }
 
     /** Writes one line for each letter. */

@@ -15,11 +15,11 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import skycube.cube.Disk;
-import skycube.formats.Formats;
-import skycube.shipper.accounting.OldLines;
-import skycube.shipper.delivery.Courier;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.cube.FileOperations;
+import skycube.formats.FormatResolver;
+import skycube.shipper.accounting.OldLinesPolicy;
+import skycube.shipper.delivery.RetryingSender;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 
 /** A shipper is started with other logs, another site, another format or another state than before. */
 class ChangedArgumentsTest extends ShippingFixture {
@@ -29,7 +29,7 @@ class ChangedArgumentsTest extends ShippingFixture {
     void aGlobThatNamesRotatedFilesTooSendsEachLineOnce() throws Exception {
         write(rotated(1), 10);
         write(log, 10);
-        arguments = Disk.list(log.getParent());
+        arguments = FileOperations.list(log.getParent());
         ship();
         Files.move(rotated(1), rotated(2));
         Files.move(log, rotated(1));
@@ -109,7 +109,8 @@ class ChangedArgumentsTest extends ShippingFixture {
 
     @ParameterizedTest
     @CsvSource({"SEND, 0", "SKIP, 10"})
-    void ifTheOldSiteIsGoneTheOperatorDecidesAboutItsLastBatch(WhenUnsure decision, int firstSent) throws Exception {
+    void ifTheOldSiteIsGoneTheOperatorDecidesAboutItsLastBatch(UncertainLinesPolicy decision, int firstSent)
+            throws Exception {
         crashAfterTheSiteSaved();
         write(log, 10);
         nodes = List.of(otherSite);
@@ -123,9 +124,9 @@ class ChangedArgumentsTest extends ShippingFixture {
     @Test
     void aLostReplyIsNotRetriedAtANodeOfAnotherSite() throws Exception {
         write(log, 10);
-        Courier.Destination losesReceipts = batch -> {
-            Courier.Reply reply = site.post(batch);
-            return reply.status() == 200 ? Courier.Reply.none("reset") : reply;
+        RetryingSender.Destination losesReceipts = batch -> {
+            RetryingSender.Reply reply = site.post(batch);
+            return reply.status() == 200 ? RetryingSender.Reply.none("reset") : reply;
         };
         nodes = List.of(losesReceipts, otherSite);
 
@@ -138,9 +139,9 @@ class ChangedArgumentsTest extends ShippingFixture {
         Files.writeString(
                 log, "::1 - - [05/Jan/2027:10:00:00 +0000] \"GET / HTTP/1.1\" 200 5 \"-\" \"curl\" a.example 0.001\n");
         assertThat(ship()).singleElement().asString().contains("not a JSON object");
-        format = Formats.nginx("$msec $host $uri $status $bytes_sent $request_time", Map.of());
+        format = FormatResolver.nginx("$msec $host $uri $status $bytes_sent $request_time", Map.of());
         assertThat(ship()).singleElement().asString().contains("stops fitting --log-format at $msec");
-        format = Formats.of("nginx", Optional.empty(), Map.of());
+        format = FormatResolver.of("nginx", Optional.empty(), Map.of());
         assertThat(ship()).isEmpty();
 
         assertThat(site.records()).hasSize(1);
@@ -210,7 +211,7 @@ class ChangedArgumentsTest extends ShippingFixture {
             assertThatThrownBy(this::ship).hasMessageContaining("the site has lines of this log already");
         }
         assertThat(site.records()).isEmpty();
-        whenUnsure = WhenUnsure.SEND;
+        whenUnsure = UncertainLinesPolicy.SEND;
 
         ship();
 
@@ -279,8 +280,8 @@ class ChangedArgumentsTest extends ShippingFixture {
                 AAAAbDgtIHcBWCi1L/0gV30CADLFERmAS9IBqFftH4GDeAyyYCTu5GFDSDjqqKT3gEfbYiNCSAwJ5SkugY0ok8LVGhuRvMRrE9hG
                 5DWubzslbsE4XG1NzxkUG3NHAQAB8AICFRNpP8fvCETLmrjPgoMmjgA=
                 """));
-        format = Formats.nginx("$msec $host $uri $status $bytes_sent $request_time", Map.of());
-        oldLines = OldLines.REFUSE;
+        format = FormatResolver.nginx("$msec $host $uri $status $bytes_sent $request_time", Map.of());
+        oldLines = OldLinesPolicy.REFUSE;
         for (int line = 1; line <= 3; line++) {
             Files.writeString(log, "179900000%d.000 a /%1$d 200 6 0.001\n".formatted(line), CREATE, APPEND);
         }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.formats.Lines;
+import skycube.formats.LineBoundaries;
 import skycube.shipper.files.Compression;
 import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.follow.LogFollower;
@@ -26,7 +26,7 @@ import skycube.shipper.state.ShipperCheckpoint;
 class CompressedLogTest extends ShippingFixture {
     @Test
     void fromEndSkipsOnlyWhatTheLogHeldAtTheStart() throws Exception {
-        flush(Lines.BATCH_BYTES * 5 / 2, Compression.GZIP);
+        flush(LineBoundaries.BATCH_BYTES * 5 / 2, Compression.GZIP);
         written.clear();
         fromEnd = true;
         ship();

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.files.Compression;
 import skycube.shipper.files.ListedFile;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 
 /** Saved lines that turn up again where no sample of their text shows it. */
 class EasilyDoubledLinesTest extends TimedLogFixture {
@@ -101,7 +101,7 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
         Files.setLastModifiedTime(past, Files.getLastModifiedTime(inOldFolder("access.log.1")));
 
         assertThatThrownBy(this::ship).hasMessageContaining("from before its log was followed");
-        whenUnsure = WhenUnsure.SKIP;
+        whenUnsure = UncertainLinesPolicy.SKIP;
         ship();
 
         assertAllSavedAndNoMore();
@@ -120,9 +120,9 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
     void oneThatIsNamedJustLikeARotatedFileIsRefusedUntilTheOperatorDecides() throws Exception {
         Path neighbour = rotateBeside("access.80.log");
         assertThatThrownBy(this::ship).hasMessageContaining("seems to be another log");
-        whenUnsure = WhenUnsure.SKIP;
+        whenUnsure = UncertainLinesPolicy.SKIP;
         ship();
-        whenUnsure = WhenUnsure.REFUSE;
+        whenUnsure = UncertainLinesPolicy.REFUSE;
         serve(neighbour, 2, 1);
 
         ship();

@@ -14,9 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.formats.Formats;
+import skycube.formats.FormatResolver;
 import skycube.shipper.files.Compression;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 import skycube.testing.KnownBug;
 
 /** Lines that no sample of a text leads to are saved all the same, or the shipper refuses. */
@@ -49,7 +49,7 @@ class EasilyMissedLinesTest extends TimedLogFixture {
         Files.write(log, new byte[0]);
 
         assertThatThrownBy(this::ship).hasMessageContaining("may be a rotated file of");
-        whenUnsure = WhenUnsure.SEND;
+        whenUnsure = UncertainLinesPolicy.SEND;
         ship();
 
         assertAllSavedAndNoMore();
@@ -75,7 +75,7 @@ class EasilyMissedLinesTest extends TimedLogFixture {
 
             assertThatThrownBy(() -> shipper.run(true)).hasMessageContaining("may be a rotated file of");
         }
-        whenUnsure = WhenUnsure.SEND;
+        whenUnsure = UncertainLinesPolicy.SEND;
         ship();
 
         assertAllSavedAndNoMore();
@@ -126,7 +126,7 @@ class EasilyMissedLinesTest extends TimedLogFixture {
 
     @Test
     void aLastLineThatMayYetGoOnWaitsAlsoInARotatedFile() throws Exception {
-        format = Formats.nginx("$msec $host $uri $status $request_time $bytes_sent", Map.of());
+        format = FormatResolver.nginx("$msec $host $uri $status $request_time $bytes_sent", Map.of());
         ship();
         Files.writeString(rotated(1), "1799000000.001 a.example / 200 0.001 12");
         ship();

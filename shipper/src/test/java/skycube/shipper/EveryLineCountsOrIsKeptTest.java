@@ -20,10 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Disk;
-import skycube.formats.Formats;
-import skycube.shipper.accounting.OldLines;
-import skycube.shipper.state.RejectedLines;
+import skycube.cube.FileOperations;
+import skycube.formats.FormatResolver;
+import skycube.shipper.accounting.OldLinesPolicy;
+import skycube.shipper.state.RejectedLineStore;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
@@ -37,7 +37,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
 
     @Test
     void aLayoutThatChangesUnderARunningShipperCostsNoLineThoughItsFileIsDeleted() throws Exception {
-        format = Formats.nginx(LAYOUT, Map.of());
+        format = FormatResolver.nginx(LAYOUT, Map.of());
         serve(10, "");
         whileFollowing(() -> {
             await(() -> site.saved.size() == 10);
@@ -47,7 +47,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
         Files.delete(log);
         assertThat(ship()).singleElement().asString().contains("does not end as --log-format does");
 
-        format = Formats.nginx(LAYOUT + " $upstream_cache_status", Map.of());
+        format = FormatResolver.nginx(LAYOUT + " $upstream_cache_status", Map.of());
 
         assertThat(ship()).isEmpty();
         assertEachRequestSavedOnce();
@@ -60,14 +60,14 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
         var random = new SplittableRandom(seed);
         site.crashes = () -> random.nextInt(3) == 0;
         site.rejects = line -> !line.contains("agent");
-        format = Formats.nginx(LAYOUT, Map.of());
+        format = FormatResolver.nginx(LAYOUT, Map.of());
         for (int round = 0; round < 5; round++) {
             serve(150, "");
             shipThroughCrashes();
         }
         assertThat(keptLines()).hasSize(750);
 
-        format = Formats.nginx(LAYOUT, Map.of("agent", "host"));
+        format = FormatResolver.nginx(LAYOUT, Map.of("agent", "host"));
         shipThroughCrashes();
 
         assertEachRequestSavedOnce();
@@ -110,8 +110,8 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
         site.rejects = _ -> true;
         site.crashes = () -> !site.rejected.isEmpty();
         assertThatThrownBy(this::ship).isInstanceOf(FakeSite.Crash.class);
-        var entry = new RejectedLines.Entry("", "", (written.getFirst() + "\n").getBytes(UTF_8), false);
-        new RejectedLines(state, ShipperCheckpoint.load(state).orElseThrow()).add(List.of(entry), Instant.now());
+        var entry = new RejectedLineStore.Entry("", "", (written.getFirst() + "\n").getBytes(UTF_8), false);
+        new RejectedLineStore(state, ShipperCheckpoint.load(state).orElseThrow()).add(List.of(entry), Instant.now());
         site.crashes = () -> false;
         site.rejects = _ -> false;
 
@@ -144,7 +144,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
     void nothingOfALineThatDoesNotFitReachesTheSite() throws Exception {
         Files.writeString(log, "203.0.113.7 GET /?token=secret\n{\"client\":\"203.0.113.7\"}\n");
         ship();
-        format = Formats.nginx(LAYOUT, Map.of());
+        format = FormatResolver.nginx(LAYOUT, Map.of());
         ship();
 
         assertThat(site.rejected).hasSize(4).noneMatch(line -> line.contains("203.0") || line.contains("secret"));
@@ -206,7 +206,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
         Files.writeString(log, "garbage\n");
         write(log, 10);
         ship();
-        Path file = Disk.list(state.resolve("rejected")).getFirst();
+        Path file = FileOperations.list(state.resolve("rejected")).getFirst();
 
         for (int days : List.of(7, 9)) {
             Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofDays(days))));
@@ -229,10 +229,10 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
 
     @ParameterizedTest
     @CsvSource({"SEND, false, 15", "SKIP, false, 5", "REFUSE, true, 0"})
-    void theOldLinesOfANewLogWaitUntilTheOperatorDecides(OldLines decision, boolean isFromEnd, int saved)
+    void theOldLinesOfANewLogWaitUntilTheOperatorDecides(OldLinesPolicy decision, boolean isFromEnd, int saved)
             throws Exception {
-        oldLines = OldLines.REFUSE;
-        format = Formats.nginx(LAYOUT, Map.of());
+        oldLines = OldLinesPolicy.REFUSE;
+        format = FormatResolver.nginx(LAYOUT, Map.of());
         serve(10, Duration.ofMinutes(65), "");
         serve(5, Duration.ofMinutes(55), "");
         assertThatThrownBy(this::ship).hasMessageContaining("over an hour old");
@@ -247,13 +247,13 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
 
     @Test
     void aWrongFormatDoesNotLetThemPass() throws Exception {
-        oldLines = OldLines.REFUSE;
+        oldLines = OldLinesPolicy.REFUSE;
         serve(10, Duration.ofHours(2), "");
         ship();
-        format = Formats.nginx(LAYOUT, Map.of());
+        format = FormatResolver.nginx(LAYOUT, Map.of());
         assertThatThrownBy(this::ship).hasMessageContaining("over an hour old");
 
-        oldLines = OldLines.SEND;
+        oldLines = OldLinesPolicy.SEND;
         ship();
 
         assertEachRequestSavedOnce();
@@ -261,8 +261,8 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
 
     @Test
     void theLinesOfALongStopAreNotOld() throws Exception {
-        oldLines = OldLines.REFUSE;
-        format = Formats.nginx(LAYOUT, Map.of());
+        oldLines = OldLinesPolicy.REFUSE;
+        format = FormatResolver.nginx(LAYOUT, Map.of());
         serve(10, "");
         ship();
         serve(10, Duration.ofHours(5), "");

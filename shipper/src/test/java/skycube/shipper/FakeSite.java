@@ -18,15 +18,15 @@ import java.util.function.Predicate;
 import skycube.formats.Json;
 import skycube.formats.LineFormat;
 import skycube.shipper.delivery.Batch;
-import skycube.shipper.delivery.Courier;
+import skycube.shipper.delivery.FileFingerprintClient;
 import skycube.shipper.delivery.LeaseChange;
-import skycube.shipper.delivery.SiteMarks;
+import skycube.shipper.delivery.RetryingSender;
 
 /**
  * Keeps the contract's rules of sequences, receipts and leases, and can end the shipper just before or just after it
  * saves a batch.
  */
-final class FakeSite implements Courier.Destination {
+final class FakeSite implements RetryingSender.Destination {
     static final class Crash extends RuntimeException {}
 
     final List<String> saved = Collections.synchronizedList(new ArrayList<>());
@@ -49,7 +49,7 @@ final class FakeSite implements Courier.Destination {
     /** It runs whenever a request has changed a lease. */
     Runnable onLease = () -> {};
 
-    private final Map<String, Courier.Reply> receipts = new HashMap<>();
+    private final Map<String, RetryingSender.Reply> receipts = new HashMap<>();
     private final Map<String, Long> givenBackAt = new HashMap<>();
     private final String name;
     private final Set<String> marks = new HashSet<>();
@@ -60,25 +60,25 @@ final class FakeSite implements Courier.Destination {
     }
 
     @Override
-    public Courier.Reply post(Batch batch) {
-        boolean isMark = batch.producer().startsWith(SiteMarks.PREFIX);
+    public RetryingSender.Reply post(Batch batch) {
+        boolean isMark = batch.producer().startsWith(FileFingerprintClient.PREFIX);
         // A batch's mark that meets the wrong site is refused in place of the batch.
         boolean standsForBatch = batch.sequence() > 0 && !batch.site().equals(name);
         maybeCrash(isMark && !standsForBatch ? crashesAtMarks : crashes);
         if (!batch.site().equals(name)) {
-            return new Courier.Reply(421, "{\"site\": \"" + name + "\"}", 0);
+            return new RetryingSender.Reply(421, "{\"site\": \"" + name + "\"}", 0);
         }
         if (isMark) {
             if (batch.sequence() > 0) {
                 marks.add(batch.producer());
             }
             boolean isKnown = batch.sequence() == 0 && marks.contains(batch.producer());
-            return new Courier.Reply(isKnown ? 409 : 400, "{\"rejected_count\": 0}", 0);
+            return new RetryingSender.Reply(isKnown ? 409 : 400, "{\"rejected_count\": 0}", 0);
         }
         Batch newest = newestByProducer.get(batch.producer());
         if (newest == null || batch.sequence() > newest.sequence()) {
             if (!outOfService.isEmpty()) {
-                return new Courier.Reply(
+                return new RetryingSender.Reply(
                         503,
                         "{\"out_of_service\": \"%s\", \"detail\": \"this site is out of service\"}"
                                 .formatted(outOfService),
@@ -87,7 +87,7 @@ final class FakeSite implements Courier.Destination {
             newestByProducer.put(batch.producer(), batch);
             receipts.put(batch.producer(), save(new String(Zstd.decompress(batch.body()), UTF_8).split("\n")));
         } else if (batch.sequence() < newest.sequence() || !Arrays.equals(batch.body(), newest.body())) {
-            return new Courier.Reply(409, "{}", 0);
+            return new RetryingSender.Reply(409, "{}", 0);
         }
         if (batch.sentThroughMillis().isPresent()) {
             changeLease(new LeaseChange(batch.producer(), batch.sequence(), batch.sentThroughMillis()));
@@ -97,7 +97,7 @@ final class FakeSite implements Courier.Destination {
     }
 
     @Override
-    public Courier.Reply changeLease(LeaseChange change) {
+    public RetryingSender.Reply changeLease(LeaseChange change) {
         if (change.sentThroughMillis().isEmpty()) {
             leases.remove(change.producer());
             givenBackAt.put(change.producer(), change.sequence());
@@ -105,10 +105,10 @@ final class FakeSite implements Courier.Destination {
             leases.merge(change.producer(), change.sentThroughMillis().getAsLong(), Math::max);
         }
         onLease.run();
-        return new Courier.Reply(200, "{\"sealed_before\": " + sealedBeforeMillis + "}", 0);
+        return new RetryingSender.Reply(200, "{\"sealed_before\": " + sealedBeforeMillis + "}", 0);
     }
 
-    private Courier.Reply save(String[] lines) {
+    private RetryingSender.Reply save(String[] lines) {
         ObjectNode receipt = Json.object();
         var listed = receipt.putArray("rejected");
         var ranges = receipt.putArray("rejected_lines");
@@ -140,7 +140,7 @@ final class FakeSite implements Courier.Destination {
         if (!namesAllRejected) {
             receipt.remove("rejected_lines");
         }
-        return new Courier.Reply(saved.size() > before ? 200 : 400, receipt.toString(), 0);
+        return new RetryingSender.Reply(saved.size() > before ? 200 : 400, receipt.toString(), 0);
     }
 
     /** The saved lines without headers and blank lines, which a real site does not save. */

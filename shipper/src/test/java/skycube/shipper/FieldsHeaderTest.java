@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import skycube.formats.Formats;
+import skycube.formats.FormatResolver;
 
 class FieldsHeaderTest extends ShippingFixture {
     @Test
@@ -17,7 +17,7 @@ class FieldsHeaderTest extends ShippingFixture {
             for (int line = 0; line < 2_000; line++) {
                 Files.writeString(log, "2027-01-04\t17:00:0%d\t200\t%d\ta.b\t/x\n".formatted(start, line), APPEND);
             }
-            format = Formats.of("cloudfront", Optional.empty(), Map.of());
+            format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
 
             assertThat(ship()).isEmpty();
         }

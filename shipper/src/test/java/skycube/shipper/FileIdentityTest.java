@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.files.Compression;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 
 /** Which lines of a file count as read before, and when the shipper cannot tell. */
 class FileIdentityTest extends ShippingFixture {
@@ -171,9 +171,9 @@ class FileIdentityTest extends ShippingFixture {
     @Test
     void whenUnsureSkipSendsOnlyLaterLinesAndNeedNotBeRepeated() throws Exception {
         editTheLogAfterShipping();
-        whenUnsure = WhenUnsure.SKIP;
+        whenUnsure = UncertainLinesPolicy.SKIP;
         ship();
-        whenUnsure = WhenUnsure.REFUSE;
+        whenUnsure = UncertainLinesPolicy.REFUSE;
         write(log, 5);
 
         ship();
@@ -185,9 +185,9 @@ class FileIdentityTest extends ShippingFixture {
     void whenUnsureSendSendsTheWholeFileOnce() throws Exception {
         editTheLogAfterShipping();
         site.saved.clear();
-        whenUnsure = WhenUnsure.SEND;
+        whenUnsure = UncertainLinesPolicy.SEND;
         ship();
-        whenUnsure = WhenUnsure.REFUSE;
+        whenUnsure = UncertainLinesPolicy.REFUSE;
         write(log, 5);
 
         ship();
@@ -204,9 +204,9 @@ class FileIdentityTest extends ShippingFixture {
         Files.writeString(log, same.repeat(100));
         assertThatThrownBy(this::ship).hasMessageContaining("begins with the same records as");
 
-        whenUnsure = WhenUnsure.SEND;
+        whenUnsure = UncertainLinesPolicy.SEND;
         ship();
-        whenUnsure = WhenUnsure.REFUSE;
+        whenUnsure = UncertainLinesPolicy.REFUSE;
         Files.writeString(log, same.repeat(20), APPEND);
         Files.writeString(rotated(1), same.repeat(3), APPEND);
         ship();

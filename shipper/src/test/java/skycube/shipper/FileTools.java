@@ -15,7 +15,7 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream
 import org.tukaani.xz.LZMA2Options;
 import org.tukaani.xz.XZInputStream;
 import org.tukaani.xz.XZOutputStream;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.shipper.files.Compression;
 
 /** What an operator does with a shell. */
@@ -53,7 +53,7 @@ final class FileTools {
 
     static void copyFolder(Path from, Path to) throws IOException {
         Files.createDirectory(to);
-        for (Path file : Disk.list(from)) {
+        for (Path file : FileOperations.list(from)) {
             if (Files.isDirectory(file)) {
                 copyFolder(file, to.resolve(file.getFileName()));
             } else {
@@ -63,7 +63,7 @@ final class FileTools {
     }
 
     static void deleteFolder(Path folder) throws IOException {
-        for (Path file : Disk.list(folder)) {
+        for (Path file : FileOperations.list(folder)) {
             if (Files.isDirectory(file)) {
                 deleteFolder(file);
             } else {

@@ -21,13 +21,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.formats.Formats;
-import skycube.shipper.accounting.OldLines;
+import skycube.formats.FormatResolver;
+import skycube.shipper.accounting.OldLinesPolicy;
 import skycube.shipper.delivery.Batch;
-import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.LeaseChange;
+import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.files.Compression;
-import skycube.shipper.refusal.Refusal;
+import skycube.shipper.refusal.ShipperStopException;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
@@ -124,7 +124,7 @@ class LeaseTest extends TimedLogFixture {
     @ParameterizedTest
     @CsvSource({"1, 0", "3, 0", "1, 100", "50, 100"})
     void theLeaseWaitsForTheFirstLinesOfANewLayout(int newLines, int oldLinesAfter) throws Exception {
-        format = Formats.nginx(LAYOUT, Map.of());
+        format = FormatResolver.nginx(LAYOUT, Map.of());
         logRequests(10, "GET / HTTP/1.1", "");
         ship();
         logRequests(newLines, "GET / HTTP/1.1", " HIT");
@@ -135,14 +135,14 @@ class LeaseTest extends TimedLogFixture {
             assertThat(claimAfterKeeping(newLines)).as("claim").isLessThan(changedMillis);
         }
 
-        format = Formats.nginx(LAYOUT + " $upstream_cache_status", Map.of());
+        format = FormatResolver.nginx(LAYOUT + " $upstream_cache_status", Map.of());
         assertThat(claimAfterKeeping(0)).isGreaterThanOrEqualTo(changedMillis);
         assertThat(site.saved).hasSize(10 + newLines + oldLinesAfter);
     }
 
     @Test
     void itWaitsForThemOnlyUntilTheSiteHasSealedTheirWindow() throws Exception {
-        format = Formats.nginx(LAYOUT, Map.of());
+        format = FormatResolver.nginx(LAYOUT, Map.of());
         logRequests(1, "GET / HTTP/1.1", " HIT");
         logRequests(1, "GET / HTTP/1.1", "");
         whileFollowing(() -> {
@@ -155,7 +155,7 @@ class LeaseTest extends TimedLogFixture {
     @ParameterizedTest
     @ValueSource(ints = {0, 10})
     void garbledRequestsOnAQuietLogDoNotHoldTheLease(int linesBefore) throws Exception {
-        format = Formats.nginx(LAYOUT, Map.of());
+        format = FormatResolver.nginx(LAYOUT, Map.of());
         logRequests(linesBefore, "GET / HTTP/1.1", "");
         ship();
         long garbledMillis = System.currentTimeMillis();
@@ -199,7 +199,7 @@ class LeaseTest extends TimedLogFixture {
         write(log, 10);
 
         for (int run = 0; run < 2; run++) {
-            assertThatThrownBy(this::ship).isInstanceOf(Refusal.class);
+            assertThatThrownBy(this::ship).isInstanceOf(ShipperStopException.class);
             assertThat(site.leases).hasSize(wasFollowing ? 1 : 0);
         }
     }
@@ -256,30 +256,30 @@ class LeaseTest extends TimedLogFixture {
 
     @Test
     void aFirstStartThatIsRefusedLeavesNoLeaseBehind() throws Exception {
-        oldLines = OldLines.REFUSE;
+        oldLines = OldLinesPolicy.REFUSE;
         write(log, 10);
 
         try (Shipper shipper = start()) {
-            assertThatThrownBy(() -> shipper.run(false)).isInstanceOf(Refusal.class);
+            assertThatThrownBy(() -> shipper.run(false)).isInstanceOf(ShipperStopException.class);
         }
 
         assertThat(site.leases).isEmpty();
-        oldLines = OldLines.SEND;
+        oldLines = OldLinesPolicy.SEND;
         ship();
         assertEachSavedOnce();
     }
 
     @Test
     void anIdleShipperExitsWhenItsTokenIsRefused() {
-        nodes = List.of(new Courier.Destination() {
+        nodes = List.of(new RetryingSender.Destination() {
             @Override
-            public Courier.Reply post(Batch batch) {
+            public RetryingSender.Reply post(Batch batch) {
                 return site.post(batch);
             }
 
             @Override
-            public Courier.Reply changeLease(LeaseChange change) {
-                return new Courier.Reply(401, "{}", 0);
+            public RetryingSender.Reply changeLease(LeaseChange change) {
+                return new RetryingSender.Reply(401, "{}", 0);
             }
         });
 
@@ -288,7 +288,7 @@ class LeaseTest extends TimedLogFixture {
 
     @Test
     void itClaimsNoTimeOfWhichEnvoyMayStillHaveLinesInItsBuffer() throws Exception {
-        format = Formats.of("envoy", Optional.empty(), Map.of());
+        format = FormatResolver.of("envoy", Optional.empty(), Map.of());
         Files.createFile(log);
         site.onLease = () -> claims.addAll(site.leases.values());
         long start = System.currentTimeMillis();

@@ -20,10 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.delivery.Batch;
-import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.LeaseChange;
-import skycube.shipper.refusal.Refusal;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.delivery.RetryingSender;
+import skycube.shipper.refusal.ShipperStopException;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 
 /** A real site takes about 40 ms for each round of requests, and no line is sent until those about marks are over. */
 class ManyLogsTest extends ShippingFixture {
@@ -41,29 +41,30 @@ class ManyLogsTest extends ShippingFixture {
         for (Path each : arguments) {
             write(each, 5);
         }
-        nodes = List.of(new Courier.Destination() {
+        nodes = List.of(new RetryingSender.Destination() {
             @Override
-            public Courier.Reply changeLease(LeaseChange change) {
+            public RetryingSender.Reply changeLease(LeaseChange change) {
                 return site.changeLease(change);
             }
 
             @Override
-            public Courier.Reply post(Batch batch) {
+            public RetryingSender.Reply post(Batch batch) {
                 rounds++;
                 roundsWithoutHold += areFinalsHeld() ? 0 : 1;
                 return site.post(batch);
             }
 
             @Override
-            public List<Courier.Reply> postTogether(List<Batch> requests) {
+            public List<RetryingSender.Reply> postTogether(List<Batch> requests) {
                 rounds++;
                 roundsWithoutHold += areFinalsHeld() ? 0 : 1;
                 if (requests.size() > mostThatFitTheWay) {
-                    return Collections.nCopies(requests.size(), Courier.Reply.none("timed out"));
+                    return Collections.nCopies(requests.size(), RetryingSender.Reply.none("timed out"));
                 }
                 return requests.stream()
-                        .map(one ->
-                                isRefused.test(requestsTogether++) ? new Courier.Reply(429, "{}", 0) : site.post(one))
+                        .map(one -> isRefused.test(requestsTogether++)
+                                ? new RetryingSender.Reply(429, "{}", 0)
+                                : site.post(one))
                         .toList();
             }
         });
@@ -116,9 +117,9 @@ class ManyLogsTest extends ShippingFixture {
 
         state = Files.createDirectory(home.resolve("other-state"));
         assertThatThrownBy(this::ship)
-                .isInstanceOf(Refusal.class)
+                .isInstanceOf(ShipperStopException.class)
                 .hasMessageContaining("has lines of this log already");
-        whenUnsure = WhenUnsure.SKIP;
+        whenUnsure = UncertainLinesPolicy.SKIP;
         ship();
 
         assertEachSavedOnce();

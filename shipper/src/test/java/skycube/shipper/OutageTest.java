@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Disk;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.cube.FileOperations;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /** Logs turn while a request to the site hangs, and the shipper is killed before the site is back. */
@@ -96,7 +96,7 @@ class OutageTest extends ShippingFixture {
 
         assertThatThrownBy(this::ship).hasMessageContaining("the site has lines of this log already");
         fromEnd = byFromEnd;
-        whenUnsure = byFromEnd ? WhenUnsure.REFUSE : WhenUnsure.SKIP;
+        whenUnsure = byFromEnd ? UncertainLinesPolicy.REFUSE : UncertainLinesPolicy.SKIP;
         ship();
 
         assertThat(site.records()).isEqualTo(written);
@@ -224,7 +224,7 @@ class OutageTest extends ShippingFixture {
     }
 
     private static boolean isOpen(Path file) throws IOException {
-        for (Path descriptor : Disk.list(Path.of("/proc/self/fd"))) {
+        for (Path descriptor : FileOperations.list(Path.of("/proc/self/fd"))) {
             try {
                 if (Files.isSameFile(descriptor, file)) {
                     return true;

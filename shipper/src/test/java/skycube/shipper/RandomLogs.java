@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.shipper.files.Compression;
 
 /** A folder of logs, with the servers that write them and the tools that rotate them, one system call at a time. */
@@ -83,7 +83,7 @@ final class RandomLogs {
 
     /** Leaves a copy, of the log or of a rotated file, that never grows. */
     void copy() throws IOException {
-        Path file = pick(Disk.list(folder));
+        Path file = pick(FileOperations.list(folder));
         String name = NAMES.stream()
                 .filter(file.getFileName().toString()::startsWith)
                 .findFirst()
@@ -128,7 +128,7 @@ final class RandomLogs {
     }
 
     private List<Path> rotatedFiles() throws IOException {
-        return Disk.list(folder).stream()
+        return FileOperations.list(folder).stream()
                 .filter(file -> !NAMES.contains(file.getFileName().toString()))
                 .toList();
     }

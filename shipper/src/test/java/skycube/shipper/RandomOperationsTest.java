@@ -19,14 +19,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Disk;
-import skycube.formats.Formats;
+import skycube.cube.FileOperations;
+import skycube.formats.FormatResolver;
 import skycube.formats.LineFormat;
-import skycube.shipper.accounting.OldLines;
-import skycube.shipper.delivery.Courier;
+import skycube.shipper.accounting.OldLinesPolicy;
+import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.follow.FollowOptions;
-import skycube.shipper.refusal.Refusal;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.refusal.ShipperStopException;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 
 /**
  * Draws sequences of what servers and operators do, lets the shipper look or crash between any two steps, and compares
@@ -141,7 +141,7 @@ class RandomOperationsTest {
             shipper.run(true);
         } catch (FakeSite.Crash _) {
             kill();
-        } catch (Refusal refusal) {
+        } catch (ShipperStopException refusal) {
             assertThat(refusal).hasMessageContaining("the last batch went to");
             kill();
             site = 1 - site;
@@ -158,16 +158,18 @@ class RandomOperationsTest {
     }
 
     private Shipper start(Path stateFolder) throws IOException {
-        LineFormat format = random.nextBoolean() ? LineFormat.JSON : Formats.of("nginx", Optional.empty(), Map.of());
+        LineFormat format =
+                random.nextBoolean() ? LineFormat.JSON : FormatResolver.of("nginx", Optional.empty(), Map.of());
         if (mayHaveWrongFormat && random.nextBoolean()) {
-            format = Formats.nginx("{$remote_addr [$time_local] $host", Map.of());
+            format = FormatResolver.nginx("{$remote_addr [$time_local] $host", Map.of());
         }
         boolean fromEnd = !saved().isEmpty() && random.nextBoolean();
-        var options = new FollowOptions(arguments(), stateFolder, "cluster", format, fromEnd, WhenUnsure.REFUSE);
-        var courier = new Courier(List.of(sites.get(site)), _ -> {});
+        var options =
+                new FollowOptions(arguments(), stateFolder, "cluster", format, fromEnd, UncertainLinesPolicy.REFUSE);
+        var courier = new RetryingSender(List.of(sites.get(site)), _ -> {});
         return new Shipper(
                 options,
-                new SendOptions(List.of(), _ -> courier, false, OldLines.SEND, false),
+                new SendOptions(List.of(), _ -> courier, false, OldLinesPolicy.SEND, false),
                 ShippingFixture.NO_READ_AHEAD);
     }
 
@@ -180,7 +182,7 @@ class RandomOperationsTest {
             }
         }
         if (random.nextInt(3) == 0) {
-            arguments.addAll(Disk.list(logs.folder));
+            arguments.addAll(FileOperations.list(logs.folder));
         }
         return arguments;
     }

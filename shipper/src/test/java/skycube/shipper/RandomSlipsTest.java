@@ -18,8 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.shipper.files.Compression;
-import skycube.shipper.refusal.Refusal;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.refusal.ShipperStopException;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 
 /**
  * Draws writes, rotations, compression and crashes, with operations among them that rearrange lines, hide files or lose
@@ -87,11 +87,11 @@ class RandomSlipsTest extends ShippingFixture {
         }
         try {
             shipThroughCrashes();
-        } catch (Refusal refusal) {
+        } catch (ShipperStopException refusal) {
             assertThat(refusal).hasMessageContaining("--when-unsure=skip");
-            whenUnsure = WhenUnsure.SKIP;
+            whenUnsure = UncertainLinesPolicy.SKIP;
             shipThroughCrashes();
-            whenUnsure = WhenUnsure.REFUSE;
+            whenUnsure = UncertainLinesPolicy.REFUSE;
         }
     }
 

@@ -23,8 +23,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.formats.ParsedLine;
 import skycube.shipper.files.Compression;
-import skycube.shipper.refusal.Refusal;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.refusal.ShipperStopException;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 
 /** Logs with times in whole seconds and few distinct lines, which are rotated several times a second. */
 class RepeatedLinesTest extends ShippingFixture {
@@ -74,9 +74,9 @@ class RepeatedLinesTest extends ShippingFixture {
         rotate(2, true);
         assertThatThrownBy(this::ship).hasMessageContaining("access.log.2 begins with the same records as");
 
-        whenUnsure = WhenUnsure.SEND;
+        whenUnsure = UncertainLinesPolicy.SEND;
         ship();
-        whenUnsure = WhenUnsure.REFUSE;
+        whenUnsure = UncertainLinesPolicy.REFUSE;
         FileTools.compress(rotated(2), Compression.GZIP);
         ship();
 
@@ -93,7 +93,7 @@ class RepeatedLinesTest extends ShippingFixture {
         append("ababababbbab", 1);
         rotate(2, false);
         Files.setLastModifiedTime(rotated(isSecondOlder ? 2 : 1), FileTime.fromMillis(0));
-        whenUnsure = WhenUnsure.SEND;
+        whenUnsure = UncertainLinesPolicy.SEND;
 
         ship();
 
@@ -123,13 +123,13 @@ class RepeatedLinesTest extends ShippingFixture {
             shipper.run(true);
         } catch (FakeSite.Crash _) {
             kill();
-        } catch (Refusal refusal) {
+        } catch (ShipperStopException refusal) {
             assertThat(refusal).hasMessageContaining("begins with the same records as");
             kill();
-            whenUnsure = WhenUnsure.SEND;
+            whenUnsure = UncertainLinesPolicy.SEND;
             look();
             kill();
-            whenUnsure = WhenUnsure.REFUSE;
+            whenUnsure = UncertainLinesPolicy.REFUSE;
         }
     }
 

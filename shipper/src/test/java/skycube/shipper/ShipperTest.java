@@ -23,11 +23,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.formats.ParsedLine;
 import skycube.shipper.FakeSite.Crash;
-import skycube.shipper.accounting.OldLines;
-import skycube.shipper.delivery.Courier;
+import skycube.shipper.accounting.OldLinesPolicy;
+import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.follow.FollowOptions;
-import skycube.shipper.refusal.Refusal;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.refusal.ShipperStopException;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 
 class ShipperTest {
     @TempDir
@@ -152,7 +152,9 @@ class ShipperTest {
         bytes[bytes.length - 1] ^= 1;
         Files.write(state.resolve("checkpoint"), bytes);
 
-        assertThatThrownBy(this::shipOnce).isInstanceOf(Refusal.class).hasMessageContaining("is damaged");
+        assertThatThrownBy(this::shipOnce)
+                .isInstanceOf(ShipperStopException.class)
+                .hasMessageContaining("is damaged");
     }
 
     /** The server writes on to the renamed file for a while, as nginx does until it is signalled. */
@@ -201,9 +203,10 @@ class ShipperTest {
     }
 
     private Shipper start(boolean fromEnd) throws IOException {
-        var options =
-                new FollowOptions(List.of(log), state, "cluster", ParsedLine.Request::new, fromEnd, WhenUnsure.REFUSE);
-        var sending = new SendOptions(List.of(), _ -> new Courier(List.of(site), _ -> {}), false, OldLines.SEND, false);
+        var options = new FollowOptions(
+                List.of(log), state, "cluster", ParsedLine.Request::new, fromEnd, UncertainLinesPolicy.REFUSE);
+        var sending = new SendOptions(
+                List.of(), _ -> new RetryingSender(List.of(site), _ -> {}), false, OldLinesPolicy.SEND, false);
         return new Shipper(options, sending, ShippingFixture.NO_READ_AHEAD);
     }
 

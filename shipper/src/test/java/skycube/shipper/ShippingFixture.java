@@ -19,12 +19,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.formats.LineFormat;
-import skycube.shipper.accounting.OldLines;
-import skycube.shipper.delivery.Courier;
+import skycube.shipper.accounting.OldLinesPolicy;
+import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.follow.FollowOptions;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 
 /** A log, a state and a site, with the arguments of the next start as fields that a test may change. */
 abstract class ShippingFixture {
@@ -40,19 +40,19 @@ abstract class ShippingFixture {
     Path log;
     Path state;
     List<Path> arguments;
-    List<Courier.Destination> nodes = List.of(site);
+    List<RetryingSender.Destination> nodes = List.of(site);
     String cluster = "cluster";
     LineFormat format = LineFormat.JSON;
     Limits limits = NO_READ_AHEAD;
     List<URI> addresses = List.of(URI.create("http://fra"));
     /** The nodes at other addresses than the present ones. */
-    List<Courier.Destination> formerNodes = List.of();
+    List<RetryingSender.Destination> formerNodes = List.of();
 
-    OldLines oldLines = OldLines.SEND;
+    OldLinesPolicy oldLines = OldLinesPolicy.SEND;
     boolean takesLease = true;
     boolean resendsRejected;
     boolean fromEnd;
-    WhenUnsure whenUnsure = WhenUnsure.REFUSE;
+    UncertainLinesPolicy whenUnsure = UncertainLinesPolicy.REFUSE;
 
     private int records;
 
@@ -67,7 +67,7 @@ abstract class ShippingFixture {
         var options = new FollowOptions(arguments, state, cluster, format, fromEnd, whenUnsure);
         var sending = new SendOptions(
                 addresses,
-                some -> new Courier(some.equals(addresses) ? nodes : formerNodes, _ -> {}),
+                some -> new RetryingSender(some.equals(addresses) ? nodes : formerNodes, _ -> {}),
                 takesLease,
                 oldLines,
                 resendsRejected);
@@ -134,7 +134,7 @@ abstract class ShippingFixture {
     List<String> keptLines(String fileNames) throws IOException {
         var lines = new ArrayList<String>();
         Path folder = state.resolve("rejected");
-        for (Path file : Files.exists(folder) ? Disk.list(folder) : List.<Path>of()) {
+        for (Path file : Files.exists(folder) ? FileOperations.list(folder) : List.<Path>of()) {
             if (file.getFileName().toString().matches(fileNames)) {
                 Files.readAllLines(file).forEach(row -> lines.add(row.split("\t", 4)[3]));
             }

@@ -13,12 +13,12 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import skycube.formats.Lines;
-import skycube.shipper.delivery.Courier;
+import skycube.formats.LineBoundaries;
+import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.files.Compression;
-import skycube.shipper.follow.LogLines;
-import skycube.shipper.follow.Reading;
-import skycube.shipper.state.Backlog;
+import skycube.shipper.follow.BatchLines;
+import skycube.shipper.follow.RawLineChunk;
+import skycube.shipper.state.ReadAheadSpoolFile;
 
 /** A site holds its seal only as far back as a producer has got, so no log may run ahead of another's backlog. */
 class TimeOrderTest extends ShippingFixture {
@@ -30,7 +30,7 @@ class TimeOrderTest extends ShippingFixture {
         quiet = log.resolveSibling("quiet.log");
         arguments = List.of(log, quiet);
         nodes = List.of(batch -> {
-            Courier.Reply reply = site.post(batch);
+            RetryingSender.Reply reply = site.post(batch);
             batchEnds.add(site.saved.size());
             return reply;
         });
@@ -76,10 +76,10 @@ class TimeOrderTest extends ShippingFixture {
 
     @Test
     void aBatchFromTheBacklogTakesOnlyWholeLooks() throws Exception {
-        var backlog = new Backlog(state, Backlog.Range.EMPTY);
-        var ofOneLog = new LogLines("log", new byte[Lines.BATCH_BYTES / 5], LogLines.Origin.LOG);
-        backlog.append(new Reading(Collections.nCopies(4, ofOneLog), 0));
-        backlog.append(new Reading(Collections.nCopies(4, ofOneLog), 0));
+        var backlog = new ReadAheadSpoolFile(state, ReadAheadSpoolFile.Range.EMPTY);
+        var ofOneLog = new RawLineChunk("log", new byte[LineBoundaries.BATCH_BYTES / 5], RawLineChunk.Origin.LOG);
+        backlog.append(new BatchLines(Collections.nCopies(4, ofOneLog), 0));
+        backlog.append(new BatchLines(Collections.nCopies(4, ofOneLog), 0));
 
         assertThat(backlog.take().parts()).hasSize(4);
     }

@@ -6,12 +6,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import skycube.cube.Partial;
-import skycube.cube.Range;
+import skycube.cube.DistributionValueRange;
+import skycube.cube.PartialTotals;
+import skycube.cube.RangeSplit;
 import skycube.cube.Span;
-import skycube.cube.Split;
 import skycube.cube.View;
-import skycube.cube.aggregate.ExactValues;
+import skycube.cube.aggregate.ExactPercentileView;
 
 /**
  * The cube's upper floor, as the uplink sees it: the totals of the standing queries' views. Every node keeps them, so
@@ -27,8 +27,9 @@ public interface Cube {
      * @param behind the views that must not be reported at this position, since their expressions are still being worked out.
      *     A later cut brings the increments that they lack
      */
-    record Cut(long position, long sealedBefore, Map<Long, SortedMap<Long, Partial>> increments, Set<Long> behind) {
-        public Cut(long position, long sealedBefore, Map<Long, SortedMap<Long, Partial>> increments) {
+    record Cut(
+            long position, long sealedBefore, Map<Long, SortedMap<Long, PartialTotals>> increments, Set<Long> behind) {
+        public Cut(long position, long sealedBefore, Map<Long, SortedMap<Long, PartialTotals>> increments) {
             this(position, sealedBefore, increments, Set.of());
         }
     }
@@ -37,13 +38,13 @@ public interface Cube {
     interface Overflow {
         long maxBytes();
 
-        void take(Partial totals);
+        void take(PartialTotals totals);
 
         /**
          * Returns whether it takes the totals of one large chunk by themselves. If not, they are merged with the rest. Other loads
          * may share them, so nobody may write to them.
          */
-        default boolean takeLargeChunk(Supplier<Partial> totals) {
+        default boolean takeLargeChunk(Supplier<PartialTotals> totals) {
             return false;
         }
 
@@ -72,30 +73,30 @@ public interface Cube {
      * the view be in it. Spans that are open go first. Cancelling the future saves the work; it fails if records have
      * expired.
      */
-    CompletableFuture<Partial> load(View view, Span span);
+    CompletableFuture<PartialTotals> load(View view, Span span);
 
     /** The same, but the result lacks the totals that went to the overflow. */
-    default CompletableFuture<Partial> load(View view, Span span, Overflow overflow) {
+    default CompletableFuture<PartialTotals> load(View view, Span span, Overflow overflow) {
         return load(view, span);
     }
 
-    /** As {@link #load}, but the view's {@link ExactValues}. The span must be sealed by the latest cut. */
-    CompletableFuture<Partial> loadValues(View view, Span span);
+    /** As {@link #load}, but the view's {@link ExactPercentileView}. The span must be sealed by the latest cut. */
+    CompletableFuture<PartialTotals> loadValues(View view, Span span);
 
-    /** One {@link Split#of} for each range, in their order. The span must be sealed by the latest cut. */
-    CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges);
+    /** One {@link RangeSplit#of} for each range, in their order. The span must be sealed by the latest cut. */
+    CompletableFuture<List<RangeSplit>> split(View view, Span span, List<DistributionValueRange> ranges);
 
     /** As of the latest cut, the starts of the slices that are not sealed and hold records, ascending. */
     long[] openSlices();
 
-    /** See {@link Records#sealPosition}. */
+    /** See {@link CommittedRecords#sealPosition}. */
     long sealPosition(long millis);
 
     /** How many late records are booked in the span, as of the latest cut. */
     long late(Span span);
 
     /** The site's silent producers, as of the latest cut or later. */
-    default Silence silence() {
-        return Silence.NONE;
+    default SilentProducers silence() {
+        return SilentProducers.NONE;
     }
 }

@@ -5,15 +5,15 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
-import skycube.cube.Booked;
+import skycube.cube.PositionedBatch;
 import skycube.wire.LogHistory;
 
 /**
  * One node's handle on the site's replicated log, which is the only truth. Each batch and each seal has a position of
  * its own. Safe for any thread.
  */
-public interface SiteLog extends ControlLog, AutoCloseable {
-    /** Hears of committed entries, in order, one at a time, after {@link Records} has them. Blocking slows the log. */
+public interface SiteLog extends CatalogAndVoteLog, AutoCloseable {
+    /** Hears of committed entries, in order, one at a time, after {@link CommittedRecords} has them. Blocking slows the log. */
     interface Listener {
         /**
          * Comes first, once the node has caught up, and again whenever the state was replaced: forget what was heard,
@@ -27,12 +27,12 @@ public interface SiteLog extends ControlLog, AutoCloseable {
          */
         default void discardFrom(long sealedBefore) {}
 
-        void onBatch(Booked batch);
+        void onBatch(PositionedBatch batch);
 
         void onSeal(long position, long sealedBefore);
 
         /** Comes with each reset and each change, and before the seal that it marks. */
-        default void onSilence(Silence silence) {}
+        default void onSilence(SilentProducers silence) {}
 
         /** How long ago it heard of the oldest entry that it has not begun to work on. Any thread may ask, and it never waits. */
         default long backlogMillis() {
@@ -239,7 +239,7 @@ public interface SiteLog extends ControlLog, AutoCloseable {
     /** The site's time: the median of its nodes' clocks, or of two the earlier. Cheap. */
     long clockMillis();
 
-    Records records();
+    CommittedRecords records();
 
     @Override
     void close();

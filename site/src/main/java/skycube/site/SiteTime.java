@@ -5,7 +5,7 @@ package skycube.site;
  *
  * @param earliestMillis {@link Long#MIN_VALUE} if nothing bounds it
  * @param latestMillis {@link Long#MAX_VALUE} if nothing bounds it
- * @param rejectsBefore see {@link skycube.site.log.state.CopyCheck#rejectsBefore}
+ * @param rejectsBefore see {@link skycube.site.log.state.RestoredLogVerdict#rejectsBefore}
  */
 public record SiteTime(long millis, long earliestMillis, long latestMillis, long rejectsBefore) {
     public SiteTime(long millis, long earliestMillis, long latestMillis) {

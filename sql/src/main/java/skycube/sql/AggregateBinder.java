@@ -8,21 +8,21 @@ import skycube.cube.Fold;
 import skycube.cube.View;
 
 /** Gives meaning to calls of aggregate functions, by the totals that they need. */
-record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
+record AggregateBinder(QueryNameResolver names, NormalizedFilterCache filters, TotalSlots slots) {
     private static final int MAX_SLOTS = 32;
 
     /** A double tells decimals of this many places apart. */
     private static final int MAX_FRACTION_PLACES = 15;
 
-    Quantity bind(Syntax.Call call) {
+    TypedNumber bind(SyntaxNode.Call call) {
         if (call.within() != null && !call.function().startsWith("percentile_")) {
             throw call.at().refuse("only percentile_disc and percentile_cont take WITHIN GROUP");
         }
         Filter filter = filters.inNormalForm(call.filter());
-        Quantity result = switch (call.function()) {
+        TypedNumber result = switch (call.function()) {
             case "count" -> count(call, filter);
-            case "sum" -> Quantity.sum(sum(call, filter));
-            case "avg" -> Quantity.average(new Average(sum(call, filter)));
+            case "sum" -> TypedNumber.sum(sum(call, filter));
+            case "avg" -> TypedNumber.average(new Average(sum(call, filter)));
             case "min" -> extreme(Fold.MIN, call, filter);
             case "max" -> extreme(Fold.MAX, call, filter);
             case "median" -> continuous(new View.Distribution(number(call, call.arguments()), filter), 0.5);
@@ -39,28 +39,29 @@ record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
         return result;
     }
 
-    private Quantity count(Syntax.Call call, Filter filter) {
+    private TypedNumber count(SyntaxNode.Call call, Filter filter) {
         if (!call.arguments().isEmpty()) {
             throw call.at().refuse("write count(*), with FILTER (WHERE column IS NOT NULL) if need be");
         }
-        return Quantity.integer(new Total.Count(slots.counter(filter)));
+        return TypedNumber.integer(new AggregateTerm.Count(slots.counter(filter)));
     }
 
-    private Total.Sum sum(Syntax.Call call, Filter filter) {
+    private AggregateTerm.Sum sum(SyntaxNode.Call call, Filter filter) {
         Column column = number(call, call.arguments());
         return slots.sum(column, forValuesOf(column, filter));
     }
 
-    private Quantity extreme(Fold fold, Syntax.Call call, Filter filter) {
+    private TypedNumber extreme(Fold fold, SyntaxNode.Call call, Filter filter) {
         Column column = numberOrTime(call, call.arguments());
         int slot = slots.of(new View.Measure(fold, column, forValuesOf(column, filter)));
-        return Quantity.integer(new Total.Extreme(
+        return TypedNumber.integer(new AggregateTerm.Extreme(
                 slot, fold, column.canBeNull() || !filter.equals(Filter.ALL), column instanceof Column.Time));
     }
 
-    private Quantity percentile(Syntax.Call call, Filter filter) {
+    private TypedNumber percentile(SyntaxNode.Call call, Filter filter) {
         String form = "(p) WITHIN GROUP (ORDER BY column)";
-        if (!(call.within() instanceof Syntax.Sort within) || call.arguments().size() != 1) {
+        if (!(call.within() instanceof SyntaxNode.Sort within)
+                || call.arguments().size() != 1) {
             throw misspelt(call, form);
         }
         BigDecimal fraction = fraction(call, form);
@@ -69,7 +70,7 @@ record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
         return ranked(call, values, within.descending() ? fraction.negate() : fraction);
     }
 
-    private Quantity quantile(Syntax.Call call, Filter filter) {
+    private TypedNumber quantile(SyntaxNode.Call call, Filter filter) {
         String form = "(column, p)";
         if (call.arguments().size() != 2) {
             throw misspelt(call, form);
@@ -78,34 +79,34 @@ record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
         return ranked(call, new View.Distribution(number(call, call.arguments().subList(0, 1)), filter), fraction);
     }
 
-    private Quantity ranked(Syntax.Call call, View.Distribution values, BigDecimal fraction) {
+    private TypedNumber ranked(SyntaxNode.Call call, View.Distribution values, BigDecimal fraction) {
         return call.function().endsWith("_cont")
                 ? continuous(values, fraction.doubleValue())
-                : Quantity.integer(picked(values, fraction.doubleValue(), Plan.Pick.DISCRETE));
+                : TypedNumber.integer(picked(values, fraction.doubleValue(), Plan.Pick.DISCRETE));
     }
 
-    private Quantity continuous(View.Distribution values, double fraction) {
-        return Quantity.interpolation(new Interpolation(
+    private TypedNumber continuous(View.Distribution values, double fraction) {
+        return TypedNumber.interpolation(new ContinuousPercentile(
                 picked(values, fraction, Plan.Pick.BEFORE), picked(values, fraction, Plan.Pick.AFTER), fraction));
     }
 
-    private Total.Percentile picked(View.Distribution values, double fraction, Plan.Pick pick) {
+    private AggregateTerm.Percentile picked(View.Distribution values, double fraction, Plan.Pick pick) {
         return slots.percentile(
                 new View.Distribution(values.column(), forValuesOf(values.column(), values.filter())), fraction, pick);
     }
 
     /** An aggregate passes over nulls by itself, so a filter that says so would only cost a further count. */
     private static Filter forValuesOf(Column column, Filter filter) {
-        List<Filter> terms = NormalForm.conjuncts(filter);
+        List<Filter> terms = FilterNormalizer.conjuncts(filter);
         Filter implied = Filter.isNotNull(column);
         return terms.contains(implied)
-                ? NormalForm.join(true, terms.stream().filter(term -> !term.equals(implied)))
+                ? FilterNormalizer.join(true, terms.stream().filter(term -> !term.equals(implied)))
                 : filter;
     }
 
     /** Reads the call's last argument. */
-    private static BigDecimal fraction(Syntax.Call call, String form) {
-        if (call.arguments().getLast() instanceof Syntax.Numeral(var _, var fraction, boolean floating)
+    private static BigDecimal fraction(SyntaxNode.Call call, String form) {
+        if (call.arguments().getLast() instanceof SyntaxNode.Numeral(var _, var fraction, boolean floating)
                 && !floating
                 && fraction.signum() >= 0
                 && fraction.compareTo(BigDecimal.ONE) <= 0
@@ -115,13 +116,13 @@ record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
         throw misspelt(call, form);
     }
 
-    private static SqlException misspelt(Syntax.Call call, String form) {
+    private static SqlException misspelt(SyntaxNode.Call call, String form) {
         return call.at()
                 .refuse("write " + call.function() + form + ", with p a plain decimal from 0 to 1, of "
                         + MAX_FRACTION_PLACES + " places at most");
     }
 
-    private Column number(Syntax.Call call, List<Syntax> arguments) {
+    private Column number(SyntaxNode.Call call, List<SyntaxNode> arguments) {
         Column column = numberOrTime(call, arguments);
         if (column instanceof Column.Time) {
             throw call.at().refuse(call.function() + " needs an integer column; of a time, take min or max");
@@ -129,8 +130,8 @@ record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
         return column;
     }
 
-    private Column numberOrTime(Syntax.Call call, List<Syntax> arguments) {
-        if (arguments.size() != 1 || !(arguments.getFirst() instanceof Syntax.Word word)) {
+    private Column numberOrTime(SyntaxNode.Call call, List<SyntaxNode> arguments) {
+        if (arguments.size() != 1 || !(arguments.getFirst() instanceof SyntaxNode.Word word)) {
             throw call.at().refuse(call.function() + " takes a single column; do arithmetic outside it");
         }
         Column column = names.requireColumn(word);

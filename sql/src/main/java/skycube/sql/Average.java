@@ -4,12 +4,12 @@ import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Fold;
-import skycube.cube.Sums;
+import skycube.cube.LargeSumConverter;
 
 /** {@code avg}, which rounds as {@link DuckDbRounding#mean} does. That keeps order, so its ends need no slack. */
-record Average(Total.Sum sum) implements Term {
+record Average(AggregateTerm.Sum sum) implements NumericTerm {
     @Override
-    public Interval bound(Cursor group, int depth) {
+    public Interval bound(GroupEvaluationCursor group, int depth) {
         long fewest = sum.values().fewest(group);
         long most = Math.min(sum.values().most(group), records().high(group));
         if (most == 0) {
@@ -24,18 +24,18 @@ record Average(Total.Sum sum) implements Term {
     }
 
     @Override
-    public @Nullable Number exact(Cursor group) {
+    public @Nullable Number exact(GroupEvaluationCursor group) {
         long records = sum.values().fewest(group);
         return records == 0 ? null : Double.valueOf(lowSumOver(records, group));
     }
 
     @Override
-    public boolean isSettled(Cursor group) {
+    public boolean isSettled(GroupEvaluationCursor group) {
         return sum.isSettled(group) && sum.values().isExact(group);
     }
 
     @Override
-    public List<Term> operands() {
+    public List<NumericTerm> operands() {
         return List.of(sum, records());
     }
 
@@ -44,23 +44,23 @@ record Average(Total.Sum sum) implements Term {
         return "AVG(" + sum.canonical() + ", " + records().canonical() + ")";
     }
 
-    private Total.Count records() {
-        return new Total.Count(sum.values().records());
+    private AggregateTerm.Count records() {
+        return new AggregateTerm.Count(sum.values().records());
     }
 
-    private double lowSumOver(long records, Cursor group) {
+    private double lowSumOver(long records, GroupEvaluationCursor group) {
         long word = group.low(sum.slot());
         return word == Fold.UNBOUNDED
                 ? DuckDbRounding.mean(group.lowSum(sum.slot()), records)
                 : DuckDbRounding.mean(word, records);
     }
 
-    private double highSumOver(long records, Cursor group) {
+    private double highSumOver(long records, GroupEvaluationCursor group) {
         long word = group.high(sum.slot());
         if (word != Fold.UNBOUNDED) {
             return DuckDbRounding.mean(word, records);
         }
         BigInteger high = group.highSum(sum.slot());
-        return Sums.isFinite(high) ? DuckDbRounding.mean(high, records) : Interval.NO_LIMIT;
+        return LargeSumConverter.isFinite(high) ? DuckDbRounding.mean(high, records) : Interval.NO_LIMIT;
     }
 }

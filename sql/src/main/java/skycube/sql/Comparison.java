@@ -45,15 +45,17 @@ enum Comparison {
     }
 
     /** Whether it holds between any two values of these intervals. It is never true of null. */
-    Verdict holds(Interval left, Interval right) {
+    ThreeValuedTruth holds(Interval left, Interval right) {
         if (left.isNull() || right.isNull()) {
-            return Verdict.NO;
+            return ThreeValuedTruth.NO;
         }
         boolean less = left.low < right.high;
         boolean equal = left.low <= right.high && right.low <= left.high;
         boolean greater = left.high > right.low;
         boolean mayHold = (less && ifLess) || (equal && ifEqual) || (greater && ifGreater);
         boolean mayFail = (less && !ifLess) || (equal && !ifEqual) || (greater && !ifGreater);
-        return !mayHold ? Verdict.NO : mayFail || left.nullable || right.nullable ? Verdict.MAYBE : Verdict.YES;
+        return !mayHold
+                ? ThreeValuedTruth.NO
+                : mayFail || left.nullable || right.nullable ? ThreeValuedTruth.MAYBE : ThreeValuedTruth.YES;
     }
 }

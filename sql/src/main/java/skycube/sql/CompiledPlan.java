@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.cube.Digest;
 import skycube.cube.Filter;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.View;
 
 /**
@@ -23,9 +23,9 @@ record CompiledPlan(
         Filter where,
         List<Column> groupBy,
         List<Percentile> percentiles,
-        List<Output> select,
-        Condition having,
-        List<Ordering.Sort> orderBy,
+        List<OutputColumn> select,
+        HavingCondition having,
+        List<UncertainGroupOrder.Sort> orderBy,
         OptionalInt limit,
         long fingerprint)
         implements Plan {
@@ -35,9 +35,9 @@ record CompiledPlan(
             Filter where,
             List<Column> groupBy,
             List<Percentile> percentiles,
-            List<Output> select,
-            Condition having,
-            List<Ordering.Sort> orderBy,
+            List<OutputColumn> select,
+            HavingCondition having,
+            List<UncertainGroupOrder.Sort> orderBy,
             OptionalInt limit) {
         this(
                 sql,
@@ -50,10 +50,10 @@ record CompiledPlan(
                 orderBy,
                 limit,
                 digest(Stream.of(
-                        Stream.of(view.canonical(), NormalForm.of(where).canonical()),
+                        Stream.of(view.canonical(), FilterNormalizer.of(where).canonical()),
                         groupBy.stream().map(Column::name),
                         percentiles.stream().map(Percentile::canonical),
-                        select.stream().map(Output::canonical),
+                        select.stream().map(OutputColumn::canonical),
                         Stream.of(having.canonical()),
                         orderBy.stream().map(sort -> sort.value().canonical() + (sort.descending() ? " desc" : "")),
                         limit.stream().mapToObj(Integer::toString))));
@@ -81,14 +81,14 @@ record CompiledPlan(
     public List<String> keyOutputs() {
         return select.stream()
                 .filter(output -> output.value() instanceof Expression.KeyColumn)
-                .map(Output::name)
+                .map(OutputColumn::name)
                 .toList();
     }
 
     @Override
     public Map<String, Column> keyColumns() {
         var columns = new LinkedHashMap<String, Column>();
-        for (Output output : select) {
+        for (OutputColumn output : select) {
             if (output.value() instanceof Expression.KeyColumn(Column column)) {
                 columns.put(output.name(), column);
             }
@@ -97,9 +97,9 @@ record CompiledPlan(
     }
 
     @Override
-    public boolean covers(Place place) {
+    public boolean covers(SiteLocation place) {
         PartialRecord record = column -> column instanceof Column.Location location ? location.of(place) : null;
-        return record.passes(where) != Verdict.NO;
+        return record.passes(where) != ThreeValuedTruth.NO;
     }
 
     @Override
@@ -110,12 +110,12 @@ record CompiledPlan(
 
     @Override
     public boolean hasHaving() {
-        return !having.equals(Condition.TRUE);
+        return !having.equals(HavingCondition.TRUE);
     }
 
     @Override
     public boolean hasUpperLimit() {
-        return UpperLimits.areIn(this);
+        return PlanUpperLimitDetector.areIn(this);
     }
 
     @Override
@@ -125,7 +125,7 @@ record CompiledPlan(
 
     @Override
     public List<String> outputs() {
-        return select.stream().map(Output::name).toList();
+        return select.stream().map(OutputColumn::name).toList();
     }
 
     @Override
@@ -137,23 +137,25 @@ record CompiledPlan(
     public boolean fitsLong(int output) {
         Expression value = select.get(output).value();
         return value.type() == OutputType.INTEGER
-                && !(value instanceof Quantity quantity
-                        && (quantity.term() instanceof Total.Sum || !(quantity.term() instanceof Total)));
+                && !(value instanceof TypedNumber quantity
+                        && (quantity.term() instanceof AggregateTerm.Sum
+                                || !(quantity.term() instanceof AggregateTerm)));
     }
 
     @Override
     public Plan rolledUp(Schema schema, int limit) {
         List<Column> keys = groupBy.stream().map(schema::coarser).distinct().toList();
-        var outputs = new LinkedHashMap<String, Output>();
-        keys.forEach(
-                key -> outputs.put(nameInRollups(key), new Output(nameInRollups(key), new Expression.KeyColumn(key))));
-        for (Output output : select) {
-            if (output.value() instanceof Quantity quantity && quantity.term().needsOnly(keys)) {
+        var outputs = new LinkedHashMap<String, OutputColumn>();
+        keys.forEach(key ->
+                outputs.put(nameInRollups(key), new OutputColumn(nameInRollups(key), new Expression.KeyColumn(key))));
+        for (OutputColumn output : select) {
+            if (output.value() instanceof TypedNumber quantity
+                    && quantity.term().needsOnly(keys)) {
                 outputs.putIfAbsent(output.name(), output);
             }
         }
         var coarse = new View(view.filter(), viewKeys(keys), view.measures(), view.distributions());
-        var mostRecords = new Ordering.Sort(Quantity.integer(new Total.Count(0)), true);
+        var mostRecords = new UncertainGroupOrder.Sort(TypedNumber.integer(new AggregateTerm.Count(0)), true);
         return new CompiledPlan(
                 sql,
                 coarse,
@@ -161,7 +163,7 @@ record CompiledPlan(
                 keys,
                 percentiles,
                 List.copyOf(outputs.values()),
-                Condition.TRUE,
+                HavingCondition.TRUE,
                 List.of(mostRecords),
                 OptionalInt.of(limit));
     }
@@ -170,13 +172,13 @@ record CompiledPlan(
     private String nameInRollups(Column key) {
         return select.stream()
                 .filter(output -> key instanceof Column.Time && output.value().equals(new Expression.KeyColumn(key)))
-                .map(Output::name)
+                .map(OutputColumn::name)
                 .findFirst()
                 .orElse(key.name());
     }
 
     @Override
-    public Result evaluate(Groups groups) {
+    public Result evaluate(BoundedGroups groups) {
         return new PlanResult(this, groups);
     }
 }

@@ -10,7 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.cube.Filter;
-import skycube.cube.FirstRecords;
+import skycube.cube.RecordListingSpec;
 import skycube.cube.Schema;
 import skycube.cube.View;
 
@@ -23,15 +23,15 @@ final class Compiler {
     /** Answers use these for themselves. */
     private static final Set<String> RESERVED = Set.of("_bounds", "_maybe");
 
-    private final Syntax.Select select;
-    private final QueryNames names;
-    private final RecordFilters filters;
-    private final Slots slots = new Slots();
+    private final SyntaxNode.Select select;
+    private final QueryNameResolver names;
+    private final NormalizedFilterCache filters;
+    private final TotalSlots slots = new TotalSlots();
 
-    private Compiler(Schema schema, Syntax.Select select, long maxNestedLiterals) {
+    private Compiler(Schema schema, SyntaxNode.Select select, long maxNestedLiterals) {
         this.select = select;
-        this.names = new QueryNames(schema, select.items());
-        this.filters = new RecordFilters(names, maxNestedLiterals);
+        this.names = new QueryNameResolver(schema, select.items());
+        this.filters = new NormalizedFilterCache(names, maxNestedLiterals);
     }
 
     /** For a text that was accepted earlier. */
@@ -40,7 +40,7 @@ final class Compiler {
     }
 
     static CompiledPlan compile(Schema schema, String sql, long maxNestedLiterals) {
-        Syntax.Select select = Parser.parse(sql);
+        SyntaxNode.Select select = Parser.parse(sql);
         if (!select.table().is(schema.table())) {
             throw select.table()
                     .at()
@@ -50,7 +50,7 @@ final class Compiler {
         if (maxNestedLiterals != Long.MAX_VALUE) {
             select.groupBy().forEach(compiler::requireUnambiguous);
         }
-        if (LineBinder.applies(select)) {
+        if (LogLineQueryBinder.applies(select)) {
             return compiler.planOfLines(sql);
         }
         // The first pass only learns which totals are needed; the second finds them in their final order.
@@ -60,7 +60,7 @@ final class Compiler {
     }
 
     /** A stored text would take the alias, as it did before the column was added, but SQL takes the column. */
-    private void requireUnambiguous(Syntax key) {
+    private void requireUnambiguous(SyntaxNode key) {
         if (names.hidesAddedColumn(key)) {
             throw key.at().refuse("this is both a column and an alias; give the value another name");
         }
@@ -70,10 +70,11 @@ final class Compiler {
         Filter where = filters.inNormalForm(select.where());
         List<Column> groupBy = groupBy();
         var binder = new GroupBinder(names, groupBy, filters, slots);
-        List<Output> outputs = outputs(_ -> binder.nextItem());
-        Condition having = select.having() instanceof Syntax syntax ? binder.condition(syntax, false) : Condition.TRUE;
-        List<Ordering.Sort> orderBy =
-                atMost(MAX_SORTS, "terms in ORDER BY", select.orderBy(), Syntax.Sort::value).stream()
+        List<OutputColumn> outputs = outputs(_ -> binder.nextItem());
+        HavingCondition having =
+                select.having() instanceof SyntaxNode syntax ? binder.condition(syntax, false) : HavingCondition.TRUE;
+        List<UncertainGroupOrder.Sort> orderBy =
+                atMost(MAX_SORTS, "terms in ORDER BY", select.orderBy(), SyntaxNode.Sort::value).stream()
                         .map(sort -> sort(sort, outputs, binder))
                         .toList();
         if (groupBy.isEmpty() && !binder.sawAggregate()) {
@@ -90,19 +91,19 @@ final class Compiler {
     }
 
     private CompiledPlan planOfLines(String sql) {
-        var lines = new LineBinder(names, select);
-        atMost(MAX_SORTS, "terms in ORDER BY", select.orderBy(), Syntax.Sort::value);
-        FirstRecords first = lines.first(limit());
+        var lines = new LogLineQueryBinder(names, select);
+        atMost(MAX_SORTS, "terms in ORDER BY", select.orderBy(), SyntaxNode.Sort::value);
+        RecordListingSpec first = lines.first(limit());
         List<Column> groupBy = lines.keys(first);
-        List<Output> outputs = outputs(item -> new Expression.KeyColumn(lines.key(item.value())));
-        Syntax where = lines.whereWithoutScalars();
+        List<OutputColumn> outputs = outputs(item -> new Expression.KeyColumn(lines.key(item.value())));
+        SyntaxNode where = lines.whereWithoutScalars();
         var view = new View(
                 withoutPlaces(filters.inNormalForm(where)),
                 CompiledPlan.viewKeys(groupBy),
                 List.of(View.Measure.RECORDS),
                 List.of(),
                 first);
-        ConditionLimits.check(view, Condition.TRUE);
+        ConditionLimits.check(view, HavingCondition.TRUE);
         return new CompiledPlan(
                 sql,
                 view,
@@ -110,20 +111,21 @@ final class Compiler {
                 groupBy,
                 List.of(),
                 outputs,
-                Condition.TRUE,
-                LineBinder.orderByKeys(first),
+                HavingCondition.TRUE,
+                LogLineQueryBinder.orderByKeys(first),
                 limit());
     }
 
     /** A WHERE that no record can pass rules out no site by its name, so answers still say how far each has come. */
-    private Filter coverage(@Nullable Syntax where) {
+    private Filter coverage(@Nullable SyntaxNode where) {
         Filter normal = filters.inNormalForm(where);
         return normal.equals(Filter.NONE) ? filters.asWritten(where) : normal;
     }
 
     /** Leaves out each term that is decided by where a record was saved. */
     private static Filter withoutPlaces(Filter where) {
-        return NormalForm.join(true, NormalForm.conjuncts(where).stream().filter(term -> !picksSites(term)));
+        return FilterNormalizer.join(
+                true, FilterNormalizer.conjuncts(where).stream().filter(term -> !picksSites(term)));
     }
 
     private static boolean picksSites(Filter filter) {
@@ -145,33 +147,33 @@ final class Compiler {
                 .toList();
     }
 
-    private List<Output> outputs(Function<Syntax.Item, Expression> values) {
-        var outputs = new ArrayList<Output>();
+    private List<OutputColumn> outputs(Function<SyntaxNode.Item, Expression> values) {
+        var outputs = new ArrayList<OutputColumn>();
         var taken = new HashSet<>(RESERVED);
-        for (Syntax.Item item : atMost(MAX_OUTPUTS, "values in SELECT", select.items(), Syntax.Item::value)) {
+        for (SyntaxNode.Item item : atMost(MAX_OUTPUTS, "values in SELECT", select.items(), SyntaxNode.Item::value)) {
             Expression value = values.apply(item);
-            String name = item.alias() instanceof Syntax.Word alias
+            String name = item.alias() instanceof SyntaxNode.Word alias
                     ? alias.text()
-                    : value instanceof Expression.KeyColumn(var column) && item.value() instanceof Syntax.Word
+                    : value instanceof Expression.KeyColumn(var column) && item.value() instanceof SyntaxNode.Word
                             ? (column == Column.Arrival.SITE ? Column.Location.site : column).name()
                             : item.text();
             if (!taken.add(name.toLowerCase(Locale.ROOT))) {
                 throw item.value().at().refuse("the name " + name + " is taken; give this value another with AS");
             }
-            outputs.add(new Output(name, value));
+            outputs.add(new OutputColumn(name, value));
         }
         return List.copyOf(outputs);
     }
 
-    private Ordering.Sort sort(Syntax.Sort sort, List<Output> outputs, GroupBinder binder) {
+    private UncertainGroupOrder.Sort sort(SyntaxNode.Sort sort, List<OutputColumn> outputs, GroupBinder binder) {
         OptionalInt item = names.item(sort.value());
-        return new Ordering.Sort(
+        return new UncertainGroupOrder.Sort(
                 item.isPresent() ? outputs.get(item.getAsInt()).value() : binder.value(sort.value()),
                 sort.descending());
     }
 
     private OptionalInt limit() {
-        if (!(select.limit() instanceof Syntax.Numeral(var at, var number, var _))) {
+        if (!(select.limit() instanceof SyntaxNode.Numeral(var at, var number, var _))) {
             return OptionalInt.empty();
         }
         if (number.stripTrailingZeros().scale() > 0) {
@@ -181,7 +183,7 @@ final class Compiler {
         return OptionalInt.of((int) Math.min(number.doubleValue(), 1_000_000_000));
     }
 
-    private static <T> List<T> atMost(int count, String what, List<T> list, Function<T, Syntax> syntax) {
+    private static <T> List<T> atMost(int count, String what, List<T> list, Function<T, SyntaxNode> syntax) {
         if (list.size() > count) {
             throw syntax.apply(list.get(count)).at().refuse("a query may have " + count + " " + what + " at most");
         }

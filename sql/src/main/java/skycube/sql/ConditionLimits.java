@@ -23,7 +23,7 @@ final class ConditionLimits {
     private ConditionLimits() {}
 
     /** @throws SqlException if the query is over a limit */
-    static void check(View view, Condition having) {
+    static void check(View view, HavingCondition having) {
         if (view.computedColumns().count() > MAX_EXPRESSIONS) {
             throw SqlException.overLimit("the sites work out " + MAX_EXPRESSIONS + " expressions for a query at most");
         }
@@ -57,11 +57,11 @@ final class ConditionLimits {
         return searches;
     }
 
-    private void add(Condition condition) {
+    private void add(HavingCondition condition) {
         switch (condition) {
-            case Condition.Junction junction -> junction.terms().forEach(this::add);
-            case Condition.Compare _ -> tests++;
-            case Condition.OnKey test -> add(test.filter());
+            case HavingCondition.Junction junction -> junction.terms().forEach(this::add);
+            case HavingCondition.Compare _ -> tests++;
+            case HavingCondition.OnKey test -> add(test.filter());
         }
     }
 

@@ -3,7 +3,7 @@ package skycube.sql;
 import skycube.cube.Column;
 
 /** A value of a group. */
-sealed interface Expression permits Expression.KeyColumn, Quantity {
+sealed interface Expression permits Expression.KeyColumn, TypedNumber {
     /** Text that is equal for equal expressions of one view. */
     String canonical();
 
@@ -12,10 +12,11 @@ sealed interface Expression permits Expression.KeyColumn, Quantity {
             case KeyColumn(Column.Time _) -> Plan.OutputType.TIMESTAMP;
             case KeyColumn(var column) ->
                 column.type() == Column.Type.TEXT ? Plan.OutputType.TEXT : Plan.OutputType.INTEGER;
-            case Quantity quantity
-            when quantity.term() instanceof Total.Extreme extreme && extreme.isTime() -> Plan.OutputType.TIMESTAMP;
-            case Quantity quantity when quantity.isFloating() -> Plan.OutputType.DOUBLE;
-            case Quantity quantity -> quantity.scale() == 0 ? Plan.OutputType.INTEGER : Plan.OutputType.DECIMAL;
+            case TypedNumber quantity
+            when quantity.term() instanceof AggregateTerm.Extreme extreme && extreme.isTime() ->
+                Plan.OutputType.TIMESTAMP;
+            case TypedNumber quantity when quantity.isFloating() -> Plan.OutputType.DOUBLE;
+            case TypedNumber quantity -> quantity.scale() == 0 ? Plan.OutputType.INTEGER : Plan.OutputType.DECIMAL;
         };
     }
 

@@ -9,25 +9,26 @@ import skycube.cube.Column;
 import skycube.cube.Filter;
 
 /**
- * Gives meaning to conditions on records: WHERE and FILTER. The filters are as written, not yet in {@link NormalForm}.
+ * Gives meaning to conditions on records: WHERE and FILTER. The filters are as written, not yet in {@link FilterNormalizer}.
  */
-record FilterBinder(Function<Syntax.Word, Column> columns) {
+record FilterBinder(Function<SyntaxNode.Word, Column> columns) {
     private static final BigDecimal BELOW_ALL = BigDecimal.valueOf(-1);
 
-    Filter bind(@Nullable Syntax syntax) {
+    Filter bind(@Nullable SyntaxNode syntax) {
         return syntax == null ? Filter.ALL : bind(syntax, false);
     }
 
     /** A null passes neither a comparison nor its negation. So under an odd number of NOTs, it is taken to pass. */
-    private Filter bind(Syntax syntax, boolean isNegated) {
+    private Filter bind(SyntaxNode syntax, boolean isNegated) {
         return switch (syntax) {
-            case Syntax.Junction(var _, boolean all, var terms) -> {
+            case SyntaxNode.Junction(var _, boolean all, var terms) -> {
                 List<Filter> filters =
                         terms.stream().map(term -> bind(term, isNegated)).toList();
                 yield all ? new Filter.And(filters) : new Filter.Or(filters);
             }
-            case Syntax.Not(var _, var term) -> new Filter.Not(bind(term, !isNegated));
-            case Syntax.IsNull(var _, Syntax.Word subject) -> new Filter.Not(Filter.isNotNull(columns.apply(subject)));
+            case SyntaxNode.Not(var _, var term) -> new Filter.Not(bind(term, !isNegated));
+            case SyntaxNode.IsNull(var _, SyntaxNode.Word subject) ->
+                new Filter.Not(Filter.isNotNull(columns.apply(subject)));
             default -> withNulls(comparison(syntax), isNegated);
         };
     }
@@ -43,13 +44,14 @@ record FilterBinder(Function<Syntax.Word, Column> columns) {
     }
 
     /** Binds one comparison, for values that are not null. */
-    Filter comparison(Syntax syntax) {
+    Filter comparison(SyntaxNode syntax) {
         return switch (syntax) {
-            case Syntax.Like(var _, Syntax.Word subject, var pattern) -> like(subject, pattern);
-            case Syntax.Compare(var _, var comparison, Syntax.Word left, var right) -> compare(left, comparison, right);
-            case Syntax.Compare(var _, var comparison, var left, Syntax.Word right) ->
+            case SyntaxNode.Like(var _, SyntaxNode.Word subject, var pattern) -> like(subject, pattern);
+            case SyntaxNode.Compare(var _, var comparison, SyntaxNode.Word left, var right) ->
+                compare(left, comparison, right);
+            case SyntaxNode.Compare(var _, var comparison, var left, SyntaxNode.Word right) ->
                 compare(right, comparison.mirrored(), left);
-            case Syntax.Compare(var _, var comparison, Syntax.AtSite left, Syntax.Text right) ->
+            case SyntaxNode.Compare(var _, var comparison, SyntaxNode.AtSite left, SyntaxNode.Text right) ->
                 compare(left.bind(columns), comparison, right.value());
             default ->
                 throw syntax.at()
@@ -58,7 +60,7 @@ record FilterBinder(Function<Syntax.Word, Column> columns) {
         };
     }
 
-    private Filter like(Syntax.Word subject, Syntax pattern) {
+    private Filter like(SyntaxNode.Word subject, SyntaxNode pattern) {
         Column column = columns.apply(subject);
         if (column.type() != Column.Type.TEXT) {
             throw subject.at().refuse("LIKE needs text, and " + column.name() + " is not text; use BETWEEN");
@@ -66,7 +68,7 @@ record FilterBinder(Function<Syntax.Word, Column> columns) {
         return new Filter.Like(column, text(column, pattern));
     }
 
-    private Filter compare(Syntax.Word subject, Comparison comparison, Syntax literal) {
+    private Filter compare(SyntaxNode.Word subject, Comparison comparison, SyntaxNode literal) {
         Column column = columns.apply(subject);
         if (column.type() == Column.Type.TEXT) {
             return compare(column, comparison, text(column, literal));
@@ -76,11 +78,11 @@ record FilterBinder(Function<Syntax.Word, Column> columns) {
                 column, comparison, number(column, literal).max(BELOW_ALL).min(aboveAll));
     }
 
-    private static BigDecimal number(Column column, Syntax literal) {
+    private static BigDecimal number(Column column, SyntaxNode literal) {
         boolean isTime = column instanceof Column.Time;
         return switch (literal) {
-            case Syntax.Timestamp timestamp when isTime -> timestamp.millis();
-            case Syntax.Numeral numeral when !isTime -> numeral.value();
+            case SyntaxNode.Timestamp timestamp when isTime -> timestamp.millis();
+            case SyntaxNode.Numeral numeral when !isTime -> numeral.value();
             default ->
                 throw literal.at()
                         .refuse(column.name()
@@ -109,8 +111,8 @@ record FilterBinder(Function<Syntax.Word, Column> columns) {
         };
     }
 
-    private static String text(Column column, Syntax literal) {
-        if (literal instanceof Syntax.Text text) {
+    private static String text(Column column, SyntaxNode literal) {
+        if (literal instanceof SyntaxNode.Text text) {
             return text.value();
         }
         throw literal.at().refuse(column.name() + " is text; compare it with a literal in single quotes");

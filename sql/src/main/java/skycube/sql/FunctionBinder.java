@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * Gives meaning to casts and scalar functions of numbers that are computed from a group. Each carries bounds. A cast never
  * overflows: where DuckDB would fail, it gives the value.
  */
-record FunctionBinder(Function<Syntax, Quantity> numbers, Function<Syntax, Condition> conditions) {
+record FunctionBinder(Function<SyntaxNode, TypedNumber> numbers, Function<SyntaxNode, HavingCondition> conditions) {
     private static final Set<String> NAMES =
             Set.of("round", "floor", "ceil", "abs", "divide", "coalesce", "greatest", "least", "nullif", "if");
 
@@ -23,15 +23,15 @@ record FunctionBinder(Function<Syntax, Quantity> numbers, Function<Syntax, Condi
     /** A double holds the powers of ten up to here exactly. */
     private static final int MAX_PLACES = 22;
 
-    private static final Quantity NULL = Quantity.integer(new Choice.Null());
-    private static final Quantity ZERO = Quantity.constant(BigDecimal.ZERO, false);
+    private static final TypedNumber NULL = TypedNumber.integer(new ConditionalTerm.Null());
+    private static final TypedNumber ZERO = TypedNumber.constant(BigDecimal.ZERO, false);
 
-    static boolean binds(Syntax.Call call) {
+    static boolean binds(SyntaxNode.Call call) {
         return NAMES.contains(call.function());
     }
 
-    Quantity bind(Syntax.Call call) {
-        List<Syntax> arguments = call.arguments();
+    TypedNumber bind(SyntaxNode.Call call) {
+        List<SyntaxNode> arguments = call.arguments();
         if (call.within() != null || call.filter() != null) {
             throw call.at().refuse(call.function() + " is no aggregate, so it takes no FILTER or WITHIN GROUP");
         }
@@ -48,8 +48,8 @@ record FunctionBinder(Function<Syntax, Quantity> numbers, Function<Syntax, Condi
         };
     }
 
-    Quantity bind(Syntax.Cast cast) {
-        Quantity value = numbers.apply(cast.value());
+    TypedNumber bind(SyntaxNode.Cast cast) {
+        TypedNumber value = numbers.apply(cast.value());
         String type = cast.type().text().toLowerCase(Locale.ROOT);
         if (type.equals("double") && cast.details().isEmpty()) {
             return value.floating();
@@ -76,12 +76,12 @@ record FunctionBinder(Function<Syntax, Quantity> numbers, Function<Syntax, Condi
     }
 
     /** An argument that is used twice is bound twice, so that the limit on a query's size counts it twice. */
-    private Quantity number(Syntax.Call call, int argument) {
+    private TypedNumber number(SyntaxNode.Call call, int argument) {
         return numbers.apply(call.arguments().get(argument));
     }
 
-    private static int places(Syntax syntax) {
-        if (syntax instanceof Syntax.Numeral(var _, var number, boolean floating)
+    private static int places(SyntaxNode syntax) {
+        if (syntax instanceof SyntaxNode.Numeral(var _, var number, boolean floating)
                 && !floating
                 && number.scale() == 0
                 && Math.abs(number.doubleValue()) <= MAX_PLACES) {
@@ -90,13 +90,13 @@ record FunctionBinder(Function<Syntax, Quantity> numbers, Function<Syntax, Condi
         throw syntax.at().refuse("expected a number of places, up to " + MAX_PLACES);
     }
 
-    private static Quantity round(Quantity value, int places) {
+    private static TypedNumber round(TypedNumber value, int places) {
         if (value.isSingle()) {
             return round(value.floating(), places).single();
         }
         if (value.isFloating()) {
-            Term term = new Rounded(value.term(), new Rounded.ToPlaces(places));
-            return new Quantity(
+            NumericTerm term = new Rounded(value.term(), new Rounded.ToPlaces(places));
+            return new TypedNumber(
                     term,
                     value.scale(),
                     value.top() + 1 + 4 * Math.max(0, -places),
@@ -105,57 +105,59 @@ record FunctionBinder(Function<Syntax, Quantity> numbers, Function<Syntax, Condi
         if (places >= 0) {
             return withPlaces(value, Math.min(places, value.scale()), RoundingMode.HALF_UP);
         }
-        Term units = new Rounded(value.term(), new Rounded.DropDigits(value.scale() - places, RoundingMode.HALF_UP));
-        return new Quantity(units, 0, value.top(), 0)
-                .apply(Operator.MULTIPLY, Quantity.constant(BigDecimal.TEN.pow(-places), false));
+        NumericTerm units =
+                new Rounded(value.term(), new Rounded.DropDigits(value.scale() - places, RoundingMode.HALF_UP));
+        return new TypedNumber(units, 0, value.top(), 0)
+                .apply(Operator.MULTIPLY, TypedNumber.constant(BigDecimal.TEN.pow(-places), false));
     }
 
     /** DuckDB rounds a decimal to a decimal, and all else to a double. */
-    private static Quantity whole(Quantity value, boolean isUp) {
+    private static TypedNumber whole(TypedNumber value, boolean isUp) {
         if (value.scale() > 0) {
             return withPlaces(value, 0, isUp ? RoundingMode.CEILING : RoundingMode.FLOOR);
         }
-        Quantity floating = value.isSingle() ? value : value.floating();
-        return new Quantity(
+        TypedNumber floating = value.isSingle() ? value : value.floating();
+        return new TypedNumber(
                 new Rounded(floating.term(), new Rounded.ToWhole(isUp)), floating.scale(), floating.top() + 1, 0);
     }
 
-    private static Quantity withPlaces(Quantity exact, int places, RoundingMode mode) {
+    private static TypedNumber withPlaces(TypedNumber exact, int places, RoundingMode mode) {
         int more = places - exact.scale();
         if (more >= 0) {
-            Term unit = new Term.Constant(BigInteger.TEN.pow(more));
-            Term term = more == 0 ? exact.term() : new Term.Arithmetic(Operator.MULTIPLY, exact.term(), unit, false);
-            return new Quantity(term, places, exact.top() + 4 * more, 0);
+            NumericTerm unit = new NumericTerm.Constant(BigInteger.TEN.pow(more));
+            NumericTerm term =
+                    more == 0 ? exact.term() : new NumericTerm.Arithmetic(Operator.MULTIPLY, exact.term(), unit, false);
+            return new TypedNumber(term, places, exact.top() + 4 * more, 0);
         }
-        return new Quantity(new Rounded(exact.term(), new Rounded.DropDigits(-more, mode)), places, exact.top(), 0);
+        return new TypedNumber(new Rounded(exact.term(), new Rounded.DropDigits(-more, mode)), places, exact.top(), 0);
     }
 
-    private static Quantity rounded(Quantity floating, Rounded.Rule rule, int places) {
-        return new Quantity(new Rounded(floating.term(), rule), places, floating.top() + 1 + 4 * places, 0);
+    private static TypedNumber rounded(TypedNumber floating, Rounded.Rule rule, int places) {
+        return new TypedNumber(new Rounded(floating.term(), rule), places, floating.top() + 1 + 4 * places, 0);
     }
 
-    private static Quantity abs(Quantity value, Quantity again) {
-        return prefer(Preferred.Rule.GREATEST, value, ZERO.apply(Operator.SUBTRACT, again));
+    private static TypedNumber abs(TypedNumber value, TypedNumber again) {
+        return prefer(NullSkippingTerm.Rule.GREATEST, value, ZERO.apply(Operator.SUBTRACT, again));
     }
 
-    private static Quantity divide(Quantity dividend, Quantity divisor) {
+    private static TypedNumber divide(TypedNumber dividend, TypedNumber divisor) {
         return dividend.scale() == 0 && divisor.scale() == 0
-                ? new Quantity(new WholeQuotient(dividend.term(), divisor.term()), 0, dividend.top(), 0)
+                ? new TypedNumber(new IntegerDivision(dividend.term(), divisor.term()), 0, dividend.top(), 0)
                 : dividend.apply(Operator.DIVIDE, divisor);
     }
 
-    private static Quantity choose(Condition condition, Quantity whenTrue, Quantity otherwise) {
-        return either(whenTrue, otherwise, (first, second) -> new Choice(condition, first, second));
+    private static TypedNumber choose(HavingCondition condition, TypedNumber whenTrue, TypedNumber otherwise) {
+        return either(whenTrue, otherwise, (first, second) -> new ConditionalTerm(condition, first, second));
     }
 
-    private Quantity preferred(Syntax.Call call) {
-        Preferred.Rule rule = Stream.of(Preferred.Rule.values())
+    private TypedNumber preferred(SyntaxNode.Call call) {
+        NullSkippingTerm.Rule rule = Stream.of(NullSkippingTerm.Rule.values())
                 .filter(known -> known.name().equalsIgnoreCase(call.function())
                         && !call.arguments().isEmpty())
                 .findFirst()
                 .orElseThrow(() -> call.at().refuse(call.function() + " takes another number of arguments"));
-        List<Quantity> values = call.arguments().stream().map(numbers).toList();
-        Quantity widest =
+        List<TypedNumber> values = call.arguments().stream().map(numbers).toList();
+        TypedNumber widest =
                 values.stream().reduce((one, other) -> one.like(other)).orElseThrow();
         return values.stream()
                 .map(value -> value.like(widest))
@@ -163,15 +165,15 @@ record FunctionBinder(Function<Syntax, Quantity> numbers, Function<Syntax, Condi
                 .orElseThrow();
     }
 
-    private static Quantity prefer(Preferred.Rule rule, Quantity one, Quantity other) {
-        return either(one, other, (first, second) -> new Preferred(rule, first, second));
+    private static TypedNumber prefer(NullSkippingTerm.Rule rule, TypedNumber one, TypedNumber other) {
+        return either(one, other, (first, second) -> new NullSkippingTerm(rule, first, second));
     }
 
     /** A term that is one of two, in the type that they have in common. */
-    private static Quantity either(Quantity one, Quantity other, BinaryOperator<Term> term) {
-        Quantity first = one.like(other);
-        Quantity second = other.like(one);
-        return new Quantity(
+    private static TypedNumber either(TypedNumber one, TypedNumber other, BinaryOperator<NumericTerm> term) {
+        TypedNumber first = one.like(other);
+        TypedNumber second = other.like(one);
+        return new TypedNumber(
                 term.apply(first.term(), second.term()),
                 first.scale(),
                 Math.max(first.top(), second.top()),

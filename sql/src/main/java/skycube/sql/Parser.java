@@ -8,10 +8,10 @@ import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.misc.Interval;
-import skycube.sql.Syntax.Position;
+import skycube.sql.SyntaxNode.Position;
 import skycube.sql.grammar.DialectParser;
 
-/** Turns text into {@link Syntax}, by the grammar in {@code Dialect.g4}. */
+/** Turns text into {@link SyntaxNode}, by the grammar in {@code Dialect.g4}. */
 final class Parser {
     /** As many as DuckDB's widest decimal has. */
     private static final int MAX_DIGITS = 38;
@@ -21,9 +21,9 @@ final class Parser {
 
     private Parser() {}
 
-    static Syntax.Select parse(String sql) {
+    static SyntaxNode.Select parse(String sql) {
         var query = StrictParser.query(sql);
-        return new Syntax.Select(
+        return new SyntaxNode.Select(
                 query.item().stream().map(Parser::item).toList(),
                 word(query.table),
                 query.where == null ? null : expression(query.where),
@@ -33,28 +33,28 @@ final class Parser {
                 query.limit == null ? null : numeral(query.limit));
     }
 
-    private static Syntax.Item item(DialectParser.ItemContext item) {
+    private static SyntaxNode.Item item(DialectParser.ItemContext item) {
         var value = item.expression();
         String text = value.start
                 .getInputStream()
                 .getText(Interval.of(value.start.getStartIndex(), value.stop.getStopIndex()));
-        return new Syntax.Item(expression(value), item.name() == null ? null : word(item.name()), text);
+        return new SyntaxNode.Item(expression(value), item.name() == null ? null : word(item.name()), text);
     }
 
-    private static Syntax.Sort sort(DialectParser.SortContext sort) {
-        return new Syntax.Sort(placeOrValue(sort.sum()), sort.DESC() != null);
+    private static SyntaxNode.Sort sort(DialectParser.SortContext sort) {
+        return new SyntaxNode.Sort(placeOrValue(sort.sum()), sort.DESC() != null);
     }
 
     /** To DuckDB, {@code ORDER BY +2} is a constant rather than the second value of SELECT. */
-    private static Syntax placeOrValue(DialectParser.SumContext sum) {
-        Syntax term = sum(sum);
-        if (term instanceof Syntax.Numeral && sum.getText().contains("+")) {
+    private static SyntaxNode placeOrValue(DialectParser.SumContext sum) {
+        SyntaxNode term = sum(sum);
+        if (term instanceof SyntaxNode.Numeral && sum.getText().contains("+")) {
             throw term.at().refuse("write the place of a value in SELECT without a sign");
         }
         return term;
     }
 
-    private static Syntax expression(DialectParser.ExpressionContext expression) {
+    private static SyntaxNode expression(DialectParser.ExpressionContext expression) {
         return junction(
                 false,
                 expression.conjunction().stream()
@@ -62,34 +62,34 @@ final class Parser {
                                 junction(true, conjunction.negation().stream().map(Parser::negation))));
     }
 
-    private static Syntax junction(boolean all, Stream<Syntax> parts) {
-        List<Syntax> terms = parts.toList();
+    private static SyntaxNode junction(boolean all, Stream<SyntaxNode> parts) {
+        List<SyntaxNode> terms = parts.toList();
         return terms.size() == 1
                 ? terms.getFirst()
-                : new Syntax.Junction(terms.getFirst().at(), all, terms);
+                : new SyntaxNode.Junction(terms.getFirst().at(), all, terms);
     }
 
-    private static Syntax negation(DialectParser.NegationContext negation) {
+    private static SyntaxNode negation(DialectParser.NegationContext negation) {
         return negation.NOT() == null
                 ? predicate(negation.predicate())
-                : new Syntax.Not(at(negation.start), negation(negation.negation()));
+                : new SyntaxNode.Not(at(negation.start), negation(negation.negation()));
     }
 
-    private static Syntax predicate(DialectParser.PredicateContext predicate) {
-        Syntax subject = sum(predicate.subject);
+    private static SyntaxNode predicate(DialectParser.PredicateContext predicate) {
+        SyntaxNode subject = sum(predicate.subject);
         if (predicate.other != null) {
             return compare(subject, Comparison.of(predicate.COMPARISON().getText()), sum(predicate.other));
         }
         if (predicate.test() == null && predicate.IS() == null) {
             return subject;
         }
-        Syntax test =
-                predicate.IS() != null ? new Syntax.IsNull(subject.at(), subject) : test(subject, predicate.test());
-        return predicate.NOT() == null ? test : new Syntax.Not(subject.at(), test);
+        SyntaxNode test =
+                predicate.IS() != null ? new SyntaxNode.IsNull(subject.at(), subject) : test(subject, predicate.test());
+        return predicate.NOT() == null ? test : new SyntaxNode.Not(subject.at(), test);
     }
 
-    private static Syntax test(Syntax subject, DialectParser.TestContext test) {
-        List<Syntax> operands = test.sum().stream().map(Parser::sum).toList();
+    private static SyntaxNode test(SyntaxNode subject, DialectParser.TestContext test) {
+        List<SyntaxNode> operands = test.sum().stream().map(Parser::sum).toList();
         refuseRounding(operands);
         return switch (test.start.getType()) {
             case DialectParser.IN ->
@@ -100,17 +100,18 @@ final class Parser {
                         Stream.of(
                                 compare(subject, Comparison.AT_LEAST, operands.getFirst()),
                                 compare(subject, Comparison.AT_MOST, operands.getLast())));
-            default -> new Syntax.Like(subject.at(), subject, operands.getFirst());
+            default -> new SyntaxNode.Like(subject.at(), subject, operands.getFirst());
         };
     }
 
     /** DuckDB turns all operands of IN or BETWEEN into doubles if one is a double, whereas we compare with each apart. */
-    private static void refuseRounding(List<Syntax> operands) {
-        if (operands.stream().allMatch(operand -> operand instanceof Syntax.Numeral numeral && !numeral.floating())) {
+    private static void refuseRounding(List<SyntaxNode> operands) {
+        if (operands.stream()
+                .allMatch(operand -> operand instanceof SyntaxNode.Numeral numeral && !numeral.floating())) {
             return;
         }
-        for (Syntax operand : operands) {
-            if (operand instanceof Syntax.Numeral(var at, var value, boolean floating)
+        for (SyntaxNode operand : operands) {
+            if (operand instanceof SyntaxNode.Numeral(var at, var value, boolean floating)
                     && !floating
                     && value.precision() > DOUBLE_DIGITS) {
                 throw at.refuse(
@@ -120,33 +121,33 @@ final class Parser {
         }
     }
 
-    private static Syntax compare(Syntax left, Comparison comparison, Syntax right) {
-        return new Syntax.Compare(left.at(), comparison, left, right);
+    private static SyntaxNode compare(SyntaxNode left, Comparison comparison, SyntaxNode right) {
+        return new SyntaxNode.Compare(left.at(), comparison, left, right);
     }
 
-    private static Syntax sum(DialectParser.SumContext sum) {
+    private static SyntaxNode sum(DialectParser.SumContext sum) {
         return chain(
                 sum.product(), sum.operators, product -> chain(product.factor(), product.operators, Parser::factor));
     }
 
-    private static <T extends ParserRuleContext> Syntax chain(
-            List<T> operands, List<Token> operators, Function<T, Syntax> parse) {
-        Syntax result = parse.apply(operands.getFirst());
+    private static <T extends ParserRuleContext> SyntaxNode chain(
+            List<T> operands, List<Token> operators, Function<T, SyntaxNode> parse) {
+        SyntaxNode result = parse.apply(operands.getFirst());
         for (int i = 0; i < operators.size(); i++) {
-            result = new Syntax.Arithmetic(
+            result = new SyntaxNode.Arithmetic(
                     result.at(), Operator.of(operators.get(i).getText()), result, parse.apply(operands.get(i + 1)));
         }
         return result;
     }
 
-    private static Syntax factor(DialectParser.FactorContext factor) {
+    private static SyntaxNode factor(DialectParser.FactorContext factor) {
         Position at = at(factor.start);
         if (factor.sign != null) {
             return signed(at, Operator.of(factor.sign.getText()), factor(factor.factor()));
         }
         if (factor.cast() != null) {
             var cast = factor.cast();
-            return new Syntax.Cast(
+            return new SyntaxNode.Cast(
                     at,
                     sum(cast.sum()),
                     word(cast.name()),
@@ -160,64 +161,64 @@ final class Parser {
         }
         return switch (factor.start.getType()) {
             case DialectParser.NUMBER -> numeral(factor.start);
-            case DialectParser.STRING -> new Syntax.Text(at, unquote(factor.start.getText()));
+            case DialectParser.STRING -> new SyntaxNode.Text(at, unquote(factor.start.getText()));
             default -> expression(factor.expression());
         };
     }
 
-    private static Syntax signed(Position at, Operator sign, Syntax operand) {
-        if (operand instanceof Syntax.Numeral(var _, var value, boolean floating)) {
-            return new Syntax.Numeral(at, sign == Operator.ADD ? value : value.negate(), floating);
+    private static SyntaxNode signed(Position at, Operator sign, SyntaxNode operand) {
+        if (operand instanceof SyntaxNode.Numeral(var _, var value, boolean floating)) {
+            return new SyntaxNode.Numeral(at, sign == Operator.ADD ? value : value.negate(), floating);
         }
-        return new Syntax.Arithmetic(at, sign, new Syntax.Numeral(at, BigDecimal.ZERO, false), operand);
+        return new SyntaxNode.Arithmetic(at, sign, new SyntaxNode.Numeral(at, BigDecimal.ZERO, false), operand);
     }
 
-    private static Syntax call(Syntax.Word function, DialectParser.CallContext call) {
-        var written = new Syntax.Call(
+    private static SyntaxNode call(SyntaxNode.Word function, DialectParser.CallContext call) {
+        var written = new SyntaxNode.Call(
                 function.at(),
                 function.text().toLowerCase(Locale.ROOT),
                 call.arguments.stream().map(Parser::expression).toList(),
                 call.sort() == null ? null : sort(call.sort()),
                 call.filter == null ? null : expression(call.filter));
-        return function.is("duckdb") ? atSite(written) : TimeSyntax.resolve(written);
+        return function.is("duckdb") ? atSite(written) : TimeExpressionParser.resolve(written);
     }
 
-    private static Syntax atSite(Syntax.Call call) {
-        List<Syntax.Word> columns = call.arguments().stream()
-                .filter(Syntax.Word.class::isInstance)
-                .map(Syntax.Word.class::cast)
+    private static SyntaxNode atSite(SyntaxNode.Call call) {
+        List<SyntaxNode.Word> columns = call.arguments().stream()
+                .filter(SyntaxNode.Word.class::isInstance)
+                .map(SyntaxNode.Word.class::cast)
                 .toList();
         if (call.arguments().size() == 1 + columns.size()
-                && call.arguments().getFirst() instanceof Syntax.Text sql
+                && call.arguments().getFirst() instanceof SyntaxNode.Text sql
                 && call.within() == null
                 && call.filter() == null) {
-            return new Syntax.AtSite(call.at(), sql.value(), columns);
+            return new SyntaxNode.AtSite(call.at(), sql.value(), columns);
         }
         throw call.at().refuse("write duckdb('expression', column, ...)");
     }
 
-    private static Syntax constant(Syntax.Word type, DialectParser.ConstantContext constant) {
-        return TimeSyntax.constant(
+    private static SyntaxNode constant(SyntaxNode.Word type, DialectParser.ConstantContext constant) {
+        return TimeExpressionParser.constant(
                 type,
                 constant.unit == null
                         ? unquote(constant.getText())
                         : constant.NUMBER().getText() + " " + constant.unit.getText());
     }
 
-    private static Syntax.Numeral numeral(Token token) {
+    private static SyntaxNode.Numeral numeral(Token token) {
         String digits = token.getText().replace("_", "").toLowerCase(Locale.ROOT);
         if (digits.length() > MAX_DIGITS || !Double.isFinite(Double.parseDouble(digits))) {
             throw at(token).refuse("this number is too large or too long; use " + MAX_DIGITS + " digits at most");
         }
         boolean floating = digits.contains("e");
-        return new Syntax.Numeral(
+        return new SyntaxNode.Numeral(
                 at(token),
                 floating ? BigDecimal.valueOf(Double.parseDouble(digits)) : new BigDecimal(digits),
                 floating);
     }
 
-    private static Syntax.Word word(DialectParser.NameContext name) {
-        return new Syntax.Word(at(name.start), name.QUOTED() == null ? name.getText() : unquote(name.getText()));
+    private static SyntaxNode.Word word(DialectParser.NameContext name) {
+        return new SyntaxNode.Word(at(name.start), name.QUOTED() == null ? name.getText() : unquote(name.getText()));
     }
 
     private static String unquote(String text) {

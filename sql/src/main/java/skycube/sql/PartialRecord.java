@@ -15,25 +15,27 @@ interface PartialRecord {
     @Nullable
     String text(Column column);
 
-    default Verdict passes(Filter filter) {
+    default ThreeValuedTruth passes(Filter filter) {
         return switch (filter) {
-            case Filter.And(var terms) -> terms.stream().map(this::passes).reduce(Verdict.YES, Verdict::and);
-            case Filter.Or(var terms) -> terms.stream().map(this::passes).reduce(Verdict.NO, Verdict::or);
+            case Filter.And(var terms) ->
+                terms.stream().map(this::passes).reduce(ThreeValuedTruth.YES, ThreeValuedTruth::and);
+            case Filter.Or(var terms) ->
+                terms.stream().map(this::passes).reduce(ThreeValuedTruth.NO, ThreeValuedTruth::or);
             case Filter.Not(var term) -> passes(term).not();
-            case Filter.Between _ -> Verdict.MAYBE;
+            case Filter.Between _ -> ThreeValuedTruth.MAYBE;
             case Filter.In(var column, var values) -> test(column, values::contains);
             case Filter.Like like -> test(like.column(), text -> matches(text, TextMatcher.of(like)));
             case Filter.Before before -> test(before.column(), text -> matches(text, TextMatcher.of(before)));
         };
     }
 
-    default Verdict passes(TextMatcher matcher) {
+    default ThreeValuedTruth passes(TextMatcher matcher) {
         return test(matcher.column(), text -> matches(text, matcher));
     }
 
-    private Verdict test(Column column, Predicate<String> test) {
+    private ThreeValuedTruth test(Column column, Predicate<String> test) {
         String text = text(column);
-        return text == null ? Verdict.MAYBE : Verdict.of(test.test(text));
+        return text == null ? ThreeValuedTruth.MAYBE : ThreeValuedTruth.of(test.test(text));
     }
 
     private static boolean matches(String text, TextMatcher matcher) {

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import skycube.cube.Column;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.View;
 
 /** A compiled query. Immutable. */
@@ -31,7 +31,7 @@ public interface Plan {
     /**
      * @param fraction stands for its shortest decimal; negative to count from the greatest value down
      */
-    record Percentile(int distribution, ValueCount values, double fraction, Pick pick) {
+    record Percentile(int distribution, NonNullCount values, double fraction, Pick pick) {
         /** The measure that counts its records, with or without a value. */
         public int counter() {
             return values.records();
@@ -74,7 +74,7 @@ public interface Plan {
 
     /** @throws SqlException for anything outside the dialect, with the place in the text */
     static Plan compile(Schema schema, String sql) {
-        return Compiler.compile(schema, sql, RecordFilters.MAX_NESTED_LITERALS);
+        return Compiler.compile(schema, sql, NormalizedFilterCache.MAX_NESTED_LITERALS);
     }
 
     /** As {@link #compile}, for a query that is to be answered in every window. */
@@ -116,7 +116,7 @@ public interface Plan {
     View view();
 
     /** False if WHERE rules out every record of that site by its name or region. */
-    boolean covers(Place place);
+    boolean covers(SiteLocation place);
 
     /** Whether an answer can depend on which region a site is in. */
     boolean usesRegion();
@@ -167,5 +167,5 @@ public interface Plan {
 
     /** Takes time in proportion to the groups, and sorts no more than pages ask for. Any thread may call it. The result
      * goes on reading the groups, so they must not change afterwards. */
-    Result evaluate(Groups groups);
+    Result evaluate(BoundedGroups groups);
 }

@@ -16,7 +16,7 @@ record Ranges(Column column, List<Between> ranges) {
         return new Ranges(between.column(), low > high ? List.of() : List.of(new Between(between.column(), low, high)));
     }
 
-    /** The set that a filter in {@link NormalForm} tests for, if that is all it does. */
+    /** The set that a filter in {@link FilterNormalizer} tests for, if that is all it does. */
     static Optional<Ranges> within(Filter filter) {
         List<Filter> terms = filter instanceof Filter.Or or ? or.terms() : List.of(filter);
         if (!terms.isEmpty()

@@ -12,11 +12,11 @@ public interface Result extends Rows {
     @Nullable
     Map<String, Row.Bounded> unlisted();
 
-    /** The rows of {@link Groups} that may belong to the truth and have a slot that is not exact. */
+    /** The rows of {@link BoundedGroups} that may belong to the truth and have a slot that is not exact. */
     int[] undecided();
 
     /**
-     * Up to that many rows of {@link Groups} that HAVING may let pass, best first by their estimates, whatever the
+     * Up to that many rows of {@link BoundedGroups} that HAVING may let pass, best first by their estimates, whatever the
      * LIMIT.
      */
     int[] leaders(int count);
@@ -25,8 +25,8 @@ public interface Result extends Rows {
      * Whether a group within those bounds, whatever its key, is surely kept out by HAVING, or by LIMIT and the known
      * rows.
      */
-    boolean excludes(Groups.Bounds group);
+    boolean excludes(BoundedGroups.Bounds group);
 
     /** Whether a group within those bounds, whatever its key, surely passes HAVING. */
-    boolean admits(Groups.Bounds group);
+    boolean admits(BoundedGroups.Bounds group);
 }

@@ -7,9 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A number rounded as DuckDB rounds it. Rounding keeps order, so rounding the ends of its bounds bounds the result. */
-record Rounded(Term operand, Rule rule) implements Term {
+record Rounded(NumericTerm operand, Rule rule) implements NumericTerm {
     sealed interface Rule {
-        /** From and to a BigInteger or a Double, as {@link Term#exact} has them. */
+        /** From and to a BigInteger or a Double, as {@link NumericTerm#exact} has them. */
         Number apply(Number value);
     }
 
@@ -69,7 +69,7 @@ record Rounded(Term operand, Rule rule) implements Term {
     }
 
     @Override
-    public Interval bound(Cursor group, int depth) {
+    public Interval bound(GroupEvaluationCursor group, int depth) {
         Interval it = operand.bound(group, depth);
         if (it.isNull()) {
             return it;
@@ -79,17 +79,17 @@ record Rounded(Term operand, Rule rule) implements Term {
     }
 
     @Override
-    public @Nullable Number exact(Cursor group) {
+    public @Nullable Number exact(GroupEvaluationCursor group) {
         return operand.exact(group) instanceof Number value ? rule.apply(value) : null;
     }
 
     @Override
-    public boolean isSettled(Cursor group) {
+    public boolean isSettled(GroupEvaluationCursor group) {
         return operand.isSettled(group);
     }
 
     @Override
-    public List<Term> operands() {
+    public List<NumericTerm> operands() {
         return List.of(operand);
     }
 

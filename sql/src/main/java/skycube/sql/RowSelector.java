@@ -3,7 +3,7 @@ package skycube.sql;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
-import skycube.sql.Ordering.Case;
+import skycube.sql.UncertainGroupOrder.Case;
 
 /**
  * Which groups HAVING and LIMIT surely let in, and which they may. A group is out once LIMIT others surely precede it,
@@ -16,18 +16,18 @@ final class RowSelector {
     private final int limit;
     private final BitSet doubtful = new BitSet();
     private final int[] candidates;
-    private final Ordering ordering;
+    private final UncertainGroupOrder ordering;
     /** Of the rows that surely pass HAVING, the one whose worst place is the LIMIT-th. */
     private final int gatekeeper;
 
     private final int[] contenders;
-    private final @Nullable Cursor unseen;
+    private final @Nullable GroupEvaluationCursor unseen;
 
-    RowSelector(CompiledPlan plan, Groups groups) {
+    RowSelector(CompiledPlan plan, BoundedGroups groups) {
         this.plan = plan;
         this.limit = plan.limit().orElse(Integer.MAX_VALUE);
         this.candidates = passingHaving(groups);
-        this.ordering = new Ordering(plan, groups, candidates);
+        this.ordering = new UncertainGroupOrder(plan, groups, candidates);
         this.gatekeeper =
                 nth(limit, doubtful.isEmpty() ? candidates : RowPicker.where(candidates, this::isSure), Case.WORST);
         this.contenders = limit == 0
@@ -36,15 +36,15 @@ final class RowSelector {
                         ? candidates
                         : RowPicker.where(
                                 candidates, row -> ordering.compare(Case.BEST, row, Case.WORST, gatekeeper) <= 0);
-        this.unseen = groups.unseen() instanceof Groups.Bounds bounds && !excludes(bounds)
-                ? Cursor.unseen(plan, bounds)
+        this.unseen = groups.unseen() instanceof BoundedGroups.Bounds bounds && !excludes(bounds)
+                ? GroupEvaluationCursor.unseen(plan, bounds)
                 : null;
         if (plan.limit().isPresent()) {
             doubtThoseAtRisk();
         }
     }
 
-    Ordering ordering() {
+    UncertainGroupOrder ordering() {
         return ordering;
     }
 
@@ -60,7 +60,7 @@ final class RowSelector {
 
     /** The groups that are no rows, if one of them may belong to the truth. */
     @Nullable
-    Cursor unseen() {
+    GroupEvaluationCursor unseen() {
         return unseen;
     }
 
@@ -74,25 +74,25 @@ final class RowSelector {
         return !doubtful.get(row);
     }
 
-    boolean excludes(Groups.Bounds bounds) {
-        Cursor group = Cursor.unseen(plan, bounds);
+    boolean excludes(BoundedGroups.Bounds bounds) {
+        GroupEvaluationCursor group = GroupEvaluationCursor.unseen(plan, bounds);
         return limit == 0
                 || group.high(0) == 0
-                || plan.having().holds(group) == Verdict.NO
+                || plan.having().holds(group) == ThreeValuedTruth.NO
                 || (gatekeeper != NOBODY && ordering.precedes(gatekeeper, group));
     }
 
-    private int[] passingHaving(Groups groups) {
-        var cursor = new Cursor(plan, groups);
+    private int[] passingHaving(BoundedGroups groups) {
+        var cursor = new GroupEvaluationCursor(plan, groups);
         int[] rows = new int[groups.keys().size()];
         int count = 0;
         for (int row = 0; row < rows.length; row++) {
             boolean exists = cursor.at(row).low(0) > 0 || plan.groupBy().isEmpty();
-            Verdict verdict = exists ? plan.having().holds(cursor) : Verdict.NO;
-            if (verdict != Verdict.NO) {
+            ThreeValuedTruth verdict = exists ? plan.having().holds(cursor) : ThreeValuedTruth.NO;
+            if (verdict != ThreeValuedTruth.NO) {
                 rows[count++] = row;
             }
-            if (verdict == Verdict.MAYBE) {
+            if (verdict == ThreeValuedTruth.MAYBE) {
                 doubtful.set(row);
             }
         }

@@ -53,7 +53,7 @@ public interface Rows {
 
     /** Visits every row, a portion at a time. Rows that are still unsorted stay so. */
     default void forEachInAnyOrder(Consumer<Row> visitor) {
-        Listing unsorted = listing().orElse(null);
+        ListedGroups unsorted = listing().orElse(null);
         for (int next = 0; next < count(); ) {
             List<Row> portion = unsorted == null
                     ? portion(next, PORTION_ROWS)
@@ -64,13 +64,13 @@ public interface Rows {
     }
 
     /** What the rows are made from, which costs nothing to hand out. Empty if they are not made from memory. */
-    default Optional<Listing> listing() {
+    default Optional<ListedGroups> listing() {
         return Optional.empty();
     }
 
     /** The plan that gave these rows, if they know it. */
     default Optional<Plan> plan() {
-        return storedUnder().or(() -> listing().map(Listing::plan));
+        return storedUnder().or(() -> listing().map(ListedGroups::plan));
     }
 
     /** Rows with equal fingerprints over the same records are the same. It is empty if they do not know their query. */

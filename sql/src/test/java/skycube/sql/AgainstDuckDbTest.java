@@ -99,7 +99,7 @@ class AgainstDuckDbTest {
     /** @param groups the rows before HAVING and LIMIT */
     private record Check(RandomQuery query, List<List<Object>> truth, List<List<Object>> groups) {
         void atEveryBlur(Plan plan, List<Request> requests, SplittableRandom random) {
-            Groups known = Knowledge.exact(plan, requests);
+            BoundedGroups known = Knowledge.exact(plan, requests);
             Result narrow = plan.evaluate(known);
             assertThat(narrow.exact()).isTrue();
             assertThat(narrow.undecided()).isEmpty();

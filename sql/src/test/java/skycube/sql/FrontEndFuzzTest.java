@@ -30,10 +30,10 @@ class FrontEndFuzzTest {
             return;
         }
         var random = new SplittableRandom(plan.fingerprint());
-        Groups exact = Knowledge.exact(
+        BoundedGroups exact = Knowledge.exact(
                 plan, Stream.generate(() -> Request.random(random)).limit(3).toList());
         assertThat(plan.evaluate(exact).exact()).isTrue();
-        for (Groups groups : List.of(exact, Knowledge.blurred(plan, exact, random))) {
+        for (BoundedGroups groups : List.of(exact, Knowledge.blurred(plan, exact, random))) {
             Result result = plan.evaluate(groups);
             assertThat(result.page(0, 10)).hasSize(result.count());
             assertThat(result.exact() && result.unlisted() != null).isFalse();

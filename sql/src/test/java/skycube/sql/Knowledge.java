@@ -8,16 +8,16 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Keys;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.NumberedKeySet;
 import skycube.cube.View;
 
 /** Totals worked out from raw records, and ways to know less of them. */
 final class Knowledge {
     private Knowledge() {}
 
-    static Groups exact(Plan plan, List<Request> requests) {
-        var keys = new Keys();
+    static BoundedGroups exact(Plan plan, List<Request> requests) {
+        var keys = new NumberedKeySet();
         var members = new ArrayList<List<Request>>();
         for (Request request : requests) {
             if (plan.covers(request.place()) && request.passes(plan.view().filter())) {
@@ -35,14 +35,14 @@ final class Knowledge {
                                 .map(percentile -> members.stream().mapToLong(group -> value(plan, percentile, group))))
                 .map(LongStream::toArray)
                 .toArray(long[][]::new);
-        return new Groups(keys, totals, totals, null);
+        return new BoundedGroups(keys, totals, totals, null);
     }
 
     /** Widens some intervals, and leaves some groups to {@code unseen}. */
-    static Groups blurred(Plan plan, Groups groups, SplittableRandom random) {
+    static BoundedGroups blurred(Plan plan, BoundedGroups groups, SplittableRandom random) {
         long[][] low = Stream.of(groups.low()).map(long[]::clone).toArray(long[][]::new);
         long[][] high = Stream.of(groups.high()).map(long[]::clone).toArray(long[][]::new);
-        Groups.Bounds unseen = groups.unseen();
+        BoundedGroups.Bounds unseen = groups.unseen();
         double share = random.nextDouble() * random.nextDouble();
         for (int row = 0; row < groups.keys().size(); row++) {
             for (int slot = 0; slot < low.length; slot++) {
@@ -55,7 +55,7 @@ final class Knowledge {
                 unseen = hull(unseen, low, high, row);
             }
         }
-        return new Groups(groups.keys(), low, high, unseen);
+        return new BoundedGroups(groups.keys(), low, high, unseen);
     }
 
     private static long floor(Plan plan, int slot) {
@@ -67,8 +67,8 @@ final class Knowledge {
         return new long[] {0, 0, 1, 1, 2, 5, 300, Fold.UNBOUNDED}[random.nextInt(8)];
     }
 
-    private static Groups.Bounds hull(Groups.Bounds bounds, long[][] low, long[][] high, int row) {
-        var hull = new Groups.Bounds(new long[low.length], new long[low.length]);
+    private static BoundedGroups.Bounds hull(BoundedGroups.Bounds bounds, long[][] low, long[][] high, int row) {
+        var hull = new BoundedGroups.Bounds(new long[low.length], new long[low.length]);
         Arrays.setAll(
                 hull.low(), slot -> Math.min(low[slot][row], bounds == null ? Long.MAX_VALUE : bounds.low()[slot]));
         Arrays.setAll(hull.high(), slot -> Math.max(high[slot][row], bounds == null ? -1 : bounds.high()[slot]));
@@ -76,7 +76,7 @@ final class Knowledge {
     }
 
     private static byte[] key(Plan plan, Request request) {
-        var key = new Key();
+        var key = new GroupKeyBuilder();
         for (Column column : plan.groupBy()) {
             key = column.type() == Column.Type.TEXT
                     ? key.text(request.text(column))

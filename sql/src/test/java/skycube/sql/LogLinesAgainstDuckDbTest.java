@@ -13,16 +13,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.BatchBuilder;
-import skycube.cube.Booked;
 import skycube.cube.Column;
-import skycube.cube.Key;
-import skycube.cube.Keys;
-import skycube.cube.Place;
-import skycube.cube.Scalar;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.PositionedBatch;
+import skycube.cube.ScalarExpression;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.aggregate.Aggregator;
-import skycube.cube.aggregate.Binding;
 import skycube.cube.aggregate.RecordPicker;
+import skycube.cube.aggregate.ViewLocationSpecializer;
 
 /** Each site picks its first lines, and the plan takes the first of those. {@code -Dseeds=N} runs more. */
 class LogLinesAgainstDuckDbTest {
@@ -94,30 +94,31 @@ class LogLinesAgainstDuckDbTest {
         return row.values().stream().map(value -> ((Row.Exact) value).value()).toList();
     }
 
-    private static Groups pickedAtEachSite(Plan plan, List<Request> requests) {
-        var keys = new Keys();
-        for (Place place : requests.stream()
+    private static BoundedGroups pickedAtEachSite(Plan plan, List<Request> requests) {
+        var keys = new NumberedKeySet();
+        for (SiteLocation place : requests.stream()
                 .map(Request::place)
                 .distinct()
                 .filter(plan::covers)
                 .toList()) {
-            var picker = new RecordPicker(Binding.bind(plan.view(), place), Scalar.Evaluator.NONE, () -> false);
+            var picker = new RecordPicker(
+                    ViewLocationSpecializer.bind(plan.view(), place), ScalarExpression.Evaluator.NONE, () -> false);
             for (int index = requests.size() - 1; index >= 0; index--) {
                 if (requests.get(index).place().equals(place)) {
                     picker.gather(saved(requests.get(index), index + 1));
                 }
             }
             picker.pick(Aggregator.ALL_TIME);
-            Keys picked = picker.toPartial().groups().keys();
+            NumberedKeySet picked = picker.toPartial().groups().keys();
             assertThat(picked.size()).isLessThanOrEqualTo(plan.limit().orElseThrow());
             IntStream.range(0, picked.size()).forEach(row -> keys.add(located(plan, picked.get(row), place)));
         }
         long[][] counts = {new long[keys.size()]};
         Arrays.fill(counts[0], 1);
-        return new Groups(keys, counts, counts, null);
+        return new BoundedGroups(keys, counts, counts, null);
     }
 
-    private static Booked saved(Request request, long position) {
+    private static PositionedBatch saved(Request request, long position) {
         var batch = new BatchBuilder(Schema.CDN);
         batch.add(
                 request.happened(),
@@ -126,14 +127,14 @@ class LogLinesAgainstDuckDbTest {
                 request.status(),
                 request.get("bytes"),
                 request.get("latency_us"));
-        return new Booked(position, request.booked(), batch.build());
+        return new PositionedBatch(position, request.booked(), batch.build());
     }
 
-    private static byte[] located(Plan plan, byte[] viewKey, Place place) {
-        var key = new Key();
+    private static byte[] located(Plan plan, byte[] viewKey, SiteLocation place) {
+        var key = new GroupKeyBuilder();
         int at = 0;
         for (Column column : plan.groupBy()) {
-            int end = column instanceof Column.Location ? at : Key.skip(column.type(), viewKey, at);
+            int end = column instanceof Column.Location ? at : GroupKeyBuilder.skip(column.type(), viewKey, at);
             key = column instanceof Column.Location location
                     ? key.text(location.of(place))
                     : key.encoded(viewKey, at, end);

@@ -12,8 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skycube.cube.Column;
 import skycube.cube.Filter;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 
 class PlanTest {
     private static final String ERRORS =
@@ -67,7 +67,7 @@ class PlanTest {
 
     @Test
     void onlyTestsOfSiteAndRegionRuleASiteOut() {
-        var gru = new Place("gru", "america");
+        var gru = new SiteLocation("gru", "america");
         assertThat(plan(ERRORS + "WHERE region = 'europe' AND status = 200 GROUP BY domain")
                         .covers(gru))
                 .isFalse();

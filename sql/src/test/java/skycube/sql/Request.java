@@ -6,15 +6,22 @@ import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import skycube.cube.Column;
 import skycube.cube.Filter;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 
 /** A record of the default schema, with its columns and filters worked out in the plainest way. */
 record Request(
-        String domain, String path, long status, long bytes, long latency, Place place, long booked, long happened) {
+        String domain,
+        String path,
+        long status,
+        long bytes,
+        long latency,
+        SiteLocation place,
+        long booked,
+        long happened) {
     /** A Sunday's last minute but one, so that every unit of time has a boundary among the records. */
     static final long START = 1_799_020_680_000L;
 
-    Request(String domain, String path, long status, long bytes, long latency, Place place) {
+    Request(String domain, String path, long status, long bytes, long latency, SiteLocation place) {
         this(domain, path, status, bytes, latency, place, START, START);
     }
 
@@ -23,8 +30,8 @@ record Request(
             List.of("a.com", "a.b.com", "www.b.com", "b.com", "\uff21.de", "\ud83d\ude00.de", "it's.x.org", "");
 
     private static final List<String> PATHS = List.of("/", "/a", "/a/b", "/video/1", "/video/\u00e9");
-    private static final List<Place> PLACES =
-            List.of(new Place("fra", "europe"), new Place("ams", "europe"), new Place("gru", "america"));
+    private static final List<SiteLocation> PLACES = List.of(
+            new SiteLocation("fra", "europe"), new SiteLocation("ams", "europe"), new SiteLocation("gru", "america"));
 
     static Request random(SplittableRandom random) {
         long booked = START + random.nextInt(40) * 5_000L + random.nextInt(-1, 2);

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Keys;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.NumberedKeySet;
 import skycube.cube.Schema;
 
 /** Bounds that hold are checked against DuckDB. These cases check that they are tight. */
@@ -104,26 +104,27 @@ class ResultTest {
 
     /** A group is its domain and its slots, each a number or two joined by dots. */
     private static Result evaluate(String sql, String unseen, String... groups) {
-        var keys = new Keys();
+        var keys = new NumberedKeySet();
         Stream.of(groups)
-                .forEach(group -> keys.add(new Key().text(group.substring(0, 1)).toArray()));
-        List<Groups.Bounds> rows =
+                .forEach(group -> keys.add(
+                        new GroupKeyBuilder().text(group.substring(0, 1)).toArray()));
+        List<BoundedGroups.Bounds> rows =
                 Stream.of(groups).map(group -> bounds(group.substring(2))).toList();
-        Function<Function<Groups.Bounds, long[]>, long[][]> columns = end -> IntStream.range(
+        Function<Function<BoundedGroups.Bounds, long[]>, long[][]> columns = end -> IntStream.range(
                         0, rows.getFirst().low().length)
                 .mapToObj(slot ->
                         rows.stream().mapToLong(row -> end.apply(row)[slot]).toArray())
                 .toArray(long[][]::new);
         return Plan.compile(Schema.CDN, sql)
-                .evaluate(new Groups(
+                .evaluate(new BoundedGroups(
                         keys,
-                        columns.apply(Groups.Bounds::low),
-                        columns.apply(Groups.Bounds::high),
+                        columns.apply(BoundedGroups.Bounds::low),
+                        columns.apply(BoundedGroups.Bounds::high),
                         unseen == null ? null : bounds(unseen)));
     }
 
-    private static Groups.Bounds bounds(String slots) {
-        return new Groups.Bounds(
+    private static BoundedGroups.Bounds bounds(String slots) {
+        return new BoundedGroups.Bounds(
                 Stream.of(slots.split(" "))
                         .mapToLong(slot -> Long.parseLong(slot.replaceFirst("\\..*", "")))
                         .toArray(),

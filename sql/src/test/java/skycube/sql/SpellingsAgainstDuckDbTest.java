@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 
 /** Odd literals, names and comments in every clause. What both we and DuckDB accept must have the same rows. */
 class SpellingsAgainstDuckDbTest {
-    private static final Place FRA = new Place("fra", "europe");
+    private static final SiteLocation FRA = new SiteLocation("fra", "europe");
     /** No two groups by status tie in count, bytes or latency. */
     private static final List<Request> REQUESTS = List.of(
             new Request("a.com", "/ab", 200, (1L << 40) - 1, 1, FRA),

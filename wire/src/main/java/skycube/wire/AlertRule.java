@@ -9,7 +9,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 
 /**
- * The part of a {@link Definition} that makes each row of its answers an alert. Its bytes are the wait, and then a list
+ * The part of a {@link QueryDefinition} that makes each row of its answers an alert. Its bytes are the wait, and then a list
  * of the labels' names and values, in the order of the names.
  *
  * @param forMillis how long a row must have been there before its alert fires
@@ -31,7 +31,7 @@ public record AlertRule(long forMillis, SortedMap<String, String> labels) {
 
     static AlertRule read(ByteReader in) {
         long forMillis = in.varint();
-        if (forMillis < 0 || forMillis > Definition.MAX_MILLIS) {
+        if (forMillis < 0 || forMillis > QueryDefinition.MAX_MILLIS) {
             throw new CorruptException("an alert waits for " + forMillis + " ms, which no hub accepts");
         }
         var labels = new TreeMap<String, String>();

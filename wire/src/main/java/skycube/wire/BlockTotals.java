@@ -2,12 +2,12 @@ package skycube.wire;
 
 import java.util.List;
 import java.util.stream.Stream;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
+import skycube.cube.PartialTotals;
+import skycube.cube.ViewShape;
 
 /** The totals of a {@link Report.Block}. A site has them by name, and a hub's decoder hands them over by number. */
 public sealed interface BlockTotals {
-    Partial byName();
+    PartialTotals byName();
 
     /** A table of groups, and then one for each histogram. Several such runs may follow one another, each with other groups. */
     List<NumberedCells> byNumber();
@@ -17,7 +17,7 @@ public sealed interface BlockTotals {
 
     long heapBytes();
 
-    record Named(Partial byName) implements BlockTotals {
+    record Named(PartialTotals byName) implements BlockTotals {
         @Override
         public List<NumberedCells> byNumber() {
             return Stream.concat(Stream.of(byName.groups()), byName.histograms().stream())
@@ -36,10 +36,10 @@ public sealed interface BlockTotals {
         }
     }
 
-    record Numbered(Shape shape, List<NumberedCells> byNumber) implements BlockTotals {
+    record Numbered(ViewShape shape, List<NumberedCells> byNumber) implements BlockTotals {
         @Override
-        public Partial byName() {
-            Partial totals = Partial.empty(shape);
+        public PartialTotals byName() {
+            PartialTotals totals = PartialTotals.empty(shape);
             for (int table = 0; table < byNumber.size(); table++) {
                 int histogram = table % (1 + shape.distributions()) - 1;
                 byNumber.get(table)

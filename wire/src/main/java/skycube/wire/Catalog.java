@@ -14,12 +14,12 @@ import skycube.cube.ByteWriter;
  * The newest {@link Fleet}, the live definitions, and what has been deleted: recent deletions as tombstones, and all others
  * as {@link DeletedIds}. Immutable. Merging is commutative and idempotent, refuses nothing and never undoes a deletion.
  *
- * <p>Each entry keeps its {@link Proof}, so merging never makes an entry of its own. Of two copies of one entry that were
+ * <p>Each entry keeps its {@link EntryProof}, so merging never makes an entry of its own. Of two copies of one entry that were
  * signed under different authorities, the one that was merged last stays. That is how new secrets reach the sites' copies.
  */
 public final class Catalog {
     /** What catalogs exchange, each as a {@link SignedEntry}. */
-    public sealed interface Entry permits Definition, DeletedIds, Fleet {
+    public sealed interface Entry permits QueryDefinition, DeletedIds, Fleet {
         void write(ByteWriter out);
 
         /** Its length before compression. */
@@ -30,11 +30,11 @@ public final class Catalog {
         }
     }
 
-    public static final Catalog EMPTY = new Catalog(EntryMap.EMPTY, EntryMap.EMPTY, Optional.empty(), 0);
+    public static final Catalog EMPTY = new Catalog(CatalogEntryMap.EMPTY, CatalogEntryMap.EMPTY, Optional.empty(), 0);
 
-    private final EntryMap byId;
+    private final CatalogEntryMap byId;
     /** By their first ids. None lies within another, or holds an id of {@link #byId}. */
-    private final EntryMap deletedIds;
+    private final CatalogEntryMap deletedIds;
 
     private final Optional<SignedEntry> fleet;
     private final long fleetDigest;
@@ -45,7 +45,7 @@ public final class Catalog {
 
     private record Excess(long overDigest, List<SignedEntry> entries) {}
 
-    private Catalog(EntryMap byId, EntryMap deletedIds, Optional<SignedEntry> fleet, long fleetDigest) {
+    private Catalog(CatalogEntryMap byId, CatalogEntryMap deletedIds, Optional<SignedEntry> fleet, long fleetDigest) {
         this.byId = byId;
         this.deletedIds = deletedIds;
         this.fleet = fleet;
@@ -85,29 +85,29 @@ public final class Catalog {
     }
 
     /** The live definitions and the tombstones, in the order of their ids. */
-    public List<Definition> all() {
+    public List<QueryDefinition> all() {
         return byId.entries().values().stream().map(Catalog::definitionIn).toList();
     }
 
-    public List<Definition> live() {
+    public List<QueryDefinition> live() {
         return all().stream().filter(definition -> !definition.deleted()).toList();
     }
 
-    /** What sites and hubs total for the live definitions: see {@link Definition#parts}. */
-    public List<Definition> liveParts() {
+    /** What sites and hubs total for the live definitions: see {@link QueryDefinition#parts}. */
+    public List<QueryDefinition> liveParts() {
         return livePartsOf(withoutFleet());
     }
 
     /** The same for those entries. */
-    public static List<Definition> livePartsOf(Stream<SignedEntry> entries) {
-        return entries.flatMap(signed -> signed.entry() instanceof Definition one && !one.deleted()
+    public static List<QueryDefinition> livePartsOf(Stream<SignedEntry> entries) {
+        return entries.flatMap(signed -> signed.entry() instanceof QueryDefinition one && !one.deleted()
                         ? one.parts().stream()
                         : Stream.empty())
                 .toList();
     }
 
     /** The live definition or the tombstone with that id. */
-    public Optional<Definition> find(long id) {
+    public Optional<QueryDefinition> find(long id) {
         return Optional.ofNullable(byId.get(id)).map(Catalog::definitionIn);
     }
 
@@ -124,9 +124,9 @@ public final class Catalog {
     /** Whether the catalog has that entry, with any proof, or one that replaces it. */
     public boolean has(Entry entry) {
         return switch (entry) {
-            case Definition definition ->
+            case QueryDefinition definition ->
                 byId.get(definition.id()) instanceof SignedEntry known
-                        ? Definition.PRECEDENCE.compare(definitionIn(known), definition) <= 0
+                        ? QueryDefinition.PRECEDENCE.compare(definitionIn(known), definition) <= 0
                         : has(DeletedIds.of(definition));
             case DeletedIds ids -> rangeAround(ids) != null;
             case Fleet other -> fleet.isPresent() && !other.supersedes(fleetIn(fleet.get()));
@@ -178,7 +178,7 @@ public final class Catalog {
 
     private Catalog withNews(SignedEntry signed) {
         return switch (signed.entry()) {
-            case Definition one -> new Catalog(byId.with(one.id(), signed), deletedIds, fleet, fleetDigest);
+            case QueryDefinition one -> new Catalog(byId.with(one.id(), signed), deletedIds, fleet, fleetDigest);
             case DeletedIds(long first, long last) ->
                 new Catalog(
                         byId.without(first, last, _ -> true),
@@ -215,9 +215,9 @@ public final class Catalog {
     /** The entry here that neither replaces that one nor is replaced by it. */
     private @Nullable SignedEntry copyOf(Entry entry) {
         return switch (entry) {
-            case Definition one ->
+            case QueryDefinition one ->
                 byId.get(one.id()) instanceof SignedEntry known
-                                && Definition.PRECEDENCE.compare(definitionIn(known), one) == 0
+                                && QueryDefinition.PRECEDENCE.compare(definitionIn(known), one) == 0
                         ? known
                         : null;
             case DeletedIds ids ->
@@ -231,8 +231,8 @@ public final class Catalog {
         return before != null && rangeIn(before.getValue()).last() >= ids.last() ? rangeIn(before.getValue()) : null;
     }
 
-    private static Definition definitionIn(SignedEntry signed) {
-        return (Definition) signed.entry();
+    private static QueryDefinition definitionIn(SignedEntry signed) {
+        return (QueryDefinition) signed.entry();
     }
 
     private static DeletedIds rangeIn(SignedEntry signed) {

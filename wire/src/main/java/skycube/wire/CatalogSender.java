@@ -145,7 +145,7 @@ final class CatalogSender {
     /** The fleet and deletions go first, and lookups last. New definitions go before older ones, since a client may be waiting. */
     private void enqueue(List<SignedEntry> news, Catalog durable) {
         unsent = new ArrayDeque<>(Stream.concat(news.stream(), unsent.stream().filter(durable::lists))
-                .sorted(Comparator.comparing(signed -> signed.entry() instanceof Definition one && !one.deleted()
+                .sorted(Comparator.comparing(signed -> signed.entry() instanceof QueryDefinition one && !one.deleted()
                         ? (one.lookupPiece().isPresent() ? 2 : 1)
                         : 0))
                 .toList());
@@ -164,7 +164,7 @@ final class CatalogSender {
             SignedEntry next = unsent.element();
             if (!storedBesides.has(next)) {
                 bytes += next.bytesAfter(
-                        entries.isEmpty() ? Proof.NONE : entries.getLast().proof());
+                        entries.isEmpty() ? EntryProof.NONE : entries.getLast().proof());
                 if (bytes > PIECE_BYTES && !entries.isEmpty()) {
                     send(entries, null, link);
                     return;

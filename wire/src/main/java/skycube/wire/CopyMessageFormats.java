@@ -19,7 +19,7 @@ final class CopyMessageFormats {
                     12,
                     FinalWanted.class,
                     (m, out) -> writeWindow(m.plan(), m.window(), out).varint(m.part()),
-                    in -> new FinalWanted(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE))),
+                    in -> new FinalWanted(in.fixed(), StatelessValueCodec.readSpan(in), in.below(Integer.MAX_VALUE))),
             format(13, FinalPart.class, CopyMessageFormats::writeFinalPart, CopyMessageFormats::readFinalPart),
             format(14, SiteTotalsWanted.class, CopyMessageFormats::write, CopyMessageFormats::readSiteTotalsWanted),
             format(
@@ -50,7 +50,7 @@ final class CopyMessageFormats {
     private static FinalPart readFinalPart(ByteReader in) {
         return new FinalPart(
                 in.fixed(),
-                Plain.readSpan(in),
+                StatelessValueCodec.readSpan(in),
                 in.below(Integer.MAX_VALUE),
                 in.below(Integer.MAX_VALUE),
                 in.flag(),
@@ -64,6 +64,6 @@ final class CopyMessageFormats {
     }
 
     private static SiteTotalsWanted readSiteTotalsWanted(ByteReader in) {
-        return new SiteTotalsWanted(in.fixed(), Plain.readSpan(in), in.text(), in.signed());
+        return new SiteTotalsWanted(in.fixed(), StatelessValueCodec.readSpan(in), in.text(), in.signed());
     }
 }

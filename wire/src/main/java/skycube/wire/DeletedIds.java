@@ -13,7 +13,7 @@ import skycube.cube.CorruptException;
  * </pre>
  */
 public record DeletedIds(long first, long last) implements Catalog.Entry {
-    public static DeletedIds of(Definition definition) {
+    public static DeletedIds of(QueryDefinition definition) {
         return new DeletedIds(definition.id(), definition.id());
     }
 

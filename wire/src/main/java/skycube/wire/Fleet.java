@@ -19,7 +19,7 @@ import skycube.cube.CorruptException;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.cube.SchemaGrowth;
-import skycube.wire.vote.Claims;
+import skycube.wire.vote.FinalWindowClaims;
 
 /**
  * The one description of the cluster that decides what an answer is about. It travels in the {@link Catalog}, so both
@@ -76,7 +76,7 @@ public record Fleet(
      * @param voters the names of the sites that record claims, and decide on the next version
      * @param claims all that may have been granted under earlier versions
      */
-    public record Voting(List<String> voters, Claims claims) {
+    public record Voting(List<String> voters, FinalWindowClaims claims) {
         public Voting {
             voters = voters.stream().sorted().toList();
         }
@@ -99,7 +99,7 @@ public record Fleet(
         sites = sites.stream().sorted(Comparator.comparing(FleetSite::name)).toList();
     }
 
-    public static Fleet draft(Layout file, long finalsMillis) {
+    public static Fleet draft(ClusterLayout file, long finalsMillis) {
         return new Fleet(
                 0,
                 0,
@@ -121,7 +121,7 @@ public record Fleet(
                 .map(FleetSite::name)
                 .toList();
         return new Fleet(1, time, schema, hubs, sites, finalsMillis, history)
-                .withVoting(voters, Claims.NONE)
+                .withVoting(voters, FinalWindowClaims.NONE)
                 .withFormat(FormatVersions.WRITTEN.newest());
     }
 
@@ -134,11 +134,11 @@ public record Fleet(
                         .toList());
     }
 
-    public Claims claims() {
-        return voting.map(Voting::claims).orElse(Claims.NONE);
+    public FinalWindowClaims claims() {
+        return voting.map(Voting::claims).orElse(FinalWindowClaims.NONE);
     }
 
-    public Fleet withVoting(List<String> voters, Claims claims) {
+    public Fleet withVoting(List<String> voters, FinalWindowClaims claims) {
         return new Fleet(
                 version,
                 foundedAt,
@@ -354,7 +354,7 @@ public record Fleet(
                 throw new CorruptException("expected a list of hubs in a fleet's history, found " + entry.value());
             }
         }
-        return (flags & IS_VOTED) != 0 ? fleet.withVoting(fleet.readVoters(in), Claims.read(in)) : fleet;
+        return (flags & IS_VOTED) != 0 ? fleet.withVoting(fleet.readVoters(in), FinalWindowClaims.read(in)) : fleet;
     }
 
     private List<String> readVoters(ByteReader in) {

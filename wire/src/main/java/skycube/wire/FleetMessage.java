@@ -1,7 +1,7 @@
 package skycube.wire;
 
 import java.util.List;
-import skycube.wire.vote.Claims;
+import skycube.wire.vote.FinalWindowClaims;
 
 /** The messages that decide who is in the fleet, and which windows may be final. {@link FleetMessageFormats} has their bytes. */
 public sealed interface FleetMessage extends Message {
@@ -33,14 +33,14 @@ public sealed interface FleetMessage extends Message {
      * @param diskLostAt see {@link DiskLostAt}; the later of both hubs' times, as far as it knows them
      * @param round the highest of its own ballots
      */
-    record Consent(long proposed, Claims claims, long diskLostAt, long round) implements AboutFleet {}
+    record Consent(long proposed, FinalWindowClaims claims, long diskLostAt, long round) implements AboutFleet {}
 
     /**
      * Between hubs, when a session begins and whenever it changes.
      *
      * @param fleetDigest names the version that the sender goes by
      * @param vouches whether the sender has missed no change of the fleet, and knows of none that is under way
-     * @param claimant see {@link Claims}
+     * @param claimant see {@link FinalWindowClaims}
      * @param undecided the successors of that version to which both hubs have agreed
      */
     record HubState(long fleetDigest, boolean vouches, long claimant, List<Fleet> undecided) implements AboutFleet {}

@@ -39,25 +39,25 @@ final class FleetMessageFormats {
             format(
                             80,
                             ToVoter.class,
-                            (m, out) -> out.bytes(ControlMessages.encode(m.request())),
-                            in -> new ToVoter(ControlMessages.decodeRequest(in.bytes())))
+                            (m, out) -> out.bytes(ControlMessageCodec.encode(m.request())),
+                            in -> new ToVoter(ControlMessageCodec.decodeRequest(in.bytes())))
                     .fromSiteUpTo(MessageFormat.MAX_VOTE_BYTES),
             format(
                             81,
                             FromVoter.class,
-                            (m, out) -> out.bytes(ControlMessages.encode(m.reply())),
-                            in -> new FromVoter(ControlMessages.decodeReply(in.bytes())))
+                            (m, out) -> out.bytes(ControlMessageCodec.encode(m.reply())),
+                            in -> new FromVoter(ControlMessageCodec.decodeReply(in.bytes())))
                     .fromSiteUpTo(MessageFormat.MAX_VOTE_BYTES),
             format(
                     82,
                     Consent.class,
-                    (m, out) -> out.bytes(HubMessages.encode(m)),
-                    in -> HubMessages.decodeConsent(in.bytes())),
+                    (m, out) -> out.bytes(HubVoteMessageCodec.encode(m)),
+                    in -> HubVoteMessageCodec.decodeConsent(in.bytes())),
             format(
                     83,
                     HubState.class,
-                    (m, out) -> out.bytes(HubMessages.encode(m)),
-                    in -> HubMessages.decodeState(in.bytes())));
+                    (m, out) -> out.bytes(HubVoteMessageCodec.encode(m)),
+                    in -> HubVoteMessageCodec.decodeState(in.bytes())));
 
     private FleetMessageFormats() {}
 }

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 
 /**
@@ -27,7 +27,7 @@ import skycube.cube.Span;
  * @param losses the oldest first
  */
 public record FleetSite(
-        Place firstPlace,
+        SiteLocation firstPlace,
         List<RegionChange> regionChanges,
         long since,
         long until,
@@ -82,7 +82,7 @@ public record FleetSite(
         losses = List.copyOf(losses);
     }
 
-    public static FleetSite of(Layout.Site site) {
+    public static FleetSite of(ClusterLayout.Site site) {
         return new FleetSite(site.place(), List.of(), site.since(), site.until(), Optional.empty(), List.of());
     }
 
@@ -91,16 +91,16 @@ public record FleetSite(
     }
 
     /** Where the site is after its last change of region, which may lie a few seconds ahead. */
-    public Place place() {
+    public SiteLocation place() {
         return placeAt(Long.MAX_VALUE);
     }
 
     /** Where the site is for the whole of a window that starts at that time. */
-    public Place placeAt(long start) {
+    public SiteLocation placeAt(long start) {
         for (int index = regionChanges.size() - 1; index >= 0; index--) {
             RegionChange change = regionChanges.get(index);
             if (change.from <= start) {
-                return new Place(name(), change.region);
+                return new SiteLocation(name(), change.region);
             }
         }
         return firstPlace;
@@ -203,7 +203,7 @@ public record FleetSite(
 
     static FleetSite read(ByteReader in) {
         return new FleetSite(
-                new Place(in.text(), in.text()),
+                new SiteLocation(in.text(), in.text()),
                 in.list(() -> new RegionChange(in.signed(), in.text())),
                 in.signed(),
                 in.signed(),

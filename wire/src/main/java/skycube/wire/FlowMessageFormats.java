@@ -32,6 +32,6 @@ final class FlowMessageFormats {
                 in.flag(),
                 in.varint(),
                 in.varint(),
-                in.list(() -> new Full(in.fixed(), Plain.readSpan(in))));
+                in.list(() -> new Full(in.fixed(), StatelessValueCodec.readSpan(in))));
     }
 }

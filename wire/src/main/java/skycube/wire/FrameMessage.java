@@ -2,7 +2,7 @@ package skycube.wire;
 
 import java.util.Optional;
 import skycube.cube.Now;
-import skycube.wire.vote.LogMark;
+import skycube.wire.vote.SealDigest;
 
 /** The messages that carry a site's chain of frames, and a hub's replies to them. {@link FrameMessageFormats} has their bytes. */
 public sealed interface FrameMessage extends Message {
@@ -23,7 +23,7 @@ public sealed interface FrameMessage extends Message {
      *     Now#LONG_AGO} if the sender has not been told that time yet.
      */
     record EncodedFrame(
-            Chain chain,
+            FrameChainId chain,
             long number,
             Role role,
             Progress progress,
@@ -33,7 +33,7 @@ public sealed interface FrameMessage extends Message {
             byte[] frame)
             implements FrameMessage, FromSite {
         public EncodedFrame(
-                Chain chain, long number, Role role, Progress progress, Optional<Origin> origin, byte[] frame) {
+                FrameChainId chain, long number, Role role, Progress progress, Optional<Origin> origin, byte[] frame) {
             this(chain, number, role, progress, origin, 0, Now.LONG_AGO, frame);
         }
 
@@ -77,7 +77,7 @@ public sealed interface FrameMessage extends Message {
             long kilobytesPerSecond,
             long backlogKilobytes,
             int silentProducers,
-            LogMark mark) {
+            SealDigest mark) {
         public Progress(
                 long position,
                 long cutAgeMillis,
@@ -85,7 +85,7 @@ public sealed interface FrameMessage extends Message {
                 long clock,
                 long kilobytesPerSecond,
                 long backlogKilobytes) {
-            this(position, cutAgeMillis, sealedBefore, clock, kilobytesPerSecond, backlogKilobytes, 0, LogMark.NONE);
+            this(position, cutAgeMillis, sealedBefore, clock, kilobytesPerSecond, backlogKilobytes, 0, SealDigest.NONE);
         }
 
         public Progress(
@@ -104,10 +104,10 @@ public sealed interface FrameMessage extends Message {
                     kilobytesPerSecond,
                     backlogKilobytes,
                     silentProducers,
-                    LogMark.NONE);
+                    SealDigest.NONE);
         }
 
-        public Progress with(LogMark newest) {
+        public Progress with(SealDigest newest) {
             return new Progress(
                     position,
                     cutAgeMillis,
@@ -126,20 +126,20 @@ public sealed interface FrameMessage extends Message {
      * @param gap whether it has since been sent a later one, so that some were lost on the way
      * @param waitedMillis how long ago the last of them reached the hub, which is no delay of the link's
      */
-    record Ack(Chain chain, long next, boolean gap, long waitedMillis) implements FrameMessage, ToSite {
-        public Ack(Chain chain, long next, boolean gap) {
+    record Ack(FrameChainId chain, long next, boolean gap, long waitedMillis) implements FrameMessage, ToSite {
+        public Ack(FrameChainId chain, long next, boolean gap) {
             this(chain, next, gap, 0);
         }
     }
 
     /** The hub cannot follow that chain, and needs a new one. */
-    record Lost(Chain chain) implements FrameMessage, ToSite {}
+    record Lost(FrameChainId chain) implements FrameMessage, ToSite {}
 
     /**
      * The site has found that the hub cannot follow that chain. The other hub can, so the site goes on with it until this one
      * has room for a new chain, and says {@link Lost}.
      */
-    record RenewalOffer(Chain chain) implements FrameMessage {}
+    record RenewalOffer(FrameChainId chain) implements FrameMessage {}
 
     /**
      * A hub sends this before it refuses a log that lacks what it has heard.

@@ -16,7 +16,7 @@ import skycube.wire.FrameMessage.Lost;
 import skycube.wire.FrameMessage.Origin;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.FrameMessage.Role;
-import skycube.wire.vote.LogMark;
+import skycube.wire.vote.SealDigest;
 
 /** The bytes of each {@link FrameMessage}. */
 final class FrameMessageFormats {
@@ -28,13 +28,13 @@ final class FrameMessageFormats {
                     Ack.class,
                     (m, out) ->
                             m.chain().write(out).varint(m.next()).flag(m.gap()).varint(m.waitedMillis()),
-                    in -> new Ack(Chain.read(in), in.varint(), in.flag(), in.varint())),
-            format(7, Lost.class, (m, out) -> m.chain().write(out), in -> new Lost(Chain.read(in))),
+                    in -> new Ack(FrameChainId.read(in), in.varint(), in.flag(), in.varint())),
+            format(7, Lost.class, (m, out) -> m.chain().write(out), in -> new Lost(FrameChainId.read(in))),
             format(
                     124,
                     FrameMessage.RenewalOffer.class,
                     (m, out) -> m.chain().write(out),
-                    in -> new FrameMessage.RenewalOffer(Chain.read(in))),
+                    in -> new FrameMessage.RenewalOffer(FrameChainId.read(in))),
             format(
                     95,
                     LogWentBack.class,
@@ -66,7 +66,7 @@ final class FrameMessageFormats {
     }
 
     private static EncodedFrame readFrame(ByteReader in) {
-        Chain chain = Chain.read(in);
+        FrameChainId chain = FrameChainId.read(in);
         long number = in.varint();
         return new EncodedFrame(
                 chain,
@@ -104,23 +104,23 @@ final class FrameMessageFormats {
     }
 
     /** A mark's time is given in slices beyond the frame's sealed time. */
-    private static void write(LogMark mark, long sealedBefore, ByteWriter out) {
-        out.flag(!mark.equals(LogMark.NONE));
-        if (!mark.equals(LogMark.NONE)) {
+    private static void write(SealDigest mark, long sealedBefore, ByteWriter out) {
+        out.flag(!mark.equals(SealDigest.NONE));
+        if (!mark.equals(SealDigest.NONE)) {
             out.signed((mark.sealedBefore() - sealedBefore) / Span.SLICE_MILLIS);
             out.raw(ByteBuffer.allocate(Integer.BYTES).putInt(mark.digest()).array(), 0, Integer.BYTES);
         }
     }
 
-    private static LogMark readMark(ByteReader in, long sealedBefore) {
+    private static SealDigest readMark(ByteReader in, long sealedBefore) {
         if (!in.flag()) {
-            return LogMark.NONE;
+            return SealDigest.NONE;
         }
         long slice = sealedBefore / Span.SLICE_MILLIS + in.signed();
-        if (slice <= 0 || slice > LogMark.LAST_SLICE) {
+        if (slice <= 0 || slice > SealDigest.LAST_SLICE) {
             throw new CorruptException("a frame has a mark at the slice " + slice + ", which is no time");
         }
-        return new LogMark(
+        return new SealDigest(
                 slice * Span.SLICE_MILLIS,
                 ByteBuffer.wrap(in.raw(Integer.BYTES)).getInt());
     }

@@ -1,7 +1,7 @@
 package skycube.wire;
 
-import skycube.cube.Key;
-import skycube.cube.Keys;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.NumberedKeySet;
 
 /** The keys that a chain has numbered for one run of tables, as they were at one moment. Any thread may read them. */
 public interface KeyNumbers {
@@ -12,10 +12,10 @@ public interface KeyNumbers {
     int size();
 
     /** Puts that number's key into the buffer, in place of what it held, and returns the buffer. */
-    Key key(int number, Key buffer);
+    GroupKeyBuilder key(int number, GroupKeyBuilder buffer);
 
     /** Numbers the keys by their rows. */
-    record OfRows(Keys keys) implements KeyNumbers {
+    record OfRows(NumberedKeySet keys) implements KeyNumbers {
         @Override
         public Object lineage() {
             return keys.lineage();
@@ -27,7 +27,7 @@ public interface KeyNumbers {
         }
 
         @Override
-        public Key key(int number, Key buffer) {
+        public GroupKeyBuilder key(int number, GroupKeyBuilder buffer) {
             return buffer.clear().encoded(keys, number);
         }
     }

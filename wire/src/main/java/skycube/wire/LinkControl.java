@@ -3,7 +3,7 @@ package skycube.wire;
 import skycube.cube.Now;
 
 /**
- * Decides how much a sender may put on a link. {@link LinkBudget} is the one in use; the lab measures it against
+ * Decides how much a sender may put on a link. {@link LinkCongestionController} is the one in use; the lab measures it against
  * others.
  */
 public interface LinkControl {

@@ -48,7 +48,7 @@ record MessageFormat<T extends Message>(
     }
 
     static ByteWriter writeWindow(long id, Span window, ByteWriter out) {
-        Plain.write(window, out.fixed(id));
+        StatelessValueCodec.write(window, out.fixed(id));
         return out;
     }
 
@@ -63,6 +63,6 @@ record MessageFormat<T extends Message>(
     }
 
     static ByteReader unpack(ByteReader in, int maxBytes) {
-        return new ByteReader(in.flag() ? Plain.decompress(in.bytes(), maxBytes) : in.bytes());
+        return new ByteReader(in.flag() ? StatelessValueCodec.decompress(in.bytes(), maxBytes) : in.bytes());
     }
 }

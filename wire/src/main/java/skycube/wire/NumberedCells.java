@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Cells;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Sums;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.KeyedTotals;
+import skycube.cube.LargeSumConverter;
 
 /**
  * A table whose keys go by number, so that a hub which has met a number before need not read or hash its key. The arrays may be
@@ -18,7 +18,7 @@ import skycube.cube.Sums;
  * @param columns by measure, then by cell
  * @param firstNew the cells before this one have keys that an earlier table of the chain has had
  * @param keyBytes the lengths of all cells' keys together
- * @param largeSums the {@linkplain skycube.cube.Sums large sums} that are known in full, by {@link #indexOf}
+ * @param largeSums the {@linkplain skycube.cube.LargeSumConverter large sums} that are known in full, by {@link #indexOf}
  */
 public record NumberedCells(
         KeyNumbers keys,
@@ -30,13 +30,13 @@ public record NumberedCells(
         Map<Long, BigInteger> largeSums) {
     private static final long OBJECT_BYTES = 150;
 
-    public static NumberedCells of(Cells cells) {
+    public static NumberedCells of(KeyedTotals cells) {
         long[][] columns = new long[cells.width()][cells.size()];
         var largeSums = new HashMap<Long, BigInteger>();
         for (int cell = 0; cell < cells.size(); cell++) {
             for (int measure = 0; measure < columns.length; measure++) {
                 columns[measure][cell] = cells.get(cell, measure);
-                if (cells.isLargeSum(cell, measure) && Sums.isFinite(cells.sum(cell, measure))) {
+                if (cells.isLargeSum(cell, measure) && LargeSumConverter.isFinite(cells.sum(cell, measure))) {
                     largeSums.put(indexOf(cell, measure), cells.sum(cell, measure));
                 }
             }
@@ -61,7 +61,7 @@ public record NumberedCells(
     }
 
     /** See {@link KeyNumbers#key}. */
-    public Key key(int cell, Key buffer) {
+    public GroupKeyBuilder key(int cell, GroupKeyBuilder buffer) {
         return keys.key(numbers[cell], buffer);
     }
 
@@ -71,8 +71,8 @@ public record NumberedCells(
     }
 
     /** Puts these cells into a table that has none of their keys, and returns that. */
-    public Cells copyTo(Cells target) {
-        var buffer = new Key();
+    public KeyedTotals copyTo(KeyedTotals target) {
+        var buffer = new GroupKeyBuilder();
         for (int cell = 0; cell < size; cell++) {
             int row = target.row(key(cell, buffer));
             for (int measure = 0; measure < columns.length; measure++) {

@@ -5,7 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Name;
+import skycube.cube.GroupKey;
 import skycube.cube.Span;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Detail;
@@ -28,10 +28,10 @@ final class OrderFormat {
                     .flag(steer.awaited());
         });
         out.list(orders.asks(), ask -> {
-            Plain.write(ask.window(), out.fixed(ask.view()));
+            StatelessValueCodec.write(ask.window(), out.fixed(ask.view()));
             writeSieves(ask.sieves(), out.flag(ask.restart()));
             out.list(ask.groups(), name -> out.bytes(name.bytes()))
-                    .list(ask.ranges(), range -> Plain.write(range, out))
+                    .list(ask.ranges(), range -> StatelessValueCodec.write(range, out))
                     .list(ask.filters(), filter -> filter.write(out));
         });
         out.list(
@@ -44,7 +44,7 @@ final class OrderFormat {
                                         .write(out.bytes(group.getKey().bytes()))));
     }
 
-    static Orders read(Chain chain, ByteReader in) {
+    static Orders read(FrameChainId chain, ByteReader in) {
         return new Orders(
                 chain,
                 in.varint(),
@@ -59,19 +59,19 @@ final class OrderFormat {
                         in.flag())),
                 in.list(() -> new Ask(
                         in.fixed(),
-                        Plain.readSpan(in),
+                        StatelessValueCodec.readSpan(in),
                         in.flag(),
                         readSieves(in),
                         readNames(in),
-                        in.list(() -> Plain.readRange(in)),
-                        in.list(() -> KeyFilter.read(in)))),
+                        in.list(() -> StatelessValueCodec.readRange(in)),
+                        in.list(() -> KeyBloomFilter.read(in)))),
                 in.list(() -> new Detail(in.fixed(), in.below(Detail.PLAN_MASK + 1), readBands(in))));
     }
 
-    private static SortedMap<Name, Bands> readBands(ByteReader in) {
-        var bands = new TreeMap<Name, Bands>();
+    private static SortedMap<GroupKey, PercentileBands> readBands(ByteReader in) {
+        var bands = new TreeMap<GroupKey, PercentileBands>();
         for (int left = in.count(); left > 0; left--) {
-            bands.put(new Name(in.bytes()), Bands.read(in));
+            bands.put(new GroupKey(in.bytes()), PercentileBands.read(in));
         }
         return bands;
     }
@@ -91,10 +91,10 @@ final class OrderFormat {
                 in.below(Integer.MAX_VALUE),
                 in.varint(),
                 Float.intBitsToFloat(in.below(1 << 14) << 17),
-                Proportion.read(in)));
+                ProportionalLimit.read(in)));
     }
 
-    private static List<Name> readNames(ByteReader in) {
-        return in.list(() -> new Name(in.bytes()));
+    private static List<GroupKey> readNames(ByteReader in) {
+        return in.list(() -> new GroupKey(in.bytes()));
     }
 }

@@ -3,8 +3,8 @@ package skycube.wire;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Stream;
-import skycube.cube.Name;
-import skycube.cube.Range;
+import skycube.cube.DistributionValueRange;
+import skycube.cube.GroupKey;
 import skycube.cube.Span;
 
 /** The messages that tell a site which groups and windows a hub wants. {@link OrderMessageFormats} has their bytes. */
@@ -14,9 +14,9 @@ public sealed interface OrderMessage extends Message {
      *
      * @param seen the number of the first frame that the hub had not yet applied
      */
-    record Orders(Chain chain, long seen, List<Steer> steers, List<Ask> asks, List<Detail> details)
+    record Orders(FrameChainId chain, long seen, List<Steer> steers, List<Ask> asks, List<Detail> details)
             implements OrderMessage, ToSite {
-        public Orders(Chain chain, long seen, List<Steer> steers, List<Ask> asks) {
+        public Orders(FrameChainId chain, long seen, List<Steer> steers, List<Ask> asks) {
             this(chain, seen, steers, asks, List.of());
         }
     }
@@ -26,7 +26,7 @@ public sealed interface OrderMessage extends Message {
      *
      * @param plan tells the view's plans apart; a clash costs only repeated orders
      */
-    record Detail(long view, int plan, SortedMap<Name, Bands> bands) {
+    record Detail(long view, int plan, SortedMap<GroupKey, PercentileBands> bands) {
         /** A site forgets an order that is not given again within this time. */
         public static final long LIFE_MILLIS = 1_200_000;
 
@@ -52,7 +52,7 @@ public sealed interface OrderMessage extends Message {
             long length,
             List<SendThreshold> sieves,
             boolean anew,
-            List<Name> watch,
+            List<GroupKey> watch,
             List<Integer> watchByTag,
             List<Integer> unwatch,
             boolean awaited) {
@@ -65,7 +65,7 @@ public sealed interface OrderMessage extends Message {
         /** The most groups that a hub has a site watch. Tags can match some more, and at twice as many the site forgets them all. */
         public static final int MAX_WATCHED = 20_000;
 
-        public static int tagOf(Name group) {
+        public static int tagOf(GroupKey group) {
             return group.hashCode() * 0x9e3779b9 >>> 11;
         }
     }
@@ -74,7 +74,7 @@ public sealed interface OrderMessage extends Message {
      * What to send of one window, which need not be one that the site follows.
      *
      * @param restart whether the hub lacks this chain's earlier reports of the window
-     * @param ranges to split. One that {@linkplain Range#isAll has all values} asks for each of the group's buckets instead.
+     * @param ranges to split. One that {@linkplain DistributionValueRange#isAll has all values} asks for each of the group's buckets instead.
      * @param filters for a sealed window. An empty one asks for a filter of that size over the withheld keys, and any other for the groups that it passes.
      */
     record Ask(
@@ -82,16 +82,16 @@ public sealed interface OrderMessage extends Message {
             Span window,
             boolean restart,
             List<SendThreshold> sieves,
-            List<Name> groups,
-            List<Range> ranges,
-            List<KeyFilter> filters) {
+            List<GroupKey> groups,
+            List<DistributionValueRange> ranges,
+            List<KeyBloomFilter> filters) {
         public Ask(
                 long view,
                 Span window,
                 boolean restart,
                 List<SendThreshold> sieves,
-                List<Name> groups,
-                List<Range> ranges) {
+                List<GroupKey> groups,
+                List<DistributionValueRange> ranges) {
             this(view, window, restart, sieves, groups, ranges, List.of());
         }
 
@@ -105,7 +105,7 @@ public sealed interface OrderMessage extends Message {
         }
 
         public long nameBytes() {
-            return Stream.concat(groups.stream(), ranges.stream().map(Range::group))
+            return Stream.concat(groups.stream(), ranges.stream().map(DistributionValueRange::group))
                     .mapToLong(name -> name.bytes().length)
                     .sum();
         }

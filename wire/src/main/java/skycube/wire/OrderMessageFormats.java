@@ -18,17 +18,17 @@ final class OrderMessageFormats {
                     5,
                     Gone.class,
                     (m, out) -> writeWindow(m.view(), m.window(), out),
-                    in -> new Gone(in.fixed(), Plain.readSpan(in))),
+                    in -> new Gone(in.fixed(), StatelessValueCodec.readSpan(in))),
             format(
                     170,
                     TooCostly.class,
                     (m, out) -> writeWindow(m.view(), m.window(), out),
-                    in -> new TooCostly(in.fixed(), Plain.readSpan(in))),
+                    in -> new TooCostly(in.fixed(), StatelessValueCodec.readSpan(in))),
             packed(
                     8,
                     Orders.class,
                     (m, out) -> pack(m.chain().write(out), body -> OrderFormat.write(m, body)),
-                    (in, maxBytes) -> OrderFormat.read(Chain.read(in), unpack(in, maxBytes))));
+                    (in, maxBytes) -> OrderFormat.read(FrameChainId.read(in), unpack(in, maxBytes))));
 
     private OrderMessageFormats() {}
 }

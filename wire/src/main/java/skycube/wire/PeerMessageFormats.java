@@ -19,9 +19,13 @@ import skycube.wire.PeerMessage.Taken;
 /** The bytes of each {@link PeerMessage}. */
 final class PeerMessageFormats {
     static final List<MessageFormat<?>> ALL = List.of(
-            format(Messages.RELAYED, Relayed.class, (m, out) -> Messages.write(m.message(), out.text(m.site())), in -> {
-                        throw new CorruptException("a relayed message holds another");
-                    })
+            format(
+                            MessageCodec.RELAYED,
+                            Relayed.class,
+                            (m, out) -> MessageCodec.write(m.message(), out.text(m.site())),
+                            in -> {
+                                throw new CorruptException("a relayed message holds another");
+                            })
                     .fromSiteUpTo(MessageFormat.MAX_VOTE_BYTES),
             format(
                     11,

@@ -1,10 +1,10 @@
 package skycube.wire;
 
 /**
- * Says that no group withholds more of one measure than a {@link Proportion} allows. Such caps add up over sites as plain ones
+ * Says that no group withholds more of one measure than a {@link ProportionalLimit} allows. Such caps add up over sites as plain ones
  * do, but they also bound a ratio, however large the groups are.
  */
-public record RelativeCap(int measure, Proportion proportion) {
+public record RelativeCap(int measure, ProportionalLimit proportion) {
     /** The most that one status has. */
     public static final int MAX_COUNT = 64;
 

@@ -3,12 +3,12 @@ package skycube.wire;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Cells;
-import skycube.cube.Partial;
-import skycube.cube.Series;
-import skycube.cube.Shape;
+import skycube.cube.KeyedTotals;
+import skycube.cube.PartialTotals;
+import skycube.cube.RangeSplit;
 import skycube.cube.Span;
-import skycube.cube.Split;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
 
 /**
  * News of one view. A site never approximates, it withholds: blocks carry exact totals of records that were not sent
@@ -24,9 +24,9 @@ import skycube.cube.Split;
  */
 public record Report(
         long view,
-        Shape shape,
+        ViewShape shape,
         long position,
-        List<Series> series,
+        List<WindowSeries> series,
         boolean slowed,
         List<Block> blocks,
         List<Status> statuses) {
@@ -49,12 +49,12 @@ public record Report(
      * listed with no records, which says that none of it is withheld. The order of cells means nothing.
      */
     public record Block(List<Span> windows, BlockTotals content) {
-        public Block(List<Span> windows, Partial totals) {
+        public Block(List<Span> windows, PartialTotals totals) {
             this(windows, new BlockTotals.Named(totals));
         }
 
         /** For a block that a hub has decoded, each call builds the tables anew. */
-        public Partial totals() {
+        public PartialTotals totals() {
             return content.byName();
         }
     }
@@ -74,7 +74,7 @@ public record Report(
             long late,
             int silentProducers,
             @Nullable Withheld withheld,
-            List<Split> splits) {
+            List<RangeSplit> splits) {
         public static final long OPEN = -1;
 
         public static final int MAX_SILENT_PRODUCERS = 1 << 20;
@@ -83,7 +83,12 @@ public record Report(
         public static final long MAX_DETAIL_BYTES = 4 << 20;
 
         public Status(
-                Span window, boolean fresh, long sealedAt, long late, @Nullable Withheld withheld, List<Split> splits) {
+                Span window,
+                boolean fresh,
+                long sealedAt,
+                long late,
+                @Nullable Withheld withheld,
+                List<RangeSplit> splits) {
             this(window, fresh, sealedAt, late, 0, withheld, splits);
         }
 
@@ -91,7 +96,7 @@ public record Report(
         public long detailBytes() {
             return (splits.isEmpty()
                             ? 0
-                            : splits.stream().mapToLong(Split::bytes).sum())
+                            : splits.stream().mapToLong(RangeSplit::bytes).sum())
                     + (withheld == null || withheld.coarse == null ? 0 : withheld.coarse.cells.memoryBytes())
                     + (withheld == null || withheld.keys == null ? 0 : withheld.keys.memoryBytes());
         }
@@ -113,7 +118,7 @@ public record Report(
             boolean pressed,
             @Nullable Coarse coarse,
             List<RelativeCap> relativeCaps,
-            @Nullable KeyFilter keys) {
+            @Nullable KeyBloomFilter keys) {
         public Withheld(long[] caps, long[] totals, boolean pressed, @Nullable Coarse coarse) {
             this(caps, totals, pressed, coarse, List.of(), null);
         }
@@ -123,7 +128,7 @@ public record Report(
         }
 
         /** Returns the same bounds, for keys that also pass that filter. */
-        public Withheld within(@Nullable KeyFilter filter) {
+        public Withheld within(@Nullable KeyBloomFilter filter) {
             return filter == null
                     ? this
                     : new Withheld(
@@ -152,5 +157,5 @@ public record Report(
     }
 
     /** The largest coarse groups of the withheld records, and the caps on any other. */
-    public record Coarse(Cells cells, long[] caps) {}
+    public record Coarse(KeyedTotals cells, long[] caps) {}
 }

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Coarsening;
+import skycube.cube.CoarseningRule;
 import skycube.cube.Column;
 import skycube.cube.Column.Field;
 import skycube.cube.Column.Level;
@@ -94,27 +94,27 @@ public final class SchemaFormat {
         return new Schema(table, fields, levels, added);
     }
 
-    private static String describe(Coarsening rule) {
+    private static String describe(CoarseningRule rule) {
         return switch (rule) {
-            case Coarsening.AfterFirst(char separator) -> "after_first \"" + separator + "\"";
-            case Coarsening.BeforeSecond(char separator) -> "before_second \"" + separator + "\"";
-            case Coarsening.DivideBy(long divisor) -> "divide_by " + divisor;
+            case CoarseningRule.AfterFirst(char separator) -> "after_first \"" + separator + "\"";
+            case CoarseningRule.BeforeSecond(char separator) -> "before_second \"" + separator + "\"";
+            case CoarseningRule.DivideBy(long divisor) -> "divide_by " + divisor;
         };
     }
 
-    private static void write(Coarsening rule, ByteWriter out) {
+    private static void write(CoarseningRule rule, ByteWriter out) {
         switch (rule) {
-            case Coarsening.AfterFirst(char separator) -> out.varint(0).varint(separator);
-            case Coarsening.BeforeSecond(char separator) -> out.varint(1).varint(separator);
-            case Coarsening.DivideBy(long divisor) -> out.varint(2).varint(divisor);
+            case CoarseningRule.AfterFirst(char separator) -> out.varint(0).varint(separator);
+            case CoarseningRule.BeforeSecond(char separator) -> out.varint(1).varint(separator);
+            case CoarseningRule.DivideBy(long divisor) -> out.varint(2).varint(divisor);
         }
     }
 
-    private static Coarsening readRule(ByteReader in) {
+    private static CoarseningRule readRule(ByteReader in) {
         return switch (in.below(3)) {
-            case 0 -> new Coarsening.AfterFirst((char) in.below(128));
-            case 1 -> new Coarsening.BeforeSecond((char) in.below(128));
-            default -> new Coarsening.DivideBy(in.varint());
+            case 0 -> new CoarseningRule.AfterFirst((char) in.below(128));
+            case 1 -> new CoarseningRule.BeforeSecond((char) in.below(128));
+            default -> new CoarseningRule.DivideBy(in.varint());
         };
     }
 }

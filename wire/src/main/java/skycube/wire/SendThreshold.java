@@ -5,12 +5,12 @@ package skycube.wire;
  * its own size. The last two grow by themselves, so the hub need not speak again each time the totals do. For each proportion,
  * the site reports a {@link RelativeCap}.
  */
-public record SendThreshold(int measure, long floor, float share, Proportion proportion) {
+public record SendThreshold(int measure, long floor, float share, ProportionalLimit proportion) {
     /** Lets every group through. */
     public static final SendThreshold OPEN = new SendThreshold(0, 0, 0);
 
     public SendThreshold(int measure, long floor, float share) {
-        this(measure, floor, share, Proportion.NONE);
+        this(measure, floor, share, ProportionalLimit.NONE);
     }
 
     /** Returns the part of the threshold that is the same for all groups. */
@@ -23,7 +23,7 @@ public record SendThreshold(int measure, long floor, float share, Proportion pro
     }
 
     public boolean isRelative() {
-        return !proportion.equals(Proportion.NONE);
+        return !proportion.equals(ProportionalLimit.NONE);
     }
 
     /** Whether it only spaces out the reports of groups that the final answer needs. It ends when the window is sealed. */

@@ -32,7 +32,7 @@ public final class Session {
     private final Deque<Definitions> unstored = new ArrayDeque<>();
 
     private final CatalogSender sender;
-    private final PeerElapsedTime peersTime = new PeerElapsedTime();
+    private final PeerClockTranslator peersTime = new PeerClockTranslator();
 
     private @Nullable Hello greeting;
     private @Nullable CatalogSummary unanswered;
@@ -146,10 +146,10 @@ public final class Session {
     }
 
     public void send(Message message, Now now) {
-        transmit(Messages.encode(message), now);
+        transmit(MessageCodec.encode(message), now);
     }
 
-    /** Sends what {@link Messages#encode} has given, perhaps on another thread. */
+    /** Sends what {@link MessageCodec#encode} has given, perhaps on another thread. */
     public void sendEncoded(byte[] message, Now now) {
         transmit(message, now);
     }
@@ -207,11 +207,11 @@ public final class Session {
      * @param addsNews false to hold back the catalog's latest changes, which the peer may be about to send itself
      */
     public void offer(Catalog durable, boolean addsNews, Now now) {
-        offer(durable, addsNews, new PieceEncoder(), now);
+        offer(durable, addsNews, new CatalogPieceEncoder(), now);
     }
 
     /** The same, with an encoder that other sessions share. */
-    public void offer(Catalog durable, boolean addsNews, PieceEncoder encoder, Now now) {
+    public void offer(Catalog durable, boolean addsNews, CatalogPieceEncoder encoder, Now now) {
         // While the peer's catalog is arriving, most changes are entries that the peer has too.
         keptUpAt = unstored.isEmpty() ? now.elapsed() : keptUpAt;
         boolean isArriving = !hasTheirCatalogArrived && now.since(keptUpAt) < HELD_UP_MILLIS;
@@ -231,13 +231,13 @@ public final class Session {
 
     /** Tells the peer this end's elapsed time, unless it has lately been told. */
     public void tellElapsedTime(Now now) {
-        if (now.since(toldTimeAt) >= PeerElapsedTime.READING_GAP_MILLIS) {
+        if (now.since(toldTimeAt) >= PeerClockTranslator.READING_GAP_MILLIS) {
             toldTimeAt = now.elapsed();
             send(new SessionMessage.ElapsedTime(now.elapsed()), now);
         }
     }
 
-    /** See {@link PeerElapsedTime}. */
+    /** See {@link PeerClockTranslator}. */
     long toPeersTime(long elapsed) {
         return peersTime.translate(elapsed);
     }

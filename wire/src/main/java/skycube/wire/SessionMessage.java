@@ -29,7 +29,7 @@ public sealed interface SessionMessage extends Message {
     record OtherHub(boolean isReached) implements SessionMessage {}
 
     /**
-     * To a hub: the nodes for which the sender speaks. See {@link NodeDirectory}.
+     * To a hub: the nodes for which the sender speaks. See {@link NodeInfoEndpoint}.
      *
      * @param silent the names of those that do not answer it
      */
@@ -38,7 +38,7 @@ public sealed interface SessionMessage extends Message {
     /** Keeps a session alive, when there is nothing else to say. */
     record Pulse() implements SessionMessage {}
 
-    /** From a hub, right after its {@link Hello} and then every few seconds. See {@link PeerElapsedTime}. */
+    /** From a hub, right after its {@link Hello} and then every few seconds. See {@link PeerClockTranslator}. */
     record ElapsedTime(long millis) implements SessionMessage {}
 
     /** Bytes that mean nothing, sent to see how fast they cross. The reply is a {@link PaddingHeard}. */

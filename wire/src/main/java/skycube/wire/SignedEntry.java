@@ -15,9 +15,9 @@ import skycube.cube.ByteWriter;
  * 6..8 entry signature     by the signer of the entry before it
  * </pre>
  *
- * Within each row the first number is for a {@link Definition}, the second for a {@link Fleet}, and the third for {@link DeletedIds}.
+ * Within each row the first number is for a {@link QueryDefinition}, the second for a {@link Fleet}, and the third for {@link DeletedIds}.
  */
-public record SignedEntry(Catalog.Entry entry, Proof proof) {
+public record SignedEntry(Catalog.Entry entry, EntryProof proof) {
     private static final int OBJECT_BYTES = 200;
     private static final int KINDS = 3;
     private static final int NO_PROOF = 0;
@@ -25,7 +25,9 @@ public record SignedEntry(Catalog.Entry entry, Proof proof) {
     private static final int SAME_SIGNER = 2;
 
     public static List<SignedEntry> unsigned(Collection<? extends Catalog.Entry> entries) {
-        return entries.stream().map(entry -> new SignedEntry(entry, Proof.NONE)).toList();
+        return entries.stream()
+                .map(entry -> new SignedEntry(entry, EntryProof.NONE))
+                .toList();
     }
 
     /** What a signature is over. A release that changes the bytes of an entry must still write older entries as before. */
@@ -40,23 +42,23 @@ public record SignedEntry(Catalog.Entry entry, Proof proof) {
         long ofEntry = switch (entry) {
             case Fleet fleet -> fleet.digest();
             case DeletedIds(long first, long last) -> scramble(~scramble(first) + last);
-            case Definition tombstone
+            case QueryDefinition tombstone
             when tombstone.deleted() ->
                 scramble(scramble(scramble(tombstone.id()) + tombstone.deletedAt())
                         + tombstone.name().hashCode());
-            case Definition live -> scramble(live.id());
+            case QueryDefinition live -> scramble(live.id());
         };
         return scramble(ofEntry + proof.authority());
     }
 
     /** About its length before compression, in a list in which it follows an entry with that proof. */
-    int bytesAfter(Proof previous) {
+    int bytesAfter(EntryProof previous) {
         return entry.bytes() + proof.signature().length + (proof.hasSignerOf(previous) ? 0 : proof.signer().length);
     }
 
     static int bytesOf(List<SignedEntry> entries) {
         int bytes = 0;
-        Proof previous = Proof.NONE;
+        EntryProof previous = EntryProof.NONE;
         for (SignedEntry one : entries) {
             bytes += one.bytesAfter(previous);
             previous = one.proof;
@@ -67,15 +69,16 @@ public record SignedEntry(Catalog.Entry entry, Proof proof) {
     /** About the most that those entries take of the heap. A fleet is many small objects. */
     static long heapBytesOf(List<SignedEntry> entries) {
         return entries.stream()
-                .mapToLong(one -> OBJECT_BYTES + (one.entry instanceof Fleet ? 8L : 1L) * one.bytesAfter(Proof.NONE))
+                .mapToLong(
+                        one -> OBJECT_BYTES + (one.entry instanceof Fleet ? 8L : 1L) * one.bytesAfter(EntryProof.NONE))
                 .sum();
     }
 
     public static ByteWriter write(List<SignedEntry> entries, ByteWriter out) {
         out.varint(entries.size());
-        Proof previous = Proof.NONE;
+        EntryProof previous = EntryProof.NONE;
         for (SignedEntry one : entries) {
-            int form = one.proof.equals(Proof.NONE)
+            int form = one.proof.equals(EntryProof.NONE)
                     ? NO_PROOF
                     : one.proof.hasSignerOf(previous) ? SAME_SIGNER : WHOLE_PROOF;
             one.entry.write(out.oneByte(form * KINDS + kindOf(one.entry)));
@@ -91,14 +94,14 @@ public record SignedEntry(Catalog.Entry entry, Proof proof) {
 
     public static List<SignedEntry> read(ByteReader in) {
         var entries = new ArrayList<SignedEntry>();
-        Proof proof = Proof.NONE;
+        EntryProof proof = EntryProof.NONE;
         for (int left = in.count(); left > 0; left--) {
             int tag = in.below((SAME_SIGNER + 1) * KINDS);
             Catalog.Entry entry = readEntry(tag % KINDS, in);
             proof = switch (tag / KINDS) {
-                case NO_PROOF -> Proof.NONE;
-                case WHOLE_PROOF -> Proof.read(in);
-                default -> new Proof(proof.authority(), proof.signer(), in.bytes());
+                case NO_PROOF -> EntryProof.NONE;
+                case WHOLE_PROOF -> EntryProof.read(in);
+                default -> new EntryProof(proof.authority(), proof.signer(), in.bytes());
             };
             entries.add(new SignedEntry(entry, proof));
         }
@@ -107,7 +110,7 @@ public record SignedEntry(Catalog.Entry entry, Proof proof) {
 
     private static int kindOf(Catalog.Entry entry) {
         return switch (entry) {
-            case Definition _ -> 0;
+            case QueryDefinition _ -> 0;
             case Fleet _ -> 1;
             case DeletedIds _ -> 2;
         };
@@ -115,7 +118,7 @@ public record SignedEntry(Catalog.Entry entry, Proof proof) {
 
     private static Catalog.Entry readEntry(int kind, ByteReader in) {
         return switch (kind) {
-            case 0 -> Definition.read(in);
+            case 0 -> QueryDefinition.read(in);
             case 1 -> Fleet.read(in);
             default -> DeletedIds.read(in);
         };

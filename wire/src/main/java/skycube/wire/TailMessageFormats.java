@@ -31,7 +31,8 @@ final class TailMessageFormats {
                     (m, out) -> writeWindow(m.view(), m.window(), out)
                             .varint(m.measure())
                             .varint(m.floor()),
-                    in -> new Declined(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE), in.varint())));
+                    in -> new Declined(
+                            in.fixed(), StatelessValueCodec.readSpan(in), in.below(Integer.MAX_VALUE), in.varint())));
 
     private TailMessageFormats() {}
 
@@ -45,7 +46,7 @@ final class TailMessageFormats {
     private static TailsWanted readWanted(ByteReader in) {
         return new TailsWanted(in.list(
                 TailsWanted.MOST_REQUESTS,
-                () -> new TailRequest(in.varint(), in.fixed(), Plain.readSpan(in), in.bytes())));
+                () -> new TailRequest(in.varint(), in.fixed(), StatelessValueCodec.readSpan(in), in.bytes())));
     }
 
     private static void writePage(TailPage message, ByteWriter out) {

@@ -2,8 +2,8 @@ package skycube.wire;
 
 import java.util.Optional;
 import java.util.SortedMap;
-import skycube.wire.vote.Claims;
-import skycube.wire.vote.LogTrail;
+import skycube.wire.vote.FinalWindowClaims;
+import skycube.wire.vote.SealDigestHistory;
 
 /** A voter's reply to the {@link VoteRequest} with the same id. */
 public sealed interface VoteReply {
@@ -26,18 +26,24 @@ public sealed interface VoteReply {
      * @param claims all that the voter has recorded under any version, if it has granted a fence
      */
     record Vote(
-            long id, Verdict verdict, long version, Optional<Motion> promised, Optional<Motion> accepted, Claims claims)
+            long id,
+            Verdict verdict,
+            long version,
+            Optional<FleetMotion> promised,
+            Optional<FleetMotion> accepted,
+            FinalWindowClaims claims)
             implements VoteReply {}
 
     /**
      * @param isOtherVersion whether it has recorded nothing, for the reason of {@link Verdict#OTHER_VERSION}
      * @param unmatched by site, what it holds of each log that it could not tell to be the same history. It has recorded the others.
      */
-    record Witnessed(long id, boolean isOtherVersion, SortedMap<String, LogTrail> unmatched) implements VoteReply {}
+    record Witnessed(long id, boolean isOtherVersion, SortedMap<String, SealDigestHistory> unmatched)
+            implements VoteReply {}
 
     /**
      * @param knownFrom the site no longer has the marks before this time, or never had them
      * @param found the marks at the wanted times. A time at which this history has no seal is left out.
      */
-    record LogRead(long id, long knownFrom, LogTrail found) implements VoteReply {}
+    record LogRead(long id, long knownFrom, SealDigestHistory found) implements VoteReply {}
 }

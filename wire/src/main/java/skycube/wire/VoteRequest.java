@@ -2,8 +2,8 @@ package skycube.wire;
 
 import java.util.List;
 import java.util.SortedMap;
-import skycube.wire.vote.Claims;
-import skycube.wire.vote.LogTrail;
+import skycube.wire.vote.FinalWindowClaims;
+import skycube.wire.vote.SealDigestHistory;
 
 /** What a hub asks of a voter. A request may be lost or repeated. The reply leaves only once the site's log has it. */
 public sealed interface VoteRequest {
@@ -11,25 +11,25 @@ public sealed interface VoteRequest {
     long id();
 
     /** Asks the voter to record that those windows may be final under that version of the fleet. */
-    record Claim(long id, long fleetDigest, Claims claims) implements VoteRequest {}
+    record Claim(long id, long fleetDigest, FinalWindowClaims claims) implements VoteRequest {}
 
     /** The first phase of Paxos. A voter that grants it takes no more claims under that version, and hands over all it has. */
-    record Fence(long id, Motion motion) implements VoteRequest {}
+    record Fence(long id, FleetMotion motion) implements VoteRequest {}
 
     /** The second phase of Paxos. Its motion has the next version. */
-    record Accept(long id, Motion motion) implements VoteRequest {}
+    record Accept(long id, FleetMotion motion) implements VoteRequest {}
 
     /**
      * Asks the voter to record how far some sites' logs have come, unless it has seen another history of one.
      *
      * @param logs by site
      */
-    record Witness(long id, long fleetDigest, SortedMap<String, LogTrail> logs) implements VoteRequest {}
+    record Witness(long id, long fleetDigest, SortedMap<String, SealDigestHistory> logs) implements VoteRequest {}
 
     /**
      * Asks a site for the marks of its own log.
      *
-     * @param times ascending, and at most {@link LogTrail#MAX_MARKS}
+     * @param times ascending, and at most {@link SealDigestHistory#MAX_MARKS}
      */
     record ReadLog(long id, List<Long> times) implements VoteRequest {}
 }

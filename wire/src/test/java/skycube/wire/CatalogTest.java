@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
-import skycube.cube.Series;
+import skycube.cube.WindowSeries;
 
 final class CatalogTest {
     @ParameterizedTest
@@ -25,7 +25,7 @@ final class CatalogTest {
     void copiesAgreeWhateverTheOrderAndDeletionsDoNotPileUp(long firstId) {
         var news = new ArrayList<Catalog.Entry>();
         for (int i = 0; i < 3_000; i++) {
-            Definition definition = definition(firstId + i, "sql");
+            QueryDefinition definition = definition(firstId + i, "sql");
             news.add(definition);
             if (i % 200 != 0) {
                 news.add(definition.tombstone(definition.name(), i));
@@ -53,7 +53,7 @@ final class CatalogTest {
         var random = new SplittableRandom(2);
         var versions = new ArrayList<>(List.of(Catalog.EMPTY));
         for (int id = 0; id < 6_000; id++) {
-            Definition old = definition(random.nextInt(id + 1), "sql");
+            QueryDefinition old = definition(random.nextInt(id + 1), "sql");
             Catalog.Entry deletion =
                     random.nextBoolean() ? old.tombstone(old.name(), id) : new DeletedIds(old.id(), old.id() + 1);
             versions.add(versions.getLast().with(SignedEntry.unsigned(List.of(definition(id, "sql"), deletion))));
@@ -88,8 +88,8 @@ final class CatalogTest {
 
     @Test
     void aProofUnderOtherSecretsReplacesTheStoredOneButUndoesNoDeletion() {
-        Definition kept = definition(1, "sql");
-        Definition deleted = definition(2, "sql");
+        QueryDefinition kept = definition(1, "sql");
+        QueryDefinition deleted = definition(2, "sql");
         SignedEntry tombstone = signed(deleted.tombstone("q2", 5), 7);
         Catalog before = Catalog.EMPTY.with(List.of(signed(kept, 7), tombstone));
 
@@ -121,34 +121,35 @@ final class CatalogTest {
 
     @Test
     void aDefinitionWhoseTimesCouldStopANodeIsNotRead() {
-        var neverRests = new Definition(1, "q", "sql", new Series(5_000, 5_000, 0), 0, false, "", 0, false);
-        var endless = new Definition(1, "q", "sql", new Series(5_000L << 30, 5_000, 0), 5_000, false, "", 0, false);
+        var neverRests = new QueryDefinition(1, "q", "sql", new WindowSeries(5_000, 5_000, 0), 0, false, "", 0, false);
+        var endless = new QueryDefinition(
+                1, "q", "sql", new WindowSeries(5_000L << 30, 5_000, 0), 5_000, false, "", 0, false);
 
-        for (Definition definition : List.of(neverRests, endless)) {
-            byte[] bytes =
-                    Messages.encode(new CatalogMessage.Definitions(SignedEntry.unsigned(List.of(definition)), true));
-            assertThatThrownBy(() -> Messages.decode(bytes)).isInstanceOf(CorruptException.class);
+        for (QueryDefinition definition : List.of(neverRests, endless)) {
+            byte[] bytes = MessageCodec.encode(
+                    new CatalogMessage.Definitions(SignedEntry.unsigned(List.of(definition)), true));
+            assertThatThrownBy(() -> MessageCodec.decode(bytes)).isInstanceOf(CorruptException.class);
         }
     }
 
     @Test
     void anAlertRuleTravelsWithItsDefinition() {
         var rule = new AlertRule(120_000, new TreeMap<>(Map.of("severity", "page", "team", "édge")));
-        var definition = new Definition(
+        var definition = new QueryDefinition(
                 1,
                 "q",
                 "sql",
-                new Series(5_000, 5_000, 0),
+                new WindowSeries(5_000, 5_000, 0),
                 5_000,
                 false,
                 "",
                 0,
                 0,
-                Definition.NEVER,
+                QueryDefinition.NEVER,
                 Optional.of(rule));
         var message = new CatalogMessage.Definitions(SignedEntry.unsigned(List.of(definition)), true);
 
-        assertThat(Messages.decode(Messages.encode(message))).isEqualTo(message);
+        assertThat(MessageCodec.decode(MessageCodec.encode(message))).isEqualTo(message);
     }
 
     @Test
@@ -163,7 +164,7 @@ final class CatalogTest {
     }
 
     private static SignedEntry signed(Catalog.Entry entry, long authority) {
-        return new SignedEntry(entry, new Proof(authority, new byte[300], new byte[] {(byte) entry.hashCode()}));
+        return new SignedEntry(entry, new EntryProof(authority, new byte[300], new byte[] {(byte) entry.hashCode()}));
     }
 
     /** As at a hub. */
@@ -171,7 +172,7 @@ final class CatalogTest {
         return catalog.with(SignedEntry.unsigned(catalog.joinedRanges()));
     }
 
-    static Definition definition(long id, String sql) {
-        return new Definition(id, "q" + id, sql, new Series(5_000, 5_000, 0), 5_000, false, "", 0, false);
+    static QueryDefinition definition(long id, String sql) {
+        return new QueryDefinition(id, "q" + id, sql, new WindowSeries(5_000, 5_000, 0), 5_000, false, "", 0, false);
     }
 }

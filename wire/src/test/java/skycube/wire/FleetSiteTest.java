@@ -3,7 +3,7 @@ package skycube.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 
 /** Loss n spans the first half of hour n. */
@@ -39,7 +39,7 @@ class FleetSiteTest {
     }
 
     private static FleetSite withLosses(int count) {
-        FleetSite site = FleetSite.of(new Layout.Site(new Place("fra", "europe"), "east"));
+        FleetSite site = FleetSite.of(new ClusterLayout.Site(new SiteLocation("fra", "europe"), "east"));
         for (int n = 1; n <= count; n++) {
             LogHistory log = LogHistory.EMPTY.with(new LogHistory.Epoch(n, 0, 0, 0, false));
             site = site.with(new FleetSite.DataLoss(n * HOUR, n * HOUR + HOUR / 2, log));

@@ -15,7 +15,7 @@ class FormatVersionsTest {
 
     @Test
     void aLaterReleaseThatStillSpeaksThisVersionIsGreeted() {
-        var hello = (SessionMessage.Hello) Messages.decode(helloOf(new FormatVersions(NEWEST, NEWEST + 1)));
+        var hello = (SessionMessage.Hello) MessageCodec.decode(helloOf(new FormatVersions(NEWEST, NEWEST + 1)));
 
         assertThat(FormatVersions.LINK.agreeWith(hello.versions())).isEqualTo(NEWEST);
         assertThat(hello.versions().agreeWith(FormatVersions.LINK)).isEqualTo(NEWEST);
@@ -23,7 +23,7 @@ class FormatVersionsTest {
 
     @Test
     void aReleaseWithNoVersionInCommonIsRefusedWithBothRanges() {
-        assertThatThrownBy(() -> Messages.decode(helloOf(new FormatVersions(NEWEST + 1, NEWEST + 2))))
+        assertThatThrownBy(() -> MessageCodec.decode(helloOf(new FormatVersions(NEWEST + 1, NEWEST + 2))))
                 .isInstanceOf(CorruptException.class)
                 .hasMessageContaining("version " + FormatVersions.LINK)
                 .hasMessageEndingWith("found " + (NEWEST + 1) + " to " + (NEWEST + 2));
@@ -33,12 +33,12 @@ class FormatVersionsTest {
     void soIsOneThatNamesOnlyOneVersion() {
         byte[] hello = new ByteWriter().oneByte(0).varint(18).text("fra").toArray();
 
-        assertThatThrownBy(() -> Messages.decode(hello)).hasMessageEndingWith("found 18");
+        assertThatThrownBy(() -> MessageCodec.decode(hello)).hasMessageEndingWith("found 18");
     }
 
     @Test
     void aFleetKeepsItsConfirmedFormatThroughEditsAndItsBytes() {
-        Fleet first = Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1_000)
+        Fleet first = Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), List.of()), 1_000)
                 .founded(5);
         Fleet later =
                 first.withFormat(12).succeeding(first, 2).withFinalsMillis(7).withFormat(9);
@@ -50,6 +50,6 @@ class FormatVersionsTest {
     }
 
     private static byte[] helloOf(FormatVersions versions) {
-        return Messages.encode(new SessionMessage.Hello("fra", 1, 2, 3, false, versions));
+        return MessageCodec.encode(new SessionMessage.Hello("fra", 1, 2, 3, false, versions));
     }
 }

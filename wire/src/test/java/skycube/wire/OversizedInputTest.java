@@ -13,9 +13,9 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Column;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.PartialTotals;
+import skycube.cube.ViewShape;
 import skycube.wire.codec.DecodingLimit;
 import skycube.wire.codec.LearningCodec;
 
@@ -25,12 +25,12 @@ class OversizedInputTest {
         byte[] message = new ByteWriter()
                 .oneByte(2)
                 .flag(true)
-                .bytes(Plain.compress(new byte[20 << 20]))
+                .bytes(StatelessValueCodec.compress(new byte[20 << 20]))
                 .flag(true)
                 .toArray();
 
-        assertThat(Messages.decode(message)).isEqualTo(new CatalogMessage.Definitions(List.of(), true));
-        assertThatThrownBy(() -> Messages.decodeFromSite(message)).isInstanceOf(CorruptException.class);
+        assertThat(MessageCodec.decode(message)).isEqualTo(new CatalogMessage.Definitions(List.of(), true));
+        assertThatThrownBy(() -> MessageCodec.decodeFromSite(message)).isInstanceOf(CorruptException.class);
     }
 
     @Test
@@ -41,16 +41,16 @@ class OversizedInputTest {
         log.write(out);
 
         assertThatThrownBy(() -> LogHistory.read(new ByteReader(out.toArray()))).isInstanceOf(CorruptException.class);
-        assertThatThrownBy(() -> Messages.decodeFromSite(
-                        Messages.encode(new CatalogMessage.CatalogSummary(Collections.nCopies(100_000, 1L)))))
+        assertThatThrownBy(() -> MessageCodec.decodeFromSite(
+                        MessageCodec.encode(new CatalogMessage.CatalogSummary(Collections.nCopies(100_000, 1L)))))
                 .isInstanceOf(CorruptException.class);
     }
 
     @Test
     void aFrameMayTakeOnlySoMuchMemoryAndTimeToDecode() {
-        var shape = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
-        Partial totals = Partial.empty(shape);
-        IntStream.range(0, 200).forEach(n -> totals.groups().row(new Key().text("x".repeat(10_000) + n)));
+        var shape = new ViewShape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
+        PartialTotals totals = PartialTotals.empty(shape);
+        IntStream.range(0, 200).forEach(n -> totals.groups().row(new GroupKeyBuilder().text("x".repeat(10_000) + n)));
         FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();
         encoder.add(new Report(1, shape, 0, List.of(), false, List.of(new Report.Block(List.of(), totals)), List.of()));
         byte[] frame = encoder.finish();

@@ -56,7 +56,7 @@ final class SessionTest {
         var hub = new End(queries(0, 250, 48_000));
         var site = new End(Catalog.EMPTY);
         run(hub, site, 5_000);
-        Definition added = definition(1_000, "sql");
+        QueryDefinition added = definition(1_000, "sql");
         hub.catalog = hub.catalog.with(SignedEntry.unsigned(List.of(added)));
 
         run(hub, site, 1_500);
@@ -116,7 +116,7 @@ final class SessionTest {
         var site = new End(queries(0, 200, 1_000));
         hub.stores = false;
         run(hub, site, 5_000);
-        Definition added = definition(1_000, "sql");
+        QueryDefinition added = definition(1_000, "sql");
         hub.catalog = hub.catalog.with(SignedEntry.unsigned(List.of(added)));
 
         run(hub, site, 1_000);
@@ -128,7 +128,7 @@ final class SessionTest {
     void aPieceThatWouldTakeLongToLookThroughIsRefused() {
         Session session = new End(Catalog.EMPTY).session;
         var crowded = new CatalogMessage.Definitions(queries(0, 2_000, 1).signedEntries(), false);
-        Fleet fleet = Fleet.draft(new Layout(Schema.CDN, List.of(), List.of()), 1);
+        Fleet fleet = Fleet.draft(new ClusterLayout(Schema.CDN, List.of(), List.of()), 1);
         var fleets = new CatalogMessage.Definitions(SignedEntry.unsigned(List.of(fleet, fleet)), false);
 
         assertThatThrownBy(() -> session.handle(crowded)).isInstanceOf(CorruptException.class);
@@ -138,7 +138,7 @@ final class SessionTest {
     private Catalog changed(Catalog common, long firstId) {
         var changes = new ArrayList<Catalog.Entry>(
                 queries(firstId, 1 + common.live().size() / 10, 10).entries());
-        for (Definition one : common.live()) {
+        for (QueryDefinition one : common.live()) {
             switch (random.nextInt(10)) {
                 case 0 -> changes.add(one.tombstone(one.name(), firstId));
                 case 1 -> changes.add(DeletedIds.of(one));
@@ -183,7 +183,7 @@ final class SessionTest {
 
         void turn(End other) {
             while (!other.sent.isEmpty() && other.sent.element().arrivesAt() <= time) {
-                session.handle(Messages.decode(other.sent.remove().message()));
+                session.handle(MessageCodec.decode(other.sent.remove().message()));
             }
             catalog = stores ? catalog.with(session.unstored()) : catalog;
             session.confirm(catalog, new Now(time, time));

@@ -6,9 +6,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.topology.Setting;
+import skycube.app.topology.ConfigValueReader;
 import skycube.app.topology.Times;
-import skycube.hub.alerts.Labels;
+import skycube.hub.alerts.LabelSanitizer;
 import skycube.hub.alerts.SiteAlerts;
 import skycube.wire.AlertRule;
 
@@ -20,13 +20,13 @@ public final class AlertRuleJson {
     private AlertRuleJson() {}
 
     /** @throws IllegalArgumentException with the key that is wrong */
-    public static Optional<AlertRule> read(Setting alert) {
+    public static Optional<AlertRule> read(ConfigValueReader alert) {
         if (!alert.isPresent()) {
             return Optional.empty();
         }
         long forMillis = alert.allowing("for", "labels").get("for").as(Times::duration, 0L);
         alert.get("for").require(forMillis <= MAX_FOR_MILLIS, "must be 30d at most");
-        Setting given = alert.get("labels");
+        ConfigValueReader given = alert.get("labels");
         given.require(!given.isPresent() || given.value().isObject(), "expected keys and values");
         given.require(given.value().size() <= AlertRule.MAX_LABELS, "may be " + AlertRule.MAX_LABELS + " at most");
         var labels = new TreeMap<String, String>();
@@ -50,7 +50,7 @@ public final class AlertRuleJson {
                     400,
                     "alert: SELECT every column of GROUP BY, since those are the labels that tell its alerts apart");
         }
-        Labels.clash(rule.labels().keySet(), groupColumns).ifPresent(label -> {
+        LabelSanitizer.clash(rule.labels().keySet(), groupColumns).ifPresent(label -> {
             throw new Problem(
                     400,
                     "alert: its alerts would have the label " + label
@@ -58,15 +58,15 @@ public final class AlertRuleJson {
         });
     }
 
-    private static String valueOf(String name, Setting label) {
+    private static String valueOf(String name, ConfigValueReader label) {
         label.require(
-                Labels.isName(name) && !name.startsWith("__") && name.length() <= MAX_NAME_LENGTH,
+                LabelSanitizer.isName(name) && !name.startsWith("__") && name.length() <= MAX_NAME_LENGTH,
                 "Alertmanager takes a label's name only if it has letters, digits and '_', and begins with no digit and no '__'. It may have "
                         + MAX_NAME_LENGTH + " characters");
         String value = label.text();
         label.require(
-                !value.isEmpty() && value.length() <= Labels.MAX_VALUE_LENGTH,
-                "expected 1 to " + Labels.MAX_VALUE_LENGTH + " characters");
+                !value.isEmpty() && value.length() <= LabelSanitizer.MAX_VALUE_LENGTH,
+                "expected 1 to " + LabelSanitizer.MAX_VALUE_LENGTH + " characters");
         label.require(
                 value.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE),
                 "is not valid Unicode");

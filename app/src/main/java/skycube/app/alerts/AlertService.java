@@ -7,8 +7,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import skycube.app.Clock;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
+import skycube.app.SystemClock;
 import skycube.app.link.LinkLoop;
 import skycube.app.topology.AlertmanagerUrl;
 import skycube.hub.alerts.Alerting;
@@ -27,7 +27,7 @@ public final class AlertService {
     private final List<AlertmanagerSender> senders;
 
     /** Recovers the alerts from the store. */
-    public AlertService(Node node, AnswerFeed feed, Store store) {
+    public AlertService(NodeSetup node, AnswerFeed feed, Store store) {
         List<AlertmanagerUrl> urls = node.topology().alertmanagers();
         alerting = new Alerting(
                 feed,
@@ -35,7 +35,7 @@ public final class AlertService {
                 new Alerting.Workers(threads("alerts-", 2), threads("large-alerts-", 1), threads("alert-store-", 1)),
                 urls.size(),
                 Runtime.getRuntime().maxMemory() / HEAP_DIVISOR,
-                Clock::now);
+                SystemClock::now);
         URI self = node.topology().url(node.topology().httpOf(node.name()));
         senders = IntStream.range(0, urls.size())
                 .mapToObj(i -> new AlertmanagerSender(alerting.outbox(), i, urls.get(i), self, REQUEST_TIMEOUT_MILLIS))
@@ -47,8 +47,8 @@ public final class AlertService {
         Thread.ofPlatform().name("alert-turns").daemon().start(() -> takeTurns(loop));
     }
 
-    public AlertReports reports() {
-        return new AlertReports(alerting, senders);
+    public AlertRenderer reports() {
+        return new AlertRenderer(alerting, senders);
     }
 
     private void takeTurns(LinkLoop loop) {

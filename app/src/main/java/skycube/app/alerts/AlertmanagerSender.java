@@ -19,15 +19,15 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
 import skycube.app.http.Json;
 import skycube.app.topology.AlertmanagerUrl;
-import skycube.hub.alerts.Labels;
-import skycube.hub.alerts.Notice;
-import skycube.hub.alerts.Outbox;
+import skycube.hub.alerts.AlertOutbox;
+import skycube.hub.alerts.AlertmanagerNotice;
+import skycube.hub.alerts.LabelSanitizer;
 import skycube.hub.alerts.SiteAlerts;
 
-/** Posts what the {@link Outbox} has for one Alertmanager, by its API v2. One request is under way at a time, so none overtakes another. */
+/** Posts what the {@link AlertOutbox} has for one Alertmanager, by its API v2. One request is under way at a time, so none overtakes another. */
 final class AlertmanagerSender implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(AlertmanagerSender.class);
 
@@ -36,7 +36,7 @@ final class AlertmanagerSender implements Runnable {
     private static final int MAX_REPLY_BYTES = 1 << 20;
     private static final int REPLY_SHOWN = 200;
 
-    private final Outbox outbox;
+    private final AlertOutbox outbox;
     private final int receiver;
     private final AlertmanagerUrl url;
     private final URI hub;
@@ -48,7 +48,7 @@ final class AlertmanagerSender implements Runnable {
     private volatile Optional<String> failure = Optional.empty();
 
     /** @param hub the address of this hub's HTTP port, for the links to its console */
-    AlertmanagerSender(Outbox outbox, int receiver, AlertmanagerUrl url, URI hub, long timeoutMillis) {
+    AlertmanagerSender(AlertOutbox outbox, int receiver, AlertmanagerUrl url, URI hub, long timeoutMillis) {
         this.outbox = outbox;
         this.receiver = receiver;
         this.url = url;
@@ -68,7 +68,7 @@ final class AlertmanagerSender implements Runnable {
     public void run() {
         try {
             while (true) {
-                List<Notice> batch = outbox.next(receiver, Clock.now());
+                List<AlertmanagerNotice> batch = outbox.next(receiver, SystemClock.now());
                 if (batch.isEmpty()) {
                     Thread.sleep(IDLE_MILLIS);
                 } else if (deliver(batch)) {
@@ -84,7 +84,7 @@ final class AlertmanagerSender implements Runnable {
     }
 
     /** Returns whether the batch is done with. */
-    private boolean deliver(List<Notice> batch) throws InterruptedException {
+    private boolean deliver(List<AlertmanagerNotice> batch) throws InterruptedException {
         try {
             HttpResponse<String> reply = post(batch);
             if (reply.statusCode() / 100 == 2) {
@@ -104,7 +104,7 @@ final class AlertmanagerSender implements Runnable {
         }
     }
 
-    private HttpResponse<String> post(List<Notice> batch) throws IOException, InterruptedException {
+    private HttpResponse<String> post(List<AlertmanagerNotice> batch) throws IOException, InterruptedException {
         var request = HttpRequest.newBuilder(url.alerts())
                 .header("Content-Type", "application/json")
                 .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(json(batch))));
@@ -124,10 +124,10 @@ final class AlertmanagerSender implements Runnable {
         }
     }
 
-    private ArrayNode json(List<Notice> batch) {
+    private ArrayNode json(List<AlertmanagerNotice> batch) {
         ArrayNode alerts = Json.MAPPER.createArrayNode();
-        for (Notice notice : batch) {
-            String name = notice.labels().getOrDefault(Labels.ALERT_NAME, "");
+        for (AlertmanagerNotice notice : batch) {
+            String name = notice.labels().getOrDefault(LabelSanitizer.ALERT_NAME, "");
             alerts.addObject()
                     .putPOJO("labels", notice.labels())
                     .putPOJO("annotations", notice.annotations())

@@ -17,21 +17,21 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import skycube.app.Clock;
-import skycube.app.http.Call;
+import skycube.app.SystemClock;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.hub.model.Answer;
-import skycube.outer.Dialect;
-import skycube.outer.Question;
-import skycube.outer.Unanswered;
+import skycube.outer.OneTimeQuestion;
+import skycube.outer.SiteDialectCheck;
+import skycube.outer.UnansweredException;
 import skycube.sql.Rows;
 
 /**
  * Cuts answers into pages, and keeps a revision for as long as a cursor may ask for it. A cursor is a pin's id, an
- * offset, and the {@link RowSelection} if there is one. It outlasts the process by its {@link Ticket}. The id of a final answer is also a digest of what
+ * offset, and the {@link RowSelection} if there is one. It outlasts the process by its {@link PinRecoveryFile}. The id of a final answer is also a digest of what
  * decides its rows, so a node that has no ticket can look the answer up again and know it.
  * Safe for any thread.
  */
@@ -49,23 +49,23 @@ public final class AnswerPages {
     private static final long RUN_DIVISOR = 32;
 
     private static final LookBackSource NO_STORE = _ -> {
-        throw Pins.gone();
+        throw PinnedAnswers.gone();
     };
 
     private final Supplier<Schema> schema;
     private final CursorFolder folder;
-    private final Pins pins;
-    private final Mover mover;
-    private final RowSelections selections;
-    private final RowText text = new RowText();
+    private final PinnedAnswers pins;
+    private final PinnedAnswerWriter mover;
+    private final RowSelectionRunner selections;
+    private final RowJsonCache text = new RowJsonCache();
     private final LongAdder refusals = new LongAdder();
 
     AnswerPages(Supplier<Schema> schema, long memoryBytes, CursorFolder folder, LongSupplier elapsed) {
         this.schema = schema;
         this.folder = folder;
-        this.pins = new Pins(memoryBytes, elapsed);
-        this.mover = new Mover(pins, folder, elapsed);
-        this.selections = new RowSelections(memoryBytes / RUN_DIVISOR);
+        this.pins = new PinnedAnswers(memoryBytes, elapsed);
+        this.mover = new PinnedAnswerWriter(pins, folder, elapsed);
+        this.selections = new RowSelectionRunner(memoryBytes / RUN_DIVISOR);
     }
 
     /**
@@ -75,8 +75,8 @@ public final class AnswerPages {
      * @param path the folder for their revisions
      */
     public static AnswerPages start(Supplier<Schema> schema, long memoryBytes, Path path) throws IOException {
-        var pages =
-                new AnswerPages(schema, memoryBytes, new CursorFolder(path, DISK_FACTOR * memoryBytes), Clock::elapsed);
+        var pages = new AnswerPages(
+                schema, memoryBytes, new CursorFolder(path, DISK_FACTOR * memoryBytes), SystemClock::elapsed);
         Thread.ofPlatform().name("cursors").daemon().start(() -> {
             while (true) {
                 pages.tidy();
@@ -97,7 +97,7 @@ public final class AnswerPages {
 
     /** Answers a one-time question, or throws a {@link Problem}. */
     public interface LookBackSource {
-        Answer get(Question question) throws IOException, InterruptedException;
+        Answer get(OneTimeQuestion question) throws IOException, InterruptedException;
     }
 
     /**
@@ -105,12 +105,12 @@ public final class AnswerPages {
      * there is no cursor, or for a final answer that is not pinned here. The store is asked only if the source no longer
      * gives that answer.
      */
-    public void replyWithWindow(Call call, String query, long start, Source source, LookBackSource store)
+    public void replyWithWindow(HttpCall call, String query, long start, Source source, LookBackSource store)
             throws IOException, InterruptedException {
         PageRequest request = PageRequest.of(call);
         String cursor = call.parameter("cursor");
         requireOwn(call, query, source);
-        Page page = cursor != null
+        AnswerPage page = cursor != null
                 ? next(query, cursor, request, source, store)
                 : first(query, source.get(), request).orElseThrow(AnswerPages::noRoom);
         if (page.window().start() != start) {
@@ -120,25 +120,25 @@ public final class AnswerPages {
     }
 
     /** For a node that stores no final answers. */
-    public void replyToLookBack(Call call, LookBackSource source) throws IOException, InterruptedException {
+    public void replyToLookBack(HttpCall call, LookBackSource source) throws IOException, InterruptedException {
         replyToLookBack(call, source, NO_STORE);
     }
 
     /** As {@link #replyWithWindow}, for the question in the request's body. A request with a cursor may leave that out. */
-    public void replyToLookBack(Call call, LookBackSource source, LookBackSource store)
+    public void replyToLookBack(HttpCall call, LookBackSource source, LookBackSource store)
             throws IOException, InterruptedException {
         PageRequest request = PageRequest.of(call);
         String cursor = call.parameter("cursor");
-        Optional<Question> repeated = cursor == null ? Optional.empty() : QuestionBody.readIfValid(call);
-        requireOwn(call, null, () -> source.get(repeated.orElseThrow(Pins::gone)));
-        Page page = cursor != null
+        Optional<OneTimeQuestion> repeated = cursor == null ? Optional.empty() : SqlRequestParser.readIfValid(call);
+        requireOwn(call, null, () -> source.get(repeated.orElseThrow(PinnedAnswers::gone)));
+        AnswerPage page = cursor != null
                 ? nextOfLookBack(repeated, cursor, request, source, store)
-                : first(null, source.get(QuestionBody.read(call)), request).orElseThrow(AnswerPages::noRoom);
+                : first(null, source.get(SqlRequestParser.read(call)), request).orElseThrow(AnswerPages::noRoom);
         page.replyTo(call);
     }
 
     /** The cursor of a final answer can be worked out by anybody, so a token with a condition must be given that answer itself. */
-    private static void requireOwn(Call call, @Nullable String query, Source source)
+    private static void requireOwn(HttpCall call, @Nullable String query, Source source)
             throws IOException, InterruptedException {
         Matcher parts = CURSOR.matcher(Objects.requireNonNullElse(call.parameter("cursor"), ""));
         if (parts.matches() && parts.group(1).startsWith(FINAL) && call.scope().isLimited()) {
@@ -146,7 +146,7 @@ public final class AnswerPages {
         }
     }
 
-    public static int limit(Call call) {
+    public static int limit(HttpCall call) {
         long limit = call.number("limit").orElse(DEFAULT_LIMIT);
         if (limit > MAX_LIMIT) {
             throw new Problem(400, "limit: expected 0 to " + MAX_LIMIT + ", found " + limit);
@@ -154,13 +154,13 @@ public final class AnswerPages {
         return (int) limit;
     }
 
-    Optional<Page> first(@Nullable String query, Answer answer, int limit) {
+    Optional<AnswerPage> first(@Nullable String query, Answer answer, int limit) {
         return first(query, answer, PageRequest.first(limit));
     }
 
     /** Empty if it may need a cursor and neither memory nor disk has room for one. It may wait for the disk. */
-    public Optional<Page> first(@Nullable String query, Answer answer, PageRequest request) {
-        var heading = Heading.of(query, answer, request.heading());
+    public Optional<AnswerPage> first(@Nullable String query, Answer answer, PageRequest request) {
+        var heading = AnswerHeading.of(query, answer, request.heading());
         Rows rows = answer.rows();
         request.selection().requireFits(heading.columns());
         if (rows.count() <= request.offset() + request.limit()) {
@@ -171,12 +171,12 @@ public final class AnswerPages {
                 .map(pin -> page(heading, request.selection().isSorted() ? rows : pin.rows, pin, request));
     }
 
-    Page next(@Nullable String query, String cursor, int limit, Source source)
+    AnswerPage next(@Nullable String query, String cursor, int limit, Source source)
             throws IOException, InterruptedException {
         return next(query, cursor, PageRequest.first(limit), source, NO_STORE);
     }
 
-    Page next(@Nullable String query, String cursor, PageRequest request, Source source, LookBackSource store)
+    AnswerPage next(@Nullable String query, String cursor, PageRequest request, Source source, LookBackSource store)
             throws IOException, InterruptedException {
         Matcher parts = CURSOR.matcher(cursor);
         if (!parts.matches()) {
@@ -191,9 +191,9 @@ public final class AnswerPages {
                     "cursor: it keeps its own place, sort and search; leave out offset, and change neither of the others");
         }
         String id = parts.group(1);
-        Pins.Pin pin = pins.find(id).orElse(null);
+        PinnedAnswers.Pin pin = pins.find(id).orElse(null);
         if (pin == null) {
-            Ticket.Revision revision = recover(id, query, source, store);
+            PinRecoveryFile.Revision revision = recover(id, query, source, store);
             pin = pin(id, revision.heading(), revision.rows()).orElseThrow(AnswerPages::noRoom);
         }
         int offset = Integer.parseInt(parts.group(2));
@@ -203,16 +203,17 @@ public final class AnswerPages {
         return page(pin.heading, pin.rows, pin, new PageRequest(request.limit(), offset, selection));
     }
 
-    private Page nextOfLookBack(
-            Optional<Question> question,
+    private AnswerPage nextOfLookBack(
+            Optional<OneTimeQuestion> question,
             String cursor,
             PageRequest request,
             LookBackSource source,
             LookBackSource store)
             throws IOException, InterruptedException {
-        Page page = next(null, cursor, request, () -> source.get(question.orElseThrow(Pins::gone)), store);
-        if (question.orElse(null) instanceof Question asked
-                && !page.answers(asked, Dialect.planOf(schema.get(), asked.sql()))) {
+        AnswerPage page =
+                next(null, cursor, request, () -> source.get(question.orElseThrow(PinnedAnswers::gone)), store);
+        if (question.orElse(null) instanceof OneTimeQuestion asked
+                && !page.answers(asked, SiteDialectCheck.planOf(schema.get(), asked.sql()))) {
             throw ofAnotherAnswer();
         }
         return page;
@@ -234,8 +235,8 @@ public final class AnswerPages {
                 .toList();
     }
 
-    private Optional<Pins.Pin> pin(@Nullable String id, Heading heading, Rows rows) {
-        Optional<Pins.Pin> pin = mover.pin(id, heading, rows);
+    private Optional<PinnedAnswers.Pin> pin(@Nullable String id, AnswerHeading heading, Rows rows) {
+        Optional<PinnedAnswers.Pin> pin = mover.pin(id, heading, rows);
         if (pin.isEmpty()) {
             refusals.increment();
         }
@@ -243,8 +244,8 @@ public final class AnswerPages {
     }
 
     /** @param pin null if the page reaches the last of the rows */
-    private Page page(Heading heading, Rows all, Pins.@Nullable Pin pin, PageRequest request) {
-        Supplier<Pins.Hold> hold = pin == null ? () -> () -> {} : () -> pins.hold(pin);
+    private AnswerPage page(AnswerHeading heading, Rows all, PinnedAnswers.@Nullable Pin pin, PageRequest request) {
+        Supplier<PinnedAnswers.Hold> hold = pin == null ? () -> () -> {} : () -> pins.hold(pin);
         RowSelection selection = request.selection();
         try (var _ = hold.get()) {
             Rows rows = selections.select(pin == null ? null : pin.id, all, heading.columns(), selection);
@@ -253,18 +254,18 @@ public final class AnswerPages {
             String cursor = pin == null || to == rows.count()
                     ? null
                     : pin.id + "-" + to + (selection.equals(RowSelection.ALL) ? "" : "." + selection.encoded());
-            return new Page(heading, rows, from, to, cursor, text, hold);
+            return new AnswerPage(heading, rows, from, to, cursor, text, hold);
         }
     }
 
     /** Finds a revision that this process does not hold. */
-    private Ticket.Revision recover(String id, @Nullable String query, Source source, LookBackSource store)
+    private PinRecoveryFile.Revision recover(String id, @Nullable String query, Source source, LookBackSource store)
             throws IOException, InterruptedException {
-        switch (Ticket.redeem(id, folder, schema.get()).orElse(null)) {
-            case Ticket.Revision revision -> {
+        switch (PinRecoveryFile.redeem(id, folder, schema.get()).orElse(null)) {
+            case PinRecoveryFile.Revision revision -> {
                 return revision;
             }
-            case Ticket.StoredFinal(Question question) -> {
+            case PinRecoveryFile.StoredFinal(OneTimeQuestion question) -> {
                 try {
                     return lookUp(id, query, source);
                 } catch (Problem _) {
@@ -273,38 +274,38 @@ public final class AnswerPages {
             }
             case null -> {
                 if (!id.startsWith(FINAL)) {
-                    throw Pins.gone();
+                    throw PinnedAnswers.gone();
                 }
                 return lookUp(id, query, source);
             }
         }
     }
 
-    private static Ticket.Revision lookUp(String id, @Nullable String query, Source source)
+    private static PinRecoveryFile.Revision lookUp(String id, @Nullable String query, Source source)
             throws IOException, InterruptedException {
         Answer answer;
         try {
             answer = orProblem(source);
         } catch (Problem refusal) {
             // The query has been deleted, or the request is not the one that gave the cursor.
-            throw refusal.status() == 404 || refusal.status() == 400 ? Pins.gone() : refusal;
+            throw refusal.status() == 404 || refusal.status() == 400 ? PinnedAnswers.gone() : refusal;
         }
         if (!answer.isFinal()) {
             throw new Problem(503, "that cursor's answer is not final here yet; ask again shortly");
         }
-        for (HeadingForm form : HeadingForm.values()) {
-            var heading = Heading.of(query, answer, form);
+        for (HeadingDetailLevel form : HeadingDetailLevel.values()) {
+            var heading = AnswerHeading.of(query, answer, form);
             if (id.equals(finalId(heading, form, answer))) {
-                return new Ticket.Revision(heading, answer.rows());
+                return new PinRecoveryFile.Revision(heading, answer.rows());
             }
         }
-        throw Pins.gone();
+        throw PinnedAnswers.gone();
     }
 
     private static Answer orProblem(Source source) throws IOException, InterruptedException {
         try {
             return source.get();
-        } catch (Unanswered e) {
+        } catch (UnansweredException e) {
             throw Problem.of(e);
         }
     }
@@ -313,14 +314,15 @@ public final class AnswerPages {
      * A final answer's rows follow from its plan, its window and what it covers of each site. So neither a write-off nor
      * another query under the same name can give other rows the same id. Null unless the answer is final.
      */
-    private static @Nullable String finalId(Heading heading, HeadingForm form, Answer answer) {
+    private static @Nullable String finalId(AnswerHeading heading, HeadingDetailLevel form, Answer answer) {
         OptionalLong fingerprint = answer.rows().fingerprint();
         if (fingerprint.isEmpty() || !answer.isFinal()) {
             return null;
         }
-        String unsaid = form == HeadingForm.FULL
+        String unsaid = form == HeadingDetailLevel.FULL
                 ? ""
-                : Heading.of(heading.query(), answer, HeadingForm.FULL).before();
+                : AnswerHeading.of(heading.query(), answer, HeadingDetailLevel.FULL)
+                        .before();
         String facts = fingerprint.getAsLong() + " " + answer.rows().count() + " " + heading.before() + unsaid;
         return FINAL + HexFormat.of().toHexDigits(Digest.of(facts));
     }

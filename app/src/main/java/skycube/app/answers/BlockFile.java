@@ -15,7 +15,7 @@ import skycube.cube.CorruptException;
 
 /**
  * Blocks of bytes, one after another in a file. Their places and checksums stay in memory, and
- * in each {@link Ticket} that needs them. It is neither mapped nor kept open, so it costs no resident memory and no descriptor. Safe for any thread.
+ * in each {@link PinRecoveryFile} that needs them. It is neither mapped nor kept open, so it costs no resident memory and no descriptor. Safe for any thread.
  */
 final class BlockFile {
     private final CursorFolder folder;

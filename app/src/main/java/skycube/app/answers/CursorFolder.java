@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import skycube.cube.Disk;
-import skycube.cube.Keys;
+import skycube.cube.FileOperations;
+import skycube.cube.NumberedKeySet;
 
 /**
  * The folder for the revisions that cursors hold. A node cannot do without room on its disk, so they take no more than a
@@ -20,7 +20,7 @@ import skycube.cube.Keys;
 final class CursorFolder {
     private static final int FREE_SHARES = 4;
 
-    /** See {@link Disk#sync}. A test replaces it, to learn what a power cut would leave. */
+    /** See {@link FileOperations#sync}. A test replaces it, to learn what a power cut would leave. */
     interface Syncer {
         void sync(Path path) throws IOException;
     }
@@ -40,11 +40,11 @@ final class CursorFolder {
     private final Map<Path, Long> leftovers = new ConcurrentHashMap<>();
 
     CursorFolder(Path path, long maxBytes) throws IOException {
-        this(path, maxBytes, Disk::sync);
+        this(path, maxBytes, FileOperations::sync);
     }
 
     CursorFolder(Path path, long maxBytes, Syncer syncer) throws IOException {
-        Disk.makeFolder(path);
+        FileOperations.makeFolder(path);
         this.path = path;
         this.syncer = syncer;
         this.maxBytes = maxBytes;
@@ -91,7 +91,7 @@ final class CursorFolder {
     }
 
     /** The one file for all snapshots of those keys, until each who took it has given it back. */
-    synchronized KeyFile take(Keys keys) {
+    synchronized KeyFile take(NumberedKeySet keys) {
         KeyFile file = byLineage.computeIfAbsent(keys.lineage(), lineage -> new KeyFile(lineage, newFile("keys")));
         file.users++;
         return file;

@@ -5,11 +5,11 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Keys;
+import skycube.cube.NumberedKeySet;
 import skycube.sql.Rows;
 
 /**
- * The keys of one {@link Keys#lineage}, each written once however many revisions have it. In a block, each key is its
+ * The keys of one {@link NumberedKeySet#lineage}, each written once however many revisions have it. In a block, each key is its
  * length and its bytes. Safe for any thread.
  */
 final class KeyFile {
@@ -26,7 +26,7 @@ final class KeyFile {
     }
 
     /** Writes those that it lacks. */
-    synchronized void extendTo(Keys keys) throws IOException {
+    synchronized void extendTo(NumberedKeySet keys) throws IOException {
         while (size < keys.size()) {
             int end = endOfBlockAt(keys, size);
             blocks.append(encode(keys, size, end));
@@ -35,7 +35,7 @@ final class KeyFile {
     }
 
     /** The first so many. */
-    Keys read(int count, long keyBytes) {
+    NumberedKeySet read(int count, long keyBytes) {
         return decode(count, keyBytes, blocks.from(0));
     }
 
@@ -51,7 +51,7 @@ final class KeyFile {
         blocks.delete();
     }
 
-    private static int endOfBlockAt(Keys keys, int from) {
+    private static int endOfBlockAt(NumberedKeySet keys, int from) {
         int end = from;
         for (long bytes = 0;
                 end < Math.min(keys.size(), from + RowFiles.ROWS_IN_BLOCK) && bytes < Rows.PORTION_BYTES;
@@ -61,7 +61,7 @@ final class KeyFile {
         return end;
     }
 
-    static byte[] encode(Keys keys, int from, int to) {
+    static byte[] encode(NumberedKeySet keys, int from, int to) {
         var out = new ByteWriter(64 * (to - from));
         for (int row = from; row < to; row++) {
             out.bytes(keys.get(row));
@@ -70,8 +70,8 @@ final class KeyFile {
     }
 
     /** @param keyBytes their lengths together, or more */
-    static Keys decode(int count, long keyBytes, Supplier<byte[]> blocks) {
-        return Keys.listed(count, keyBytes, new IntFunction<>() {
+    static NumberedKeySet decode(int count, long keyBytes, Supplier<byte[]> blocks) {
+        return NumberedKeySet.listed(count, keyBytes, new IntFunction<>() {
             private ByteReader block = new ByteReader(new byte[0]);
 
             @Override

@@ -1,7 +1,7 @@
 package skycube.app.answers;
 
 import java.util.stream.Stream;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Problem;
 
 /**
@@ -9,12 +9,12 @@ import skycube.app.http.Problem;
  *
  * @param offset how many rows of the selection come before the page
  */
-public record PageRequest(int limit, int offset, RowSelection selection, HeadingForm heading) {
+public record PageRequest(int limit, int offset, RowSelection selection, HeadingDetailLevel heading) {
     /** It bounds the passes that one request can cause. A cursor goes further. */
     private static final int MAX_OFFSET = 100_000;
 
     PageRequest(int limit, int offset, RowSelection selection) {
-        this(limit, offset, selection, HeadingForm.FULL);
+        this(limit, offset, selection, HeadingDetailLevel.FULL);
     }
 
     /** The names of the URL's parameters that it reads, and those. */
@@ -28,11 +28,12 @@ public record PageRequest(int limit, int offset, RowSelection selection, Heading
         return new PageRequest(limit, 0, RowSelection.ALL);
     }
 
-    public static PageRequest of(Call call) {
+    public static PageRequest of(HttpCall call) {
         long offset = call.number("offset").orElse(0);
         if (offset > MAX_OFFSET) {
             throw new Problem(400, "offset: expected 0 to " + MAX_OFFSET + "; go further with the page's cursor");
         }
-        return new PageRequest(AnswerPages.limit(call), (int) offset, RowSelection.of(call), HeadingForm.of(call));
+        return new PageRequest(
+                AnswerPages.limit(call), (int) offset, RowSelection.of(call), HeadingDetailLevel.of(call));
     }
 }

@@ -7,7 +7,7 @@ import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import skycube.sql.Listing;
+import skycube.sql.ListedGroups;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
@@ -22,7 +22,7 @@ final class PinnedRows implements Rows {
     private final WeakReference<Rows> original;
 
     private volatile @Nullable Rows kept;
-    private volatile @Nullable WrittenRows files;
+    private volatile @Nullable PinnedRowsOnDisk files;
 
     PinnedRows(Rows rows) {
         count = rows.count();
@@ -78,10 +78,10 @@ final class PinnedRows implements Rows {
     }
 
     /** Writes them unless that has been done. Only if they {@link #canBeWritten}. */
-    synchronized WrittenRows writeTo(CursorFolder folder) throws IOException {
+    synchronized PinnedRowsOnDisk writeTo(CursorFolder folder) throws IOException {
         if (files == null) {
             Rows rows = requireNonNull(kept);
-            files = rows.listing().orElse(null) instanceof Listing listing
+            files = rows.listing().orElse(null) instanceof ListedGroups listing
                     ? new RowFiles(folder, listing)
                     : new PlainRowFile(folder, rows);
         }
@@ -99,7 +99,7 @@ final class PinnedRows implements Rows {
 
     /** Once, when nobody reads or moves them any more. */
     void discard() {
-        if (files instanceof WrittenRows written) {
+        if (files instanceof PinnedRowsOnDisk written) {
             written.delete();
         }
     }

@@ -9,12 +9,12 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.sql.BlockedRows;
+import skycube.sql.DiskBlockRows;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 
 /** Rows that no plan can make again from totals, as those of outer SQL, on disk in their order. It is safe for any thread. */
-final class PlainRowFile implements WrittenRows {
+final class PlainRowFile implements PinnedRowsOnDisk {
     private final BlockFile file;
     private final Blocks rows;
 
@@ -76,7 +76,7 @@ final class PlainRowFile implements WrittenRows {
     }
 
     private record Blocks(OptionalLong fingerprint, List<Integer> firstRows, IntFunction<byte[]> read, long memoryBytes)
-            implements BlockedRows {
+            implements DiskBlockRows {
         @Override
         public int count() {
             return firstRows.getLast();

@@ -11,12 +11,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Keys;
+import skycube.cube.NumberedKeySet;
 import skycube.cube.Schema;
-import skycube.sql.BlockedRows;
-import skycube.sql.ListedRows;
-import skycube.sql.Listing;
-import skycube.sql.ListingCodec;
+import skycube.sql.DetachedRows;
+import skycube.sql.DiskBlockRows;
+import skycube.sql.ListedGroups;
+import skycube.sql.ListedGroupsCodec;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 
@@ -25,11 +25,11 @@ import skycube.sql.Rows;
  * the keys that no earlier revision had. The first reader sorts them into a further file, where each block of keys is
  * followed by its totals, and from then on a page costs only its own blocks. Safe for any thread.
  */
-final class RowFiles implements WrittenRows {
+final class RowFiles implements PinnedRowsOnDisk {
     static final int ROWS_IN_BLOCK = 2_048;
 
     private final CursorFolder folder;
-    private final ListingCodec codec;
+    private final ListedGroupsCodec codec;
     private final int count;
     private final int keyCount;
     private final long keyBytes;
@@ -37,9 +37,9 @@ final class RowFiles implements WrittenRows {
     private final BlockFile totals;
     private volatile @Nullable Sorted sorted;
 
-    RowFiles(CursorFolder folder, Listing listing) throws IOException {
+    RowFiles(CursorFolder folder, ListedGroups listing) throws IOException {
         this.folder = folder;
-        codec = new ListingCodec(listing);
+        codec = new ListedGroupsCodec(listing);
         count = listing.count();
         keyCount = listing.keys().size();
         keyBytes = listing.keys().keyBytes();
@@ -58,9 +58,9 @@ final class RowFiles implements WrittenRows {
 
     /** Loads and sorts the rows that an earlier process {@linkplain #describe described}, checking every block. */
     static Rows described(CursorFolder folder, Schema schema, ByteReader in) {
-        var codec = ListingCodec.read(schema, in);
-        Keys keys = KeyFile.decode(in.below(Integer.MAX_VALUE), in.varint(), BlockFile.described(folder, in));
-        return new ListedRows(codec.decode(keys, in.below(Integer.MAX_VALUE), BlockFile.described(folder, in)));
+        var codec = ListedGroupsCodec.read(schema, in);
+        NumberedKeySet keys = KeyFile.decode(in.below(Integer.MAX_VALUE), in.varint(), BlockFile.described(folder, in));
+        return new DetachedRows(codec.decode(keys, in.below(Integer.MAX_VALUE), BlockFile.described(folder, in)));
     }
 
     /** The codec; the number of keys, their bytes and their file; the number of rows and their totals' file. */
@@ -100,7 +100,7 @@ final class RowFiles implements WrittenRows {
         if (sorted == null) {
             synchronized (folder.sorting) {
                 if (sorted == null) {
-                    var rows = new ListedRows(codec.decode(keys.read(keyCount, keyBytes), count, totals.from(0)));
+                    var rows = new DetachedRows(codec.decode(keys.read(keyCount, keyBytes), count, totals.from(0)));
                     keep(rows.listing().orElseThrow());
                     return reader.apply(rows);
                 }
@@ -109,12 +109,12 @@ final class RowFiles implements WrittenRows {
         return reader.apply(requireNonNull(sorted));
     }
 
-    private void keep(Listing inOrder) {
+    private void keep(ListedGroups inOrder) {
         BlockFile file = folder.newFile("sorted");
         var firstRows = new ArrayList<>(List.of(0));
         try {
             for (int from = 0; from < count; from = firstRows.getLast()) {
-                Listing part = inOrder.part(from, from + inOrder.portionSize(from, ROWS_IN_BLOCK));
+                ListedGroups part = inOrder.part(from, from + inOrder.portionSize(from, ROWS_IN_BLOCK));
                 file.append(KeyFile.encode(part.keys(), 0, part.count()));
                 file.append(codec.encode(part, 0, part.count()));
                 firstRows.add(from + part.count());
@@ -131,7 +131,7 @@ final class RowFiles implements WrittenRows {
     }
 
     /** The sorted file. Long keys make for blocks of fewer rows. */
-    private final class Sorted implements BlockedRows {
+    private final class Sorted implements DiskBlockRows {
         private final BlockFile file;
         /** Of each block, and then the number of rows. */
         private final List<Integer> firstRows;
@@ -153,7 +153,7 @@ final class RowFiles implements WrittenRows {
             int size = firstRows.get(block + 1) - firstRows.get(block);
             Supplier<byte[]> blocks = file.from(2 * block);
             byte[] keyBlock = blocks.get();
-            Keys blockKeys = KeyFile.decode(size, keyBlock.length, () -> keyBlock);
+            NumberedKeySet blockKeys = KeyFile.decode(size, keyBlock.length, () -> keyBlock);
             return codec.decode(blockKeys, size, blocks).page(offset - firstRows.get(block), limit);
         }
     }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Predicate;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Problem;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -25,7 +25,7 @@ public record RowSelection(String sort, boolean descending, String search) {
 
     private static final int MAX_SEARCH_LENGTH = 1_000;
 
-    public static RowSelection of(Call call) {
+    public static RowSelection of(HttpCall call) {
         String sort = Objects.requireNonNullElse(call.parameter("sort"), "");
         String order = call.parameter("order");
         String search = Objects.requireNonNullElse(call.parameter("search"), "");

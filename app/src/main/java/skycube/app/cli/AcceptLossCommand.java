@@ -6,7 +6,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.http.Json;
 
@@ -31,16 +31,16 @@ public final class AcceptLossCommand implements Subcommand, Runnable {
     @Override
     public void run() {
         if (!confirmed) {
-            throw new Failure("Windows that are not final lose the records that " + site
+            throw new CommandFailure("Windows that are not final lose the records that " + site
                     + " no longer has, for good, if you add --yes");
         }
         JsonNode reply = cluster.hubs()
-                .send("POST", "/v1/sites/" + Client.encode(site) + "/accept-loss", Json.object())
+                .send("POST", "/v1/sites/" + FailoverClient.encode(site) + "/accept-loss", Json.object())
                 .json();
         JsonNode losses = reply.get("data_losses");
         if (losses.isEmpty()) {
-            throw new Failure(
-                    Failure.REFUSED,
+            throw new CommandFailure(
+                    CommandFailure.REFUSED,
                     "this hub has seen no loss at " + site
                             + ". Start the site's nodes, and ask a hub whose status calls it REFUSED");
         }

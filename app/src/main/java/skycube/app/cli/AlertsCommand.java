@@ -29,7 +29,7 @@ public final class AlertsCommand implements Subcommand, Runnable {
 
     @Override
     public void run() {
-        String path = "/v1/alerts?limit=" + limit + (name == null ? "" : "&name=" + Client.encode(name));
+        String path = "/v1/alerts?limit=" + limit + (name == null ? "" : "&name=" + FailoverClient.encode(name));
         terminal.print(cluster.hubs().get(path), AlertsCommand::text);
     }
 

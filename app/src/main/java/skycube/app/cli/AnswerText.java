@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import skycube.outer.OuterSql;
+import skycube.outer.OuterSqlRunner;
 
 /** An answer for people: what it covers, then its rows, with bounds in the place of any value that is not exact. */
 final class AnswerText {
@@ -60,7 +60,7 @@ final class AnswerText {
         String state = answer.get("final").asBoolean()
                 ? "final"
                 : answer.get("exact").asBoolean() ? "exact so far" : "degraded";
-        if (answer.path("revision").asText().equals(OuterSql.REVISION_WITHOUT_RECORDS)) {
+        if (answer.path("revision").asText().equals(OuterSqlRunner.REVISION_WITHOUT_RECORDS)) {
             return (answer.get("final").asBoolean() ? "final" : "not final") + "; no site was asked";
         }
         JsonNode sites = answer.get("sites");

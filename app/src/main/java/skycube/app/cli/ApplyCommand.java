@@ -6,13 +6,13 @@ import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.http.Json;
-import skycube.app.topology.Setting;
+import skycube.app.topology.ConfigValueReader;
 import skycube.app.topology.Topology;
 import skycube.app.topology.YamlFile;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 @Command(
         name = "apply",
@@ -28,9 +28,9 @@ public final class ApplyCommand implements Subcommand {
     @Command(description = "Add the columns that only the topology's schema has. This cannot be undone.")
     void schema() throws IOException {
         var _ = Topology.load(cluster.topologyFile()); // It names any mistake by its key.
-        Setting schema = YamlFile.read(cluster.topologyFile()).get("schema");
+        ConfigValueReader schema = YamlFile.read(cluster.topologyFile()).get("schema");
         if (!schema.isPresent()) {
-            throw new Failure(
+            throw new CommandFailure(
                     "the topology has no `schema`. Start from what `skycube schema` prints, and add your columns");
         }
         terminal.print(cluster.hubs().send("PUT", "/v1/schema", schema.value()).json(), SchemaCommand::asInTopology);
@@ -38,14 +38,15 @@ public final class ApplyCommand implements Subcommand {
 
     @Command(description = "Add the site, or give it the `since`, `until` and `region` that the topology has.")
     void site(@Parameters(paramLabel = "SITE") String name) {
-        Layout.Site site = Topology.load(cluster.topologyFile()).site(name).layout();
+        ClusterLayout.Site site =
+                Topology.load(cluster.topologyFile()).site(name).layout();
         JsonNode entry = Json.object()
                 .put("region", site.place().region())
                 .put("since", site.since() == Long.MIN_VALUE ? null : site.since())
                 .put("until", site.until() == Long.MAX_VALUE ? null : site.until());
         terminal.print(
                 cluster.hubs()
-                        .send("PUT", "/v1/sites/" + Client.encode(name), entry)
+                        .send("PUT", "/v1/sites/" + FailoverClient.encode(name), entry)
                         .json(),
                 inForce -> "The fleet has " + name + " in "
                         + inForce.get("region").asText() + timeOf(inForce, "since") + timeOf(inForce, "until") + ".");

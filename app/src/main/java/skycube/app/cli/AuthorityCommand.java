@@ -10,9 +10,9 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import skycube.app.Clock;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
+import skycube.app.SystemClock;
 import skycube.app.security.CertificateChanges;
 import skycube.app.security.Identity;
 
@@ -77,16 +77,16 @@ public final class AuthorityCommand implements Subcommand {
     private void awaitAllNodes(String files, Predicate<JsonNode> usesThem) {
         var lacking = new ArrayList<>(Identity.allIn(cluster.topology()));
         lacking.removeIf(node -> leftOut.contains(node.node()) || leftOut.contains(node.member()));
-        List<Client> hubs = cluster.hubs().each();
-        long deadline = Clock.elapsed() + PATIENCE.toMillis();
+        List<FailoverClient> hubs = cluster.hubs().each();
+        long deadline = SystemClock.elapsed() + PATIENCE.toMillis();
         while (true) {
             var troubles = new StringBuilder();
             hubs.forEach(hub -> troubles.append(strikeOff(lacking, hub, usesThem)));
             if (lacking.isEmpty()) {
                 return;
-            } else if (Clock.elapsed() > deadline) {
-                throw new Failure(
-                        Failure.REFUSED,
+            } else if (SystemClock.elapsed() > deadline) {
+                throw new CommandFailure(
+                        CommandFailure.REFUSED,
                         ("nothing has changed, because no hub has heard that these nodes use %s: %s. Give them"
                                         + " their files and see that they run, or name them in --without%s")
                                 .formatted(
@@ -101,7 +101,7 @@ public final class AuthorityCommand implements Subcommand {
     }
 
     /** A site is believed only about its own nodes. Returns a remark if the hub cannot be asked. */
-    private static String strikeOff(List<Identity> lacking, Client hub, Predicate<JsonNode> isDone) {
+    private static String strikeOff(List<Identity> lacking, FailoverClient hub, Predicate<JsonNode> isDone) {
         try {
             for (JsonNode heard : hub.get(NodesCommand.PATH).get("nodes")) {
                 lacking.removeIf(node -> node.node().equals(heard.get("node").asText())
@@ -109,7 +109,7 @@ public final class AuthorityCommand implements Subcommand {
                         && isDone.test(heard));
             }
             return "";
-        } catch (Failure e) {
+        } catch (CommandFailure e) {
             return ". A hub could not be asked: " + e.getMessage();
         }
     }

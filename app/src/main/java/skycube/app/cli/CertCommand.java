@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.security.CertificateChanges;
 import skycube.app.security.Provisioning;
@@ -33,7 +33,7 @@ public final class CertCommand implements Subcommand {
                             description = "How long they last (default: ${DEFAULT-VALUE}).")
                     int days) {
         if (days < 1) {
-            throw new Failure("--days must be 1 or more");
+            throw new CommandFailure("--days must be 1 or more");
         }
         CertificateChanges changes = cluster.certificates();
         changes.renew(nodes == null ? changes.nodes() : nodes, Duration.ofDays(days));

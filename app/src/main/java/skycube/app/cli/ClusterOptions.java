@@ -15,9 +15,9 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.security.CertificateChanges;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.security.Tls;
 import skycube.app.security.TokenFile;
 import skycube.app.topology.Address;
@@ -62,7 +62,8 @@ final class ClusterOptions {
 
     /** For a command that takes its input from the topology. */
     Path topologyFile() {
-        return Optional.ofNullable(file).orElseThrow(() -> new Failure("give the topology, with --topology FILE"));
+        return Optional.ofNullable(file)
+                .orElseThrow(() -> new CommandFailure("give the topology, with --topology FILE"));
     }
 
     Topology topology() {
@@ -73,50 +74,52 @@ final class ClusterOptions {
         return new CertificateChanges(topology(), topologyFile());
     }
 
-    Client hubs() {
+    FailoverClient hubs() {
         return client(topology -> Stream.concat(Stream.ofNullable(hub).map(topology::hub), topology.hubs().stream())
                 .map(Topology.Hub::http));
     }
 
-    Client site(String name) {
+    FailoverClient site(String name) {
         return client(topology -> topology.site(name).nodes().stream().map(Topology.SiteNode::http))
                 .meantFor(name);
     }
 
     /** A client for each node of each site, by their names. It is empty unless the command goes by a topology. */
-    Map<String, SortedMap<String, Client>> siteNodes() {
+    Map<String, SortedMap<String, FailoverClient>> siteNodes() {
         if (file == null || urls != null) {
             return Map.of();
         }
         Topology topology = Topology.load(file);
-        Client hubs = hubs();
-        var sites = new TreeMap<String, SortedMap<String, Client>>();
+        FailoverClient hubs = hubs();
+        var sites = new TreeMap<String, SortedMap<String, FailoverClient>>();
         for (Topology.Site site : topology.sites()) {
-            var nodes = new TreeMap<String, Client>();
+            var nodes = new TreeMap<String, FailoverClient>();
             site.nodes().forEach(node -> nodes.put(node.name(), hubs.only(topology.url(node.http()))));
             sites.put(site.name(), nodes);
         }
         return sites;
     }
 
-    private Client client(Function<Topology, Stream<Address>> nodes) {
+    private FailoverClient client(Function<Topology, Stream<Address>> nodes) {
         Optional<Topology> topology = Optional.ofNullable(file).map(Topology::load);
-        Optional<Secrets> secrets = topology.map(known -> new Secrets(known.secrets()));
+        Optional<SecretsFolder> secrets = topology.map(known -> new SecretsFolder(known.secrets()));
         List<URI> bases = Optional.ofNullable(urls)
                 .or(() -> topology.map(
                         known -> nodes.apply(known).distinct().map(known::url).toList()))
-                .orElseThrow(() -> new Failure("say where the cluster is, with --topology FILE or --url URL"));
+                .orElseThrow(() -> new CommandFailure("say where the cluster is, with --topology FILE or --url URL"));
         if (!bases.stream().allMatch(base -> base.toString().matches("https?://.+"))) {
-            throw new Failure("--url must begin with http:// or https://");
+            throw new CommandFailure("--url must begin with http:// or https://");
         }
         String token = Optional.ofNullable(tokenFile)
                 .map(TokenFile::tokenIn)
                 .or(() -> Optional.ofNullable(System.getenv("SKYCUBE_TOKEN")))
-                .or(() -> secrets.map(known -> Secrets.read(known.operatorToken())))
-                .orElseThrow(() -> new Failure("give an operator's token, with --token-file FILE or in SKYCUBE_TOKEN"));
+                .or(() -> secrets.map(known -> SecretsFolder.read(known.operatorToken())))
+                .orElseThrow(() ->
+                        new CommandFailure("give an operator's token, with --token-file FILE or in SKYCUBE_TOKEN"));
         var tls = Optional.ofNullable(authority)
-                .or(() -> secrets.map(Secrets::authorityCertificate).filter(Files::exists))
+                .or(() -> secrets.map(SecretsFolder::authorityCertificate).filter(Files::exists))
                 .map(Tls::forClients);
-        return new Client(bases, token, tls.map(SSLContext::getSocketFactory).orElse(null));
+        return new FailoverClient(
+                bases, token, tls.map(SSLContext::getSocketFactory).orElse(null));
     }
 }

@@ -3,7 +3,7 @@ package skycube.app.cli;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.http.Json;
 
@@ -25,7 +25,7 @@ public final class ConfirmReleaseCommand implements Subcommand, Runnable {
     @Override
     public void run() {
         if (!confirmed) {
-            throw new Failure("No node can go back to a release with an older format, if you add --yes");
+            throw new CommandFailure("No node can go back to a release with an older format, if you add --yes");
         }
         var reply = cluster.hubs().send("POST", "/v1/confirm-release", Json.object());
         terminal.print(reply.json(), inForce -> "The fleet uses format " + inForce.get("format") + ".");

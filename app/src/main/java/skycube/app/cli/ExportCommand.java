@@ -18,7 +18,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.http.Json;
 import skycube.cube.Span;
@@ -69,14 +69,14 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
             names = "--from",
             required = true,
             paramLabel = "TIME",
-            converter = Moment.class,
-            description = Moment.FORMS + ".")
+            converter = TimeArgument.class,
+            description = TimeArgument.FORMS + ".")
     private long from;
 
     @Option(
             names = "--to",
             paramLabel = "TIME",
-            converter = Moment.class,
+            converter = TimeArgument.class,
             defaultValue = "now",
             description = "Likewise (default: now).")
     private long to;
@@ -96,15 +96,15 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() {
         if ((format == Format.PARQUET) != (out != null)) {
-            throw new Failure("--format parquet and --out go together; the other formats are printed");
+            throw new CommandFailure("--format parquet and --out go together; the other formats are printed");
         }
         if (from > to) {
-            throw new Failure(Failure.REFUSED, "from must not be after to");
+            throw new CommandFailure(CommandFailure.REFUSED, "from must not be after to");
         }
         try (var _ = new ProgressTicker(terminal, () -> "Exported " + rowCount + " rows")) {
-            return (out == null ? print() : writeParquet(out)) ? 0 : Failure.NOT_FINAL;
+            return (out == null ? print() : writeParquet(out)) ? 0 : CommandFailure.NOT_FINAL;
         } catch (IOException | UncheckedIOException e) {
-            throw new Failure("cannot write to " + out + ": " + e);
+            throw new CommandFailure("cannot write to " + out + ": " + e);
         }
     }
 
@@ -112,7 +112,7 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
         var printer = new RowPrinter(RowPrinter.Format.valueOf(format.name()), terminal);
         try {
             if (source.query == null) {
-                Client.Reply reply = askForRecords(cluster.site(requireNonNull(source.site)), from, to);
+                FailoverClient.Reply reply = askForRecords(cluster.site(requireNonNull(source.site)), from, to);
                 readRecords(reply, counted(printer::print));
                 return true;
             }
@@ -129,7 +129,7 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
 
     private boolean writeParquet(Path folder) throws IOException {
         if (source.query == null) {
-            Client site = cluster.site(requireNonNull(source.site));
+            FailoverClient site = cluster.site(requireNonNull(source.site));
             try (var files = new ParquetFolder(folder, source.site)) {
                 files.fill(
                         new Span(from, to),
@@ -151,11 +151,11 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
     }
 
     /** A file must never lack a record that the site books later, so it ends where the site has sealed. */
-    private long sealedRecords(Client site, Span span, Consumer<JsonNode> sink) {
+    private long sealedRecords(FailoverClient site, Span span, Consumer<JsonNode> sink) {
         if (!isAllSealed) {
             return span.start();
         }
-        Client.Reply reply = askForRecords(site, span.start(), span.end());
+        FailoverClient.Reply reply = askForRecords(site, span.start(), span.end());
         long end = Math.clamp(sealedBefore(reply), span.start(), span.end());
         readRecords(reply, record -> {
             if (record.get("booked").asLong() < end) {
@@ -165,8 +165,8 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
         return end;
     }
 
-    private Client.Reply askForRecords(Client site, long start, long end) {
-        Client.Reply reply = site.send("GET", "/v1/records?from=" + start + "&to=" + end, null);
+    private FailoverClient.Reply askForRecords(FailoverClient site, long start, long end) {
+        FailoverClient.Reply reply = site.send("GET", "/v1/records?from=" + start + "&to=" + end, null);
         if (sealedBefore(reply) < end) {
             isAllSealed = false;
             terminal.remark("The site has sealed only up to %s, so it may yet book more records in the span."
@@ -175,20 +175,20 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
         return reply;
     }
 
-    private static long sealedBefore(Client.Reply reply) {
+    private static long sealedBefore(FailoverClient.Reply reply) {
         return reply.headers().apply("Skycube-Sealed-Before") instanceof String time
                 ? Long.parseLong(time)
                 : Long.MAX_VALUE;
     }
 
-    private static void readRecords(Client.Reply reply, Consumer<JsonNode> sink) {
+    private static void readRecords(FailoverClient.Reply reply, Consumer<JsonNode> sink) {
         try (var lines = new BufferedReader(new InputStreamReader(reply.body(), UTF_8))) {
             for (String line; (line = lines.readLine()) != null; ) {
                 sink.accept(Json.MAPPER.readTree(line));
             }
         } catch (IOException e) {
-            throw new Failure(
-                    Failure.UNAVAILABLE,
+            throw new CommandFailure(
+                    CommandFailure.UNAVAILABLE,
                     "the export from " + reply.node() + " broke off, and is incomplete: " + e.getMessage());
         }
     }

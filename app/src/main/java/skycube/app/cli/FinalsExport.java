@@ -6,7 +6,7 @@ import java.time.Instant;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.Consumer;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.http.Json;
 import skycube.app.topology.Times;
 import skycube.cube.Span;
@@ -15,16 +15,16 @@ import skycube.cube.Span;
 final class FinalsExport {
     private static final int PAGE_ROWS = 50_000;
 
-    private final Client hubs;
+    private final FailoverClient hubs;
     private final Terminal terminal;
     private final JsonNode query;
     private final LongSummaryStatistics gone = new LongSummaryStatistics();
     private boolean areAllFinal = true;
 
-    FinalsExport(Client hubs, String name, Terminal terminal) {
+    FinalsExport(FailoverClient hubs, String name, Terminal terminal) {
         this.hubs = hubs;
         this.terminal = terminal;
-        query = hubs.get(Client.queryPath(name));
+        query = hubs.get(FailoverClient.queryPath(name));
     }
 
     /** It tells this query from an earlier one of the same name. */
@@ -50,8 +50,8 @@ final class FinalsExport {
     /** Hands over the windows that start in the span, and returns the start of the first that it leaves out, or the span's end. */
     long export(Span starts, Consumer<JsonNode> sink) {
         for (long start = starts.start(); start < starts.end(); start += slideMillis()) {
-            String path = Client.pathIn(query, "/windows/" + start) + "&limit=" + PAGE_ROWS;
-            Optional<Client.Reply> reply = firstPage(path);
+            String path = FailoverClient.pathIn(query, "/windows/" + start) + "&limit=" + PAGE_ROWS;
+            Optional<FailoverClient.Reply> reply = firstPage(path);
             if (reply.isEmpty()) {
                 gone.accept(start);
                 return start;
@@ -66,8 +66,8 @@ final class FinalsExport {
     /** Returns whether all windows were final, and throws if some were gone. */
     boolean finish() {
         if (gone.getCount() > 0) {
-            throw new Failure(
-                    Failure.REFUSED,
+            throw new CommandFailure(
+                    CommandFailure.REFUSED,
                     "left out %d windows that have expired or are lost. The first starts at %s, and the last at %s"
                             .formatted(
                                     gone.getCount(),
@@ -78,10 +78,10 @@ final class FinalsExport {
     }
 
     /** Empty if the window is gone. */
-    private Optional<Client.Reply> firstPage(String path) {
+    private Optional<FailoverClient.Reply> firstPage(String path) {
         try {
             return Optional.of(hubs.send("GET", path, null));
-        } catch (Client.Refusal refusal) {
+        } catch (FailoverClient.Refusal refusal) {
             if (refusal.status != 410) {
                 throw refusal;
             }
@@ -89,7 +89,7 @@ final class FinalsExport {
         }
     }
 
-    private boolean window(String path, Client.Reply reply, Consumer<JsonNode> sink) {
+    private boolean window(String path, FailoverClient.Reply reply, Consumer<JsonNode> sink) {
         JsonNode page = reply.json();
         if (!page.get("final").asBoolean()) {
             terminal.remark("Left out " + AnswerText.headline(page));
@@ -107,15 +107,16 @@ final class FinalsExport {
                 return true;
             }
             page = hubs.only(reply.node())
-                    .get(path + "&cursor=" + Client.encode(page.get("cursor").asText()));
+                    .get(path + "&cursor="
+                            + FailoverClient.encode(page.get("cursor").asText()));
         }
     }
 
     private static ObjectNode joined(ObjectNode window, JsonNode row) {
         ObjectNode joined = window.deepCopy().setAll((ObjectNode) row);
         if (joined.size() < window.size() + row.size()) {
-            throw new Failure(
-                    Failure.REFUSED,
+            throw new CommandFailure(
+                    CommandFailure.REFUSED,
                     "the export adds the columns window_start and window_end, and the query has one of that"
                             + " name. Add the query again with another alias and a `since`, or read it with `query show --json`");
         }

@@ -6,12 +6,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.security.ClusterId;
 import skycube.app.security.ClusterIdFile;
 import skycube.app.security.Provisioning;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.topology.Topology;
 import skycube.cube.Column;
 import skycube.cube.RollUpDimensions;
@@ -52,10 +52,10 @@ public final class InitCommand implements Subcommand, Runnable {
     @Override
     public void run() {
         if (days < 1) {
-            throw new Failure("--days must be 1 or more");
+            throw new CommandFailure("--days must be 1 or more");
         }
         var topology = Topology.load(file);
-        var idFile = new ClusterIdFile(file, new Secrets(topology.secrets()));
+        var idFile = new ClusterIdFile(file, new SecretsFolder(topology.secrets()));
         ClusterId id = clusterId(idFile);
         RollUpDimensions rollUp = topology.rollUp(id.isFromFirstRelease());
         int written = Provisioning.fill(topology, id, idFile.authoritiesOf(id), Duration.ofDays(days), renew)
@@ -84,7 +84,7 @@ public final class InitCommand implements Subcommand, Runnable {
             return isNewCluster ? idFile.choose(ClusterId.random()) : idFile.findOrCreate();
         }
         if (isNewCluster) {
-            throw new Failure("pass --cluster or --new-cluster, not both");
+            throw new CommandFailure("pass --cluster or --new-cluster, not both");
         }
         return idFile.choose(new ClusterId(cluster));
     }

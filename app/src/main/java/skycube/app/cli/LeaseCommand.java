@@ -28,9 +28,9 @@ public final class LeaseCommand implements Subcommand {
     void end(
             @Parameters(index = "0", paramLabel = "SITE") String site,
             @Parameters(index = "1..*", arity = "1..*", paramLabel = "PRODUCER") List<String> producers) {
-        Client nodes = cluster.site(site);
+        FailoverClient nodes = cluster.site(site);
         for (String producer : producers) {
-            JsonNode reply = nodes.send("DELETE", "/v1/leases/" + Client.encode(producer), null)
+            JsonNode reply = nodes.send("DELETE", "/v1/leases/" + FailoverClient.encode(producer), null)
                     .json();
             terminal.print(reply, _ -> "%s no longer waits for %s.".formatted(site, producer));
         }

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import skycube.app.http.Json;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /**
  * Collects flat JSON objects that all have the same keys, and has DuckDB write them as Parquet. The rows wait in a compressed
@@ -75,7 +75,7 @@ final class ParquetFile implements Closeable {
         rows.close();
         if (!types.isEmpty()) {
             convert();
-            Disk.sync(parquetDraft);
+            FileOperations.sync(parquetDraft);
             Files.move(parquetDraft, file, StandardCopyOption.ATOMIC_MOVE);
         }
     }

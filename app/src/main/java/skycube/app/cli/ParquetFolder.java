@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.cube.Span;
 
 /**
@@ -39,7 +39,7 @@ final class ParquetFolder implements Closeable {
 
     ParquetFolder(Path folder, String source) throws IOException {
         this.folder = Files.createDirectories(folder);
-        this.source = Client.encode(source);
+        this.source = FailoverClient.encode(source);
         lock = FileChannel.open(
                 folder.resolve("." + this.source + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {
@@ -47,7 +47,7 @@ final class ParquetFolder implements Closeable {
             throw new IOException("another export of " + source + " is writing there");
         }
         var name = Pattern.compile(Pattern.quote(this.source) + "\\.(\\d{1,18})-(\\d{1,18})\\.parquet");
-        Disk.list(folder).stream()
+        FileOperations.list(folder).stream()
                 .map(file -> name.matcher(file.toFile().getName()))
                 .filter(Matcher::matches)
                 .forEach(file -> covered.put(Long.valueOf(file.group(1)), Long.valueOf(file.group(2))));

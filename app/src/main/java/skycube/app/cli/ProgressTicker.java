@@ -1,7 +1,7 @@
 package skycube.app.cli;
 
 import java.util.function.Supplier;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
 
 /** Tells standard error every few seconds how long work is getting on, until it is closed. Short work says nothing. */
 final class ProgressTicker implements AutoCloseable {
@@ -10,12 +10,12 @@ final class ProgressTicker implements AutoCloseable {
     private final Thread reporter;
 
     ProgressTicker(Terminal terminal, Supplier<String> state) {
-        long began = Clock.elapsed();
+        long began = SystemClock.elapsed();
         reporter = Thread.startVirtualThread(() -> {
             try {
                 while (true) {
                     Thread.sleep(EVERY_MILLIS);
-                    terminal.remark("%s (%d s)".formatted(state.get(), (Clock.elapsed() - began) / 1_000));
+                    terminal.remark("%s (%d s)".formatted(state.get(), (SystemClock.elapsed() - began) / 1_000));
                 }
             } catch (InterruptedException _) {
                 // The work is done.

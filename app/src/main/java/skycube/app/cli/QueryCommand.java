@@ -56,8 +56,8 @@ public final class QueryCommand implements Subcommand {
         @Option(
                 names = "--since",
                 paramLabel = "TIME",
-                converter = Moment.class,
-                description = "Answer earlier windows too: " + Moment.FORMS + ".")
+                converter = TimeArgument.class,
+                description = "Answer earlier windows too: " + TimeArgument.FORMS + ".")
         @Nullable
         Long since;
     }
@@ -76,7 +76,8 @@ public final class QueryCommand implements Subcommand {
                 .put("live", timing.bounded ? "bounded" : "exact")
                 .put("since", timing.since);
         alert.addTo(definition);
-        var reply = SqlErrors.pointingInto(sql, () -> cluster.hubs().send("PUT", Client.queryPath(name), definition));
+        var reply = SqlErrorFormatter.pointingInto(
+                sql, () -> cluster.hubs().send("PUT", FailoverClient.queryPath(name), definition));
         terminal.print(
                 reply.json(),
                 query -> "%s %s. Its first window begins at %s."
@@ -110,8 +111,8 @@ public final class QueryCommand implements Subcommand {
             @Option(
                             names = "--at",
                             paramLabel = "TIME",
-                            converter = Moment.class,
-                            description = "The window that began last by then: " + Moment.FORMS + ".")
+                            converter = TimeArgument.class,
+                            description = "The window that began last by then: " + TimeArgument.FORMS + ".")
                     @Nullable
                     Long at,
             @Option(
@@ -121,29 +122,29 @@ public final class QueryCommand implements Subcommand {
                             description = "Rows to show (default: 20).")
                     int limit,
             @Mixin RowOptions rows) {
-        Client hubs = cluster.hubs();
-        JsonNode query = hubs.get(Client.queryPath(name));
+        FailoverClient hubs = cluster.hubs();
+        JsonNode query = hubs.get(FailoverClient.queryPath(name));
         if (at == null) {
             terminal.print(query, QueryCommand::describe);
         } else {
             long start = at - at % Times.duration(query.get("slide").asText());
-            terminal.printAnswer(
-                    hubs.get(Client.pathIn(query, "/windows/" + start) + "&limit=" + limit + rows.parameters()));
+            terminal.printAnswer(hubs.get(
+                    FailoverClient.pathIn(query, "/windows/" + start) + "&limit=" + limit + rows.parameters()));
         }
     }
 
     @Command(description = "Remove standing queries, and their answers.")
     void rm(@Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
-        Client hubs = cluster.hubs();
+        FailoverClient hubs = cluster.hubs();
         for (String name : names) {
-            hubs.deleteQuery(hubs.get(Client.queryPath(name)));
+            hubs.deleteQuery(hubs.get(FailoverClient.queryPath(name)));
             terminal.print(Json.object().put("removed", name), _ -> name + " is removed.");
         }
     }
 
     @Command(description = "Say what a query would ask of the sites, without adding it.")
     void explain(@Parameters(paramLabel = "SQL") String sql) {
-        var reply = SqlErrors.pointingInto(
+        var reply = SqlErrorFormatter.pointingInto(
                 sql,
                 () -> cluster.hubs().send("POST", "/v1/explain", Json.object().put("sql", sql)));
         terminal.print(
@@ -211,7 +212,7 @@ public final class QueryCommand implements Subcommand {
             // their answers. Turn it on if the folder has all of this token's queries. Nothing was measured. It has no
             // journal entry.
             @Option(names = "--prune", description = "Remove this token's queries that have no file.") boolean prune) {
-        return new QueryFolder(cluster.hubs(), terminal).apply(folder, replace, prune);
+        return new QueryFolderSync(cluster.hubs(), terminal).apply(folder, replace, prune);
     }
 
     private static String cost(JsonNode query) {

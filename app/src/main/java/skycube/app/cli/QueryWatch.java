@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.http.Json;
 
 /**
@@ -31,8 +31,8 @@ final class QueryWatch {
 
     private static final long RETRY_MILLIS = 500;
 
-    private final List<Client> hubs;
-    private final Map<String, WatchedQuery> queries = new LinkedHashMap<>();
+    private final List<FailoverClient> hubs;
+    private final Map<String, QueryWatchState> queries = new LinkedHashMap<>();
     /** The URL's parameters that choose the rows, each after an ampersand. */
     private final String rows;
 
@@ -45,9 +45,9 @@ final class QueryWatch {
     /** Of several, the last id on their stream, which says the same. */
     private Optional<String> lastId = Optional.empty();
 
-    QueryWatch(Client hubs, List<String> names, String rows, Consumer<String> remark) {
+    QueryWatch(FailoverClient hubs, List<String> names, String rows, Consumer<String> remark) {
         this.hubs = hubs.each();
-        names.forEach(name -> queries.put(name, new WatchedQuery(name, remark)));
+        names.forEach(name -> queries.put(name, new QueryWatchState(name, remark)));
         this.rows = rows;
         isAlone = queries.size() == 1;
         this.remark = remark;
@@ -55,16 +55,16 @@ final class QueryWatch {
 
     /** Until the reader returns false, or the query is gone. */
     void run(Predicate<JsonNode> reader) throws InterruptedException {
-        var lastTrouble = new HashMap<Client, String>();
+        var lastTrouble = new HashMap<FailoverClient, String>();
         for (int turn = 0; ; turn++) {
-            Client hub = hubs.get(turn % hubs.size());
+            FailoverClient hub = hubs.get(turn % hubs.size());
             try {
                 if (queries.values().stream().allMatch(query -> query.catchUp(hub, rows, reader))) {
                     follow(isAlone ? openAlone(hub) : openTogether(hub), reader);
                 }
                 return;
-            } catch (Failure trouble) {
-                if (trouble.exitCode() != Failure.UNAVAILABLE) {
+            } catch (CommandFailure trouble) {
+                if (trouble.exitCode() != CommandFailure.UNAVAILABLE) {
                     throw trouble;
                 }
                 String text = String.valueOf(trouble.getMessage());
@@ -76,27 +76,27 @@ final class QueryWatch {
         }
     }
 
-    private Client.Reply openAlone(Client hub) {
-        WatchedQuery query = queries.values().iterator().next();
+    private FailoverClient.Reply openAlone(FailoverClient hub) {
+        QueryWatchState query = queries.values().iterator().next();
         String from = owedFrom.isPresent() ? "&from=" + query.skipShown(owedFrom.getAsLong()) : "";
-        Client.Reply reply =
-                hub.send("GET", Client.pathIn(query.definition(), "/stream") + rows + from, null, SILENCE_MILLIS);
+        FailoverClient.Reply reply = hub.send(
+                "GET", FailoverClient.pathIn(query.definition(), "/stream") + rows + from, null, SILENCE_MILLIS);
         if (owedFrom.isEmpty() && reply.headers().apply("Skycube-Unfinished-From") instanceof String start) {
             owedFrom = OptionalLong.of(Long.parseLong(start));
         }
         return reply;
     }
 
-    private Client.Reply openTogether(Client hub) {
+    private FailoverClient.Reply openTogether(FailoverClient hub) {
         String names = queries.entrySet().stream()
-                .map(query -> Client.encode(query.getKey()) + ":"
+                .map(query -> FailoverClient.encode(query.getKey()) + ":"
                         + query.getValue().definition().get("id").asText())
                 .collect(Collectors.joining(","));
         String from = lastId.map(id -> "&ending_from=" + id).orElse("");
         return hub.send("GET", "/v1/stream?queries=" + names + rows + from, null, SILENCE_MILLIS);
     }
 
-    private void follow(Client.Reply reply, Predicate<JsonNode> reader) {
+    private void follow(FailoverClient.Reply reply, Predicate<JsonNode> reader) {
         try (var lines = new BufferedReader(new InputStreamReader(reply.body(), UTF_8))) {
             while (true) {
                 Map<String, String> event = nextEvent(lines);
@@ -107,7 +107,7 @@ final class QueryWatch {
                 lastId = Optional.ofNullable(event.get("id")).or(() -> lastId);
             }
         } catch (IOException e) {
-            throw new Failure(Failure.UNAVAILABLE, reply.node() + ": " + e.getMessage());
+            throw new CommandFailure(CommandFailure.UNAVAILABLE, reply.node() + ": " + e.getMessage());
         }
     }
 
@@ -131,7 +131,7 @@ final class QueryWatch {
         }
         queries.remove(name);
         if (queries.isEmpty()) {
-            throw new Failure(Failure.REFUSED, "the query was deleted");
+            throw new CommandFailure(CommandFailure.REFUSED, "the query was deleted");
         }
         remark.accept("The query " + name + " was deleted; going on with the others");
         return true;

@@ -19,9 +19,9 @@ final class RowOptions {
 
     /** The URL's parameters, each after an ampersand. */
     String parameters() {
-        return (sort == null ? "" : "&sort=" + Client.encode(sort))
+        return (sort == null ? "" : "&sort=" + FailoverClient.encode(sort))
                 + (descending ? "&order=desc" : "")
-                + (search == null ? "" : "&search=" + Client.encode(search))
+                + (search == null ? "" : "&search=" + FailoverClient.encode(search))
                 + (offset == 0 ? "" : "&offset=" + offset);
     }
 }

@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.http.Json;
 import skycube.app.topology.Times;
@@ -35,14 +35,14 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
     @Option(
             names = "--from",
             paramLabel = "TIME",
-            converter = Moment.class,
-            description = Moment.FORMS + " (default: what WHERE says of ts, or else -5m).")
+            converter = TimeArgument.class,
+            description = TimeArgument.FORMS + " (default: what WHERE says of ts, or else -5m).")
     private @Nullable Long from;
 
     @Option(
             names = "--to",
             paramLabel = "TIME",
-            converter = Moment.class,
+            converter = TimeArgument.class,
             defaultValue = "-10s",
             description = "Likewise (default: -10s, which healthy sites have sealed).")
     private long to;
@@ -64,44 +64,44 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() {
-        Client nodes = site == null ? cluster.hubs() : cluster.site(site);
+        FailoverClient nodes = site == null ? cluster.hubs() : cluster.site(site);
 
         JsonNode answer;
         try (var _ = new ProgressTicker(terminal, () -> "Waiting for the sites")) {
-            answer = SqlErrors.pointingInto(sql, () -> ask(nodes));
+            answer = SqlErrorFormatter.pointingInto(sql, () -> ask(nodes));
         }
         terminal.printAnswer(site == null && !terminal.printsJson() ? withColumnTypes(answer, nodes) : answer);
-        return answer.get("final").asBoolean() ? 0 : Failure.NOT_FINAL;
+        return answer.get("final").asBoolean() ? 0 : CommandFailure.NOT_FINAL;
     }
 
     /** An answer has its times as numbers, so a table needs the hub's word on which columns those are. */
-    private JsonNode withColumnTypes(JsonNode answer, Client hubs) {
+    private JsonNode withColumnTypes(JsonNode answer, FailoverClient hubs) {
         var question = Json.object().put("sql", sql).put("once", true);
         try {
             return ((ObjectNode) answer)
                     .set(
                             "column_types",
                             hubs.send("POST", "/v1/explain", question).json().get("column_types"));
-        } catch (Failure _) {
+        } catch (CommandFailure _) {
             return answer; // The rows matter more than how their times look.
         }
     }
 
     /** A text that names no time cannot set its own beginning, so the node is not asked whether it does. */
-    private JsonNode ask(Client nodes) {
+    private JsonNode ask(FailoverClient nodes) {
         try {
             if (from != null || MAY_SET_BEGINNING.matcher(sql).find()) {
                 return send(nodes, from);
             }
-        } catch (Client.Refusal refusal) {
+        } catch (FailoverClient.Refusal refusal) {
             if (!String.valueOf(refusal.getMessage()).contains("needs a beginning")) {
                 throw refusal;
             }
         }
-        return send(nodes, new Moment().convert("-5m"));
+        return send(nodes, new TimeArgument().convert("-5m"));
     }
 
-    private JsonNode send(Client nodes, @Nullable Long start) {
+    private JsonNode send(FailoverClient nodes, @Nullable Long start) {
         var request = Json.object().put("sql", sql).put("to", to).put("timeout", timeout);
         if (start != null) {
             request.put("from", start);
@@ -112,9 +112,9 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
 
     private int silenceMillis() {
         try {
-            return Math.clamp(Times.duration(timeout) + Client.PATIENCE_MILLIS, 0, Integer.MAX_VALUE);
+            return Math.clamp(Times.duration(timeout) + FailoverClient.PATIENCE_MILLIS, 0, Integer.MAX_VALUE);
         } catch (IllegalArgumentException e) {
-            throw new Failure("--timeout: " + e.getMessage());
+            throw new CommandFailure("--timeout: " + e.getMessage());
         }
     }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 
 @Command(
@@ -27,26 +27,26 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() {
-        Client hubs = cluster.hubs();
+        FailoverClient hubs = cluster.hubs();
         JsonNode status = hubs.get("/v1/status");
         terminal.print(
                 status,
                 _ -> text(status, versions(hubs))
                         + AlertsCommand.notes(status)
-                        + MissingSites.describe(status, cluster.siteNodes()));
+                        + MissingSiteProbe.describe(status, cluster.siteNodes()));
         boolean whole = !status.hasNonNull("waiting_for")
                 && (!status.hasNonNull("peer") || status.get("peer_reachable").asBoolean())
                 && status.get("sites")
                         .valueStream()
                         .allMatch(site -> site.get("reachable").asBoolean()
                                 || site.get("retired").asBoolean());
-        return whole ? 0 : Failure.UNAVAILABLE;
+        return whole ? 0 : CommandFailure.UNAVAILABLE;
     }
 
-    private static String versions(Client hubs) {
+    private static String versions(FailoverClient hubs) {
         try {
             return NodesCommand.summary(hubs.get(NodesCommand.PATH));
-        } catch (Failure e) {
+        } catch (CommandFailure e) {
             return "\n\nThe nodes' versions are unknown: " + e.getMessage();
         }
     }

@@ -15,7 +15,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 
 /** A command's output, as a mixin: results for people or as JSON, and remarks apart from them on standard error. */
 final class Terminal {
@@ -112,7 +112,7 @@ final class Terminal {
     /** Flushes. A command that prints for long must end when the other side of its pipe does. */
     void requireReader() {
         if (out().checkError()) {
-            throw new Failure(Failure.REFUSED, "the output was closed, or its disk is full");
+            throw new CommandFailure(CommandFailure.REFUSED, "the output was closed, or its disk is full");
         }
     }
 }

@@ -14,16 +14,16 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.http.Json;
-import skycube.app.security.Grant;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.security.TokenFile;
+import skycube.app.security.TokenGrant;
 import skycube.app.security.Tokens;
-import skycube.app.topology.Setting;
+import skycube.app.topology.ConfigValueReader;
 import skycube.app.topology.Topology;
-import skycube.sql.RecordCondition;
+import skycube.sql.RowLevelAccessFilter;
 import skycube.sql.SqlException;
 
 @Command(
@@ -51,7 +51,7 @@ public final class TokenCommand implements Subcommand {
                             paramLabel = "ROLE",
                             defaultValue = "write",
                             description = "read, write (the default), admin or ingest.")
-                    Grant.Role role,
+                    TokenGrant.Role role,
             @Option(
                             names = "--where",
                             paramLabel = "CONDITION",
@@ -75,11 +75,11 @@ public final class TokenCommand implements Subcommand {
             @Mixin QuotaOptions limits) {
         Path file = fileOf(name);
         if (Files.exists(file)) {
-            throw new Failure(Failure.REFUSED, name + " has a token already, in " + file);
+            throw new CommandFailure(CommandFailure.REFUSED, name + " has a token already, in " + file);
         }
         String token = Tokens.generate();
         try {
-            var grant = new Grant(
+            var grant = new TokenGrant(
                     name,
                     role,
                     where,
@@ -87,11 +87,11 @@ public final class TokenCommand implements Subcommand {
                     requireNonNullElse(sites, List.of()),
                     limits.quota());
             requireFitsTopology(grant);
-            Secrets.write(file, new TokenFile(token, grant).text());
+            SecretsFolder.write(file, new TokenFile(token, grant).text());
         } catch (SqlException e) {
-            throw new Failure("--where: " + e.getMessage());
+            throw new CommandFailure("--where: " + e.getMessage());
         } catch (IllegalArgumentException e) {
-            throw new Failure(String.valueOf(e.getMessage()));
+            throw new CommandFailure(String.valueOf(e.getMessage()));
         }
         terminal.print(Json.object().put("name", name).put("token", token), _ -> token);
         terminal.remark("Copy " + file + " to each node that has a secrets folder of its own.");
@@ -111,7 +111,7 @@ public final class TokenCommand implements Subcommand {
     @Command(description = "Revoke that token. Its queries stay.")
     void rm(@Parameters(paramLabel = "NAME") String name) throws IOException {
         if (!Files.deleteIfExists(fileOf(name))) {
-            throw new Failure(Failure.REFUSED, name + " has no token");
+            throw new CommandFailure(CommandFailure.REFUSED, name + " has no token");
         }
         terminal.remark(
                 "Revoked. Delete operators/" + name + ".token from every other copy of the secrets folder too.");
@@ -119,32 +119,32 @@ public final class TokenCommand implements Subcommand {
 
     private Path fileOf(String name) {
         if (name.equals(Tokens.ADMINISTRATOR)) {
-            throw new Failure("that name stands for operator.token; choose another");
+            throw new CommandFailure("that name stands for operator.token; choose another");
         }
         try {
-            return Tokens.fileOf(secrets(), Setting.checkName(name));
+            return Tokens.fileOf(secrets(), ConfigValueReader.checkName(name));
         } catch (IllegalArgumentException e) {
-            throw new Failure(String.valueOf(e.getMessage()));
+            throw new CommandFailure(String.valueOf(e.getMessage()));
         }
     }
 
-    private void requireFitsTopology(Grant grant) {
+    private void requireFitsTopology(TokenGrant grant) {
         Topology cluster = topology();
-        grant.where().ifPresent(condition -> RecordCondition.of(cluster.schema(), condition));
+        grant.where().ifPresent(condition -> RowLevelAccessFilter.of(cluster.schema(), condition));
         for (String name : grant.sites()) {
             if (cluster.sites().stream().noneMatch(site -> site.name().equals(name))) {
-                throw new Failure("--sites: the topology has no site named " + name);
+                throw new CommandFailure("--sites: the topology has no site named " + name);
             }
         }
     }
 
-    private Secrets secrets() {
-        return new Secrets(topology().secrets());
+    private SecretsFolder secrets() {
+        return new SecretsFolder(topology().secrets());
     }
 
     private Topology topology() {
         if (topology == null) {
-            throw new Failure("say where the secrets are, with --topology FILE");
+            throw new CommandFailure("say where the secrets are, with --topology FILE");
         }
         return Topology.load(topology);
     }

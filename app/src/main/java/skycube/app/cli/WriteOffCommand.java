@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.http.Json;
 
@@ -26,8 +26,8 @@ public final class WriteOffCommand implements Subcommand, Runnable {
             names = "--from",
             required = true,
             paramLabel = "TIME",
-            converter = Moment.class,
-            description = "Windows that end after this no longer wait for it: " + Moment.FORMS + ".")
+            converter = TimeArgument.class,
+            description = "Windows that end after this no longer wait for it: " + TimeArgument.FORMS + ".")
     private long from;
 
     // Lets the windows that wait for a site become final without it. It is off because that cannot be undone. Give it
@@ -38,12 +38,12 @@ public final class WriteOffCommand implements Subcommand, Runnable {
     @Override
     public void run() {
         if (!confirmed) {
-            throw new Failure(effect(from) + ", for good, if you add --yes");
+            throw new CommandFailure(effect(from) + ", for good, if you add --yes");
         }
         var reply = cluster.hubs()
                 .send(
                         "POST",
-                        "/v1/sites/" + Client.encode(site) + "/write-off",
+                        "/v1/sites/" + FailoverClient.encode(site) + "/write-off",
                         Json.object().put("from", from));
         terminal.print(reply.json(), inForce -> effect(inForce.path("from").asLong()) + ".");
     }

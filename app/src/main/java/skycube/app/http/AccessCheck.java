@@ -3,8 +3,8 @@ package skycube.app.http;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Routes.Access;
-import skycube.app.security.Grant;
-import skycube.app.security.Grant.Role;
+import skycube.app.security.TokenGrant;
+import skycube.app.security.TokenGrant.Role;
 import skycube.app.security.Tokens;
 
 /** Decides whether a request's token admits it to a route. */
@@ -15,8 +15,8 @@ record AccessCheck(Tokens tokens) {
      * @param authorization the request's header of that name
      * @throws Problem with the status 401 or 403
      */
-    Grant admit(@Nullable String authorization, Routes.Route route) {
-        Grant grant = Optional.ofNullable(authorization)
+    TokenGrant admit(@Nullable String authorization, Routes.Route route) {
+        TokenGrant grant = Optional.ofNullable(authorization)
                 .filter(header -> header.regionMatches(true, 0, SCHEME, 0, SCHEME.length()))
                 .flatMap(header ->
                         tokens.grantOf(header.substring(SCHEME.length()).strip()))

@@ -16,12 +16,12 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
 import skycube.app.security.AuditLog;
-import skycube.app.security.Grant;
+import skycube.app.security.TokenGrant;
 import skycube.app.security.Tokens;
 import skycube.duckdb.DuckDbException;
-import skycube.outer.Unanswered;
+import skycube.outer.UnansweredException;
 import skycube.sql.SqlException;
 import skycube.wire.LogThrottle;
 
@@ -51,7 +51,7 @@ final class Dispatcher extends Handler.Abstract {
             refuse(problem, response, problem.status() == 413 ? afterRestOfBody(request, done) : done);
         } catch (SqlException e) {
             refuse(Problem.of(e), response, done);
-        } catch (Unanswered e) {
+        } catch (UnansweredException e) {
             refuse(Problem.of(e), response, done);
         } catch (DuckDbException e) {
             refuse(Problem.of(e), response, done);
@@ -90,7 +90,7 @@ final class Dispatcher extends Handler.Abstract {
                 .limit(TELLING_FRAMES)
                 .toList()
                 .toString();
-        if (failures.admits(failure.getClass().getName() + place, Clock.now())) {
+        if (failures.admits(failure.getClass().getName() + place, SystemClock.now())) {
             LOG.error("{} {} failed", request.getMethod(), request.getHttpURI().getPath(), failure);
         }
     }
@@ -130,7 +130,7 @@ final class Dispatcher extends Handler.Abstract {
     private void serve(Routes.Match match, Request request, Response response)
             throws IOException, InterruptedException {
         Routes.Route route = match.route();
-        var call = new Call(
+        var call = new HttpCall(
                 request,
                 response,
                 match.segments(),
@@ -140,23 +140,23 @@ final class Dispatcher extends Handler.Abstract {
             handle(route, call);
             return;
         }
-        Grant grant = call.grant();
+        TokenGrant grant = call.grant();
         LimitedConnection.of(request).beginRequest(grant.owner(), call.bufferedBodyBytes());
         response.getHeaders().remove(HttpHeader.CONNECTION);
-        if (grant.role() != Grant.Role.INGEST) {
+        if (grant.role() != TokenGrant.Role.INGEST) {
             Request.addCompletionListener(request, _ -> audit(grant, call, request, response.getStatus()));
         }
         handle(route, call);
     }
 
-    private void audit(Grant grant, Call call, Request request, int status) {
+    private void audit(TokenGrant grant, HttpCall call, Request request, int status) {
         if (call.readsRecords() || !request.getMethod().equals("GET")) {
             String line = request.getMethod() + " " + request.getHttpURI().getPathQuery();
             routes.audit().accept(new AuditLog.Entry(grant.name(), call.peer(), line, call.jsonText(), status));
         }
     }
 
-    private static void handle(Routes.Route route, Call call) throws IOException, InterruptedException {
+    private static void handle(Routes.Route route, HttpCall call) throws IOException, InterruptedException {
         call.requireOnly(route.parameters());
         route.handler().handle(call);
     }

@@ -11,7 +11,7 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.ProcessLimits;
 import skycube.app.security.Tokens;
 import skycube.app.topology.Address;
@@ -47,8 +47,8 @@ public final class HttpServer implements AutoCloseable {
         try {
             server.start();
         } catch (Exception e) {
-            throw new Failure(
-                    Failure.UNAVAILABLE,
+            throw new CommandFailure(
+                    CommandFailure.UNAVAILABLE,
                     "cannot listen for HTTP on " + address + ": " + Objects.requireNonNullElse(e.getCause(), e));
         }
     }

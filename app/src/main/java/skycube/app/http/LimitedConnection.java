@@ -16,7 +16,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.internal.HttpConnection;
 import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
 import skycube.wire.ConnectionLimit;
 
 /**
@@ -80,7 +80,7 @@ final class LimitedConnection extends HttpConnection {
         long bytes = ownBytes() + unreadBytes() + bodyBytes;
         port.requests.take(bearer, bytes);
         requestBytes = bytes;
-        phase = new Phase(bearer, Clock.elapsed() + port.limits.bodyTime().toMillis());
+        phase = new Phase(bearer, SystemClock.elapsed() + port.limits.bodyTime().toMillis());
         leave();
     }
 
@@ -99,9 +99,9 @@ final class LimitedConnection extends HttpConnection {
         }
     }
 
-    /** See {@link Call#noteReceipt}. */
+    /** See {@link HttpCall#noteReceipt}. */
     void noteReceipt(long bodyBytes) {
-        port.pacer.onReceipt(bodyBytes, Clock.elapsed());
+        port.pacer.onReceipt(bodyBytes, SystemClock.elapsed());
     }
 
     void endRequest() {
@@ -114,7 +114,7 @@ final class LimitedConnection extends HttpConnection {
     /** A request with a token may last as long as it likes, unless it is still waiting for its body. */
     boolean isOverdue() {
         Phase now = phase;
-        return Clock.elapsed() > now.deadline()
+        return SystemClock.elapsed() > now.deadline()
                 && (now.bearer() == null || getEndPoint().isFillInterested());
     }
 
@@ -147,7 +147,7 @@ final class LimitedConnection extends HttpConnection {
     }
 
     private void enter(ConnectionLimit<LimitedConnection> limit, Duration time) {
-        phase = new Phase(null, Clock.elapsed() + time.toMillis());
+        phase = new Phase(null, SystemClock.elapsed() + time.toMillis());
         limit.add(this, address, ownBytes());
         if (!isConnected()) {
             leave();

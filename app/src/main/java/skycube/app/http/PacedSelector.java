@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SelectorManager;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
 
 /** Jetty's watch over a port's sockets, with the pauses that a {@link ReadPacer} asks for. */
 final class PacedSelector extends ManagedSelector {
@@ -19,13 +19,13 @@ final class PacedSelector extends ManagedSelector {
 
     @Override
     protected int nioSelect(Selector selector, boolean now) throws IOException {
-        if (pause(pacer.millisUntilLook(Clock.elapsed()))) {
+        if (pause(pacer.millisUntilLook(SystemClock.elapsed()))) {
             return 0; // Jetty then notes which connections have had their replies meanwhile, and calls again.
         }
-        if (pacer.millisUntilRead(0, Clock.elapsed()) <= 0) {
+        if (pacer.millisUntilRead(0, SystemClock.elapsed()) <= 0) {
             return super.nioSelect(selector, now);
         }
-        pause(pacer.millisUntilRead(selector.selectNow(), Clock.elapsed()));
+        pause(pacer.millisUntilRead(selector.selectNow(), SystemClock.elapsed()));
         selector.selectNow();
         return selector.selectedKeys().size();
     }

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpStatus;
 import skycube.duckdb.DuckDbException;
-import skycube.outer.Unanswered;
+import skycube.outer.UnansweredException;
 import skycube.sql.SqlException;
 
 /** A reply in the form of RFC 9457. Throw it from a handler. Those that invite a retry get {@code Retry-After}. */
@@ -29,7 +29,7 @@ public final class Problem extends RuntimeException {
                 .with("column", cause.column());
     }
 
-    public static Problem of(Unanswered cause) {
+    public static Problem of(UnansweredException cause) {
         int status = switch (cause.reason()) {
             case INVALID -> 400;
             case NOT_FOUND -> 404;

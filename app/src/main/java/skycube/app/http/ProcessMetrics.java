@@ -1,6 +1,6 @@
 package skycube.app.http;
 
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.Version;
 import skycube.app.security.Identity;
 
@@ -8,7 +8,7 @@ import skycube.app.security.Identity;
 final class ProcessMetrics {
     private ProcessMetrics() {}
 
-    static void report(Node node, Metrics metrics) {
+    static void report(NodeSetup node, Metrics metrics) {
         Identity identity = node.identity();
         metrics.gauge(
                 "skycube_node_info",

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.security.AuditLog;
 
 /** Which handler serves which request, and who may ask. Complete it before the server starts. */
@@ -20,7 +20,7 @@ public final class Routes {
         INGEST_OR_OPERATOR,
         /** Any token that reads, unless it has a condition. */
         OPERATOR,
-        /** Any token that reads. The handler must keep to the {@link Call#scope}. */
+        /** Any token that reads. The handler must keep to the {@link HttpCall#scope}. */
         SCOPED,
         /** Likewise, for a POST that changes nothing. */
         SCOPED_QUESTION,
@@ -32,7 +32,7 @@ public final class Routes {
          * Replies, or throws a {@link Problem} or an {@link SqlException}. An IOException means that the client is
          * gone.
          */
-        void handle(Call call) throws IOException, InterruptedException;
+        void handle(HttpCall call) throws IOException, InterruptedException;
     }
 
     /**
@@ -64,7 +64,7 @@ public final class Routes {
 
     /** @param role gives {@code leader}, {@code follower} or {@code hub}, or throws a 503 that says why not */
     public Routes health(Supplier<String> role) {
-        var shared = new SharedResult<>(role, Duration.ZERO);
+        var shared = new RequestCoalescer<>(role, Duration.ZERO);
         return add(
                 "GET",
                 "/health",
@@ -73,14 +73,14 @@ public final class Routes {
     }
 
     /** @param source adds the role's metrics to those of every process */
-    public Routes metrics(Node node, Consumer<Metrics> source) {
+    public Routes metrics(NodeSetup node, Consumer<Metrics> source) {
         var disk = new DiskMetrics(node.data().path().toFile(), DISK_PATIENCE);
-        var shared = new SharedResult<>(() -> scrape(node, source.andThen(disk::report)), SCRAPE_PAUSE);
+        var shared = new RequestCoalescer<>(() -> scrape(node, source.andThen(disk::report)), SCRAPE_PAUSE);
         Access access = node.topology().privateMetrics() ? Access.OPERATOR : Access.PUBLIC;
         return add("GET", "/metrics", access, call -> call.reply(200, Metrics.CONTENT_TYPE, shared.await(call)));
     }
 
-    private static byte[] scrape(Node node, Consumer<Metrics> source) {
+    private static byte[] scrape(NodeSetup node, Consumer<Metrics> source) {
         var metrics = new Metrics();
         ProcessMetrics.report(node, metrics);
         source.accept(metrics);

@@ -8,17 +8,17 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import skycube.app.answers.AnswerPages;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
-import skycube.app.http.SiteHeader;
-import skycube.cube.Series;
+import skycube.app.http.SiteHeaderCheck;
+import skycube.cube.WindowSeries;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
-import skycube.outer.Question;
-import skycube.outer.Scope;
-import skycube.outer.Unanswered;
-import skycube.wire.Definition;
+import skycube.outer.OneTimeQuestion;
+import skycube.outer.ReaderScope;
+import skycube.outer.UnansweredException;
+import skycube.wire.QueryDefinition;
 
 /** Reading answers: one window, the latest as metrics, or a look back. */
 final class AnswerHandlers {
@@ -31,21 +31,21 @@ final class AnswerHandlers {
     private static final int SCRAPE_WAIT_SECONDS = 5;
 
     private final HubCaller hubCaller;
-    private final HubSql sql;
+    private final OuterSqlComponents sql;
     private final AnswerPages pages;
     private final Semaphore largeScrapes = new Semaphore(MAX_LARGE_SCRAPES);
 
-    AnswerHandlers(HubCaller hubCaller, HubSql sql, AnswerPages pages) {
+    AnswerHandlers(HubCaller hubCaller, OuterSqlComponents sql, AnswerPages pages) {
         this.sql = sql;
         this.hubCaller = hubCaller;
         this.pages = pages;
     }
 
-    void window(Call call) throws IOException, InterruptedException {
+    void window(HttpCall call) throws IOException, InterruptedException {
         String name = call.segment("name");
-        long start = Call.wholeNumber("the window's start", call.segment("start"));
+        long start = HttpCall.wholeNumber("the window's start", call.segment("start"));
         String after = call.parameter("after");
-        Scope scope = call.scope();
+        ReaderScope scope = call.scope();
         OptionalLong id = QueryHandlers.id(call);
         pages.replyWithWindow(
                 call,
@@ -66,17 +66,17 @@ final class AnswerHandlers {
     /**
      * The newest window that has ended, so that counts do not saw; with {@code window=open}, the newest that has begun.
      */
-    void metrics(Call call) throws IOException, InterruptedException {
+    void metrics(HttpCall call) throws IOException, InterruptedException {
         String name = call.segment("name");
         String which = Objects.requireNonNullElse(call.parameter("window"), "ended");
         if (!which.equals("ended") && !which.equals("open")) {
             throw new Problem(400, "window: expected \"ended\" or \"open\"");
         }
         int limit = call.number("limit").isPresent() ? AnswerPages.limit(call) : AnswerPages.MAX_LIMIT;
-        Scope scope = call.scope();
+        ReaderScope scope = call.scope();
         OptionalLong id = QueryHandlers.id(call);
-        Definition definition = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, scope, name, id));
-        Series windows = definition.windows();
+        QueryDefinition definition = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, scope, name, id));
+        WindowSeries windows = definition.windows();
         long latestStart = hubCaller.ask(Hub::time) - (which.equals("open") ? 0 : windows.length());
         long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
         Answer answer;
@@ -87,8 +87,8 @@ final class AnswerHandlers {
                             hub -> QueryHandlers.definition(hub, scope, name, OptionalLong.of(definition.id())),
                             start,
                             null);
-        } catch (Unanswered e) {
-            if (e.reason() != Unanswered.Reason.NOT_FOUND) {
+        } catch (UnansweredException e) {
+            if (e.reason() != UnansweredException.Reason.NOT_FOUND) {
                 throw e;
             }
             call.reply(200, Metrics.CONTENT_TYPE, new byte[0]);
@@ -97,7 +97,7 @@ final class AnswerHandlers {
         scrape(call, new AnswerMetrics(name, sql.standing().cutOf(definition).keyNames(), answer), limit);
     }
 
-    private void scrape(Call call, AnswerMetrics answer, int limit) throws IOException, InterruptedException {
+    private void scrape(HttpCall call, AnswerMetrics answer, int limit) throws IOException, InterruptedException {
         int places = Math.min(limit, answer.answer().rows().count()) > AnswerMetrics.PAGE_ROWS ? 1 : 0;
         if (!largeScrapes.tryAcquire(places, SCRAPE_WAIT_SECONDS, TimeUnit.SECONDS)) {
             throw new Problem(429, "this hub is busy with other large scrapes; ask again, or ask the other hub");
@@ -111,16 +111,17 @@ final class AnswerHandlers {
         }
     }
 
-    void lookBack(Call call) throws IOException, InterruptedException {
-        SiteHeader.requireNone(call);
-        Scope scope = call.scope();
+    void lookBack(HttpCall call) throws IOException, InterruptedException {
+        SiteHeaderCheck.requireNone(call);
+        ReaderScope scope = call.scope();
         pages.replyToLookBack(
                 call,
                 question -> answer(question, scope, call::hasHungUp),
                 question -> answer(question, scope, () -> false));
     }
 
-    private Answer answer(Question question, Scope scope, BooleanSupplier hasHungUp) throws InterruptedException {
+    private Answer answer(OneTimeQuestion question, ReaderScope scope, BooleanSupplier hasHungUp)
+            throws InterruptedException {
         return HangUpWatch.await(
                 hasHungUp,
                 isAbandoned -> sql.oneTime(scope).answer(question, isAbandoned).answer());

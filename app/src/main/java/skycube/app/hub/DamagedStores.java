@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /**
  * The stores that a hub has set aside, as {@code store.damaged.N} in its data folder. The newest is always kept. Older ones
@@ -28,7 +28,7 @@ record DamagedStores(Path data) {
         TreeMap<Long, Path> kept = byNumber();
         long number = kept.isEmpty() ? 1 : kept.lastKey() + 1;
         Path newest = Files.move(store, data.resolve(PREFIX + number));
-        Disk.sync(data);
+        FileOperations.sync(data);
         kept.put(number, newest);
         long heldBytes = 0;
         for (Path folder : kept.values()) {
@@ -43,7 +43,7 @@ record DamagedStores(Path data) {
 
     private TreeMap<Long, Path> byNumber() throws IOException {
         var found = new TreeMap<Long, Path>();
-        for (Path entry : Disk.list(data)) {
+        for (Path entry : FileOperations.list(data)) {
             Matcher name = NAME.matcher(entry.toFile().getName());
             if (name.matches()) {
                 found.put(Long.parseLong(name.group(1)), entry);

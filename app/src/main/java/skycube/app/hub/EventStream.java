@@ -11,11 +11,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
+import skycube.app.answers.AnswerPage;
 import skycube.app.answers.AnswerPages;
-import skycube.app.answers.Page;
 import skycube.app.answers.PageRequest;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -36,14 +36,14 @@ final class EventStream {
      * @param idOffset it is added to a window's start to give an event's id
      * @param farewell the data of the event that tells of the query's deletion
      */
-    record Source(String query, Mailbox mailbox, long idOffset, String farewell) {
+    record Source(String query, UnsentRevisions mailbox, long idOffset, String farewell) {
         /** The ids of a stream of one query are starts of windows. */
-        static Source alone(String query, Mailbox mailbox) {
+        static Source alone(String query, UnsentRevisions mailbox) {
             return new Source(query, mailbox, 0, "{}");
         }
 
         /** Those of a stream of many are ends, or a day's window would have a whole day of short ones sent again. */
-        static Source amongOthers(String query, Mailbox mailbox, long windowMillis) {
+        static Source amongOthers(String query, UnsentRevisions mailbox, long windowMillis) {
             return new Source(
                     query,
                     mailbox,
@@ -52,7 +52,7 @@ final class EventStream {
         }
     }
 
-    private final Call call;
+    private final HttpCall call;
     private final List<Source> sources;
     private final PageRequest request;
     private final AnswerPages pages;
@@ -70,7 +70,7 @@ final class EventStream {
     private long checkedAt = Now.LONG_AGO;
     private long wroteAt = Now.LONG_AGO;
 
-    EventStream(Call call, List<Source> sources, PageRequest request, AnswerPages pages) {
+    EventStream(HttpCall call, List<Source> sources, PageRequest request, AnswerPages pages) {
         this.call = call;
         this.sources = sources;
         this.request = request;
@@ -87,10 +87,10 @@ final class EventStream {
     }
 
     /** The id from which the request asks for events, by that parameter. A reader that resumes repeats its first request's URL. */
-    static OptionalLong firstId(Call call, String parameter) {
+    static OptionalLong firstId(HttpCall call, String parameter) {
         OptionalLong first = call.number(parameter);
         return call.header("Last-Event-ID") instanceof String id && !id.isEmpty()
-                ? OptionalLong.of(Math.max(first.orElse(0), Call.wholeNumber("Last-Event-ID", id)))
+                ? OptionalLong.of(Math.max(first.orElse(0), HttpCall.wholeNumber("Last-Event-ID", id)))
                 : first;
     }
 
@@ -101,13 +101,13 @@ final class EventStream {
             sources.get(source).mailbox.listen(() -> changed.add(source));
         });
         while (deleted.cardinality() < ids.length) {
-            List<Integer> due = changed.takeAll(Math.max(0, wroteAt + HEARTBEAT_MILLIS - Clock.elapsed()));
+            List<Integer> due = changed.takeAll(Math.max(0, wroteAt + HEARTBEAT_MILLIS - SystemClock.elapsed()));
             if (due.stream().anyMatch(source -> !sources.get(source).mailbox.isOpen())) {
                 return;
             }
             call.bearer(); // throws once the token is revoked
-            if (Clock.elapsed() - checkedAt >= CHECK_MILLIS) {
-                checkedAt = Clock.elapsed();
+            if (SystemClock.elapsed() - checkedAt >= CHECK_MILLIS) {
+                checkedAt = SystemClock.elapsed();
                 requireRunning.run();
             }
             if (!sendRound(due)) {
@@ -125,7 +125,7 @@ final class EventStream {
                 isAllSent = false;
             }
         }
-        if (Clock.elapsed() - wroteAt >= HEARTBEAT_MILLIS) {
+        if (SystemClock.elapsed() - wroteAt >= HEARTBEAT_MILLIS) {
             write(":\n" + (lowestId() == sentId ? "" : idLine()) + "\n");
         }
         out.flush();
@@ -133,7 +133,7 @@ final class EventStream {
     }
 
     private boolean sendAll(int source) throws IOException {
-        Mailbox mailbox = sources.get(source).mailbox;
+        UnsentRevisions mailbox = sources.get(source).mailbox;
         boolean hasEnded = mailbox.hasEnded();
         boolean isAllSent = true;
         noteId(source);
@@ -150,7 +150,7 @@ final class EventStream {
 
     private boolean send(int source, Span window) throws IOException {
         Source from = sources.get(source);
-        Optional<Page> page = from.mailbox.take(window, answer -> pages.first(from.query, answer, request));
+        Optional<AnswerPage> page = from.mailbox.take(window, answer -> pages.first(from.query, answer, request));
         if (page.isPresent()) {
             noteId(source);
             write("event: answer\n" + idLine() + "data: ");
@@ -176,6 +176,6 @@ final class EventStream {
 
     private void write(String text) throws IOException {
         out.write(text.getBytes(UTF_8));
-        wroteAt = Clock.elapsed();
+        wroteAt = SystemClock.elapsed();
     }
 }

@@ -11,34 +11,34 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.topology.Setting;
-import skycube.hub.model.Explanation;
+import skycube.app.topology.ConfigValueReader;
+import skycube.hub.model.QueryExplanation;
 import skycube.hub.model.QueryRequest;
-import skycube.outer.Dialect;
-import skycube.outer.Question;
-import skycube.outer.Scope;
-import skycube.outer.cut.Cut;
-import skycube.outer.hub.StandingSql;
+import skycube.outer.OneTimeQuestion;
+import skycube.outer.ReaderScope;
+import skycube.outer.SiteDialectCheck;
+import skycube.outer.cut.CutQuery;
+import skycube.outer.hub.StandingAnswerService;
 import skycube.sql.Plan;
-import skycube.sql.RecordCondition;
+import skycube.sql.RowLevelAccessFilter;
 
 /** {@code POST /v1/explain}: what would run where, and what it would cost. Nothing is added or asked. */
-record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
-    void explain(Call call) throws IOException, InterruptedException {
-        Setting body =
+record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers queries) {
+    void explain(HttpCall call) throws IOException, InterruptedException {
+        ConfigValueReader body =
                 call.json(Stream.concat(Stream.of(QueryHandlers.KEYS), Stream.of("once", "from", "to", "timeout"))
                         .toArray(String[]::new));
         QueryRequest written = Problem.ifInvalid(() -> QueryHandlers.request("", body, call.bearer()));
-        Scope scope = call.scope();
+        ReaderScope scope = call.scope();
         boolean hasSpan = body.get("from").isPresent() || body.get("to").isPresent();
         if (Problem.ifInvalid(() -> body.get("once").flag(hasSpan))) {
-            var question = new Question(written.sql(), OptionalLong.empty(), OptionalLong.empty(), 0);
+            var question = new OneTimeQuestion(written.sql(), OptionalLong.empty(), OptionalLong.empty(), 0);
             call.reply(200, json(scope, sql.oneTime(scope).describe(question, () -> false), Optional.empty()));
         } else {
-            StandingSql.Prepared prepared = queries.prepare(written, scope);
+            StandingAnswerService.Prepared prepared = queries.prepare(written, scope);
             call.reply(
                     200,
                     json(
@@ -49,22 +49,22 @@ record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
     }
 
     /** The members for the whole query are those of its only part, or those of all its parts together. */
-    private ObjectNode json(Scope scope, Cut cut, Optional<String> lackOfRoom) {
-        List<Explanation> parts =
+    private ObjectNode json(ReaderScope scope, CutQuery cut, Optional<String> lackOfRoom) {
+        List<QueryExplanation> parts =
                 hubCaller.ask((hub, _) -> cut.parts().stream().map(hub::explain).toList());
         boolean isMeasured = parts.stream()
                 .allMatch(
                         part -> part.bytesPerMinute() > 0 || !part.sharedWith().isEmpty());
-        Long cost = parts.stream().mapToLong(Explanation::bytesPerMinute).sum();
+        Long cost = parts.stream().mapToLong(QueryExplanation::bytesPerMinute).sum();
         Optional<Plan> only = onlyPartOf(cut);
         ObjectNode reply = Json.object()
-                .put("view", parts.stream().map(Explanation::view).collect(joining("; ")))
+                .put("view", parts.stream().map(QueryExplanation::view).collect(joining("; ")))
                 .put("view_bytes_per_minute", isMeasured ? cost : null)
                 .put("no_room", lackOfRoom.orElse(null))
                 .putPOJO("columns", cut.names())
                 .putPOJO(
                         "column_types",
-                        cut.columns().stream().map(Cut.Output::type).toList())
+                        cut.columns().stream().map(CutQuery.Output::type).toList())
                 .putPOJO("group_columns", cut.keyNames())
                 .putPOJO(
                         "sites",
@@ -83,14 +83,16 @@ record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
                                 .toList()))
                 .put(
                         "where",
-                        only.map(Plan::sql).flatMap(RecordCondition::whereOf).orElse(null))
+                        only.map(Plan::sql)
+                                .flatMap(RowLevelAccessFilter::whereOf)
+                                .orElse(null))
                 .putPOJO("dimensions", only.map(part -> dimensionsOf(cut, part)).orElse(Map.of()))
                 .put("at_hub", cut.hasOuter() ? cut.outer() : null)
                 .putPOJO("warnings", cut.warnings());
         ArrayNode atSites = reply.putArray("at_sites");
         for (int part = 0; part < parts.size(); part++) {
             atSites.addObject()
-                    .put("table", Cut.tableOfPart(part))
+                    .put("table", CutQuery.tableOfPart(part))
                     .put("sql", cut.parts().get(part))
                     .put("view", parts.get(part).view())
                     .putPOJO("sites", parts.get(part).sites());
@@ -99,16 +101,16 @@ record ExplainHandler(HubCaller hubCaller, HubSql sql, QueryHandlers queries) {
     }
 
     /** Empty unless the query reads the records once, in words that a user could write into another query. */
-    private Optional<Plan> onlyPartOf(Cut cut) {
+    private Optional<Plan> onlyPartOf(CutQuery cut) {
         return cut.parts().size() == 1
-                ? Dialect.planOf(
+                ? SiteDialectCheck.planOf(
                         hubCaller.ask((hub, _) -> hub.fleet().schema()),
                         cut.parts().getFirst())
                 : Optional.empty();
     }
 
     /** Outer SQL may give a part's key any name, so there a column is taken to show the dimension of its own name. */
-    private static Map<String, String> dimensionsOf(Cut cut, Plan part) {
+    private static Map<String, String> dimensionsOf(CutQuery cut, Plan part) {
         var dimensions = new TreeMap<String, String>();
         part.keyColumns()
                 .forEach((name, column) -> dimensions.put(cut.hasOuter() ? column.name() : name, column.name()));

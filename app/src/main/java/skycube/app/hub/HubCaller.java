@@ -6,18 +6,17 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
-import skycube.app.Clock;
-import skycube.app.http.Call;
+import skycube.app.SystemClock;
 import skycube.app.http.Problem;
 import skycube.app.link.LinkLoop;
 import skycube.cube.Now;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
-import skycube.outer.hub.HubAccess;
+import skycube.outer.hub.HubThreadCaller;
 import skycube.sql.SqlException;
 
 /** Where requests put questions to the hub. A question runs on the loop's thread, while the request's own waits. */
-record HubCaller(LinkLoop loop, Hub hub, DiskReserve reserve) implements HubAccess {
+record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard reserve) implements HubThreadCaller {
     private static final long PATIENCE_MILLIS = 20_000;
 
     /** A busy machine can stall a hub for some seconds. A request waits this long for it to go on, and is then refused. */
@@ -32,14 +31,14 @@ record HubCaller(LinkLoop loop, Hub hub, DiskReserve reserve) implements HubAcce
     /** It is 503 while the hub is catching up. A call may throw a {@link Problem} or an {@link SqlException}. Anything else stops the hub. */
     @Override
     public <T> T await(long expectedMillis, Call<CompletableFuture<T>> question) {
-        long began = Clock.elapsed();
+        long began = SystemClock.elapsed();
         while (true) {
             try {
                 return awaitOnce(expectedMillis, question);
             } catch (Problem refusal) {
                 boolean mayPass =
-                        refusal.status() == 503 && reserve.shortage().isEmpty() && hub.isInterrupted(Clock.now());
-                if (!mayPass || Clock.elapsed() - began >= INTERRUPTION_MILLIS) {
+                        refusal.status() == 503 && reserve.shortage().isEmpty() && hub.isInterrupted(SystemClock.now());
+                if (!mayPass || SystemClock.elapsed() - began >= INTERRUPTION_MILLIS) {
                     throw refusal;
                 }
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
@@ -75,13 +74,13 @@ record HubCaller(LinkLoop loop, Hub hub, DiskReserve reserve) implements HubAcce
     /** The answer, if it is at hand. This does not wait for the loop. */
     Optional<Answer> peek(String name, long start) {
         requireRunning();
-        return hub.peek(name, start, Clock.now());
+        return hub.peek(name, start, SystemClock.now());
     }
 
     /** Why the hub's thread stands still, if it does. This does not wait for that thread. */
     Optional<String> standstill() {
         return reserve.shortage()
-                .or(() -> hub.isStalled(Clock.now())
+                .or(() -> hub.isStalled(SystemClock.now())
                         ? Optional.of(
                                 "this hub has stood still for some seconds, perhaps for its disk; ask the other hub")
                         : Optional.empty());

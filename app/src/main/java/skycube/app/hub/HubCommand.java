@@ -10,9 +10,9 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
-import skycube.app.Node;
+import skycube.app.CommandFailure;
 import skycube.app.NodeOptions;
+import skycube.app.NodeSetup;
 import skycube.app.OverwriteDetector;
 import skycube.app.Subcommand;
 import skycube.app.security.Identity;
@@ -58,8 +58,8 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        var warmUp = WarmUp.start(() -> FrameRehearsal.run(FrameCodec.STANDARD), WARM_UP_LIMIT);
-        Node node = options.open(Identity.Role.HUB);
+        var warmUp = WarmUp.start(() -> FrameDecoderWarmUp.run(FrameCodec.STANDARD), WARM_UP_LIMIT);
+        NodeSetup node = options.open(Identity.Role.HUB);
         HubProcess hub = HubProcess.start(node, warmUp, this::applyOptions);
         OverwriteDetector.watch(node.data());
         hub.http().join();
@@ -68,7 +68,7 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
 
     private void applyOptions(Hub hub) {
         if (!Collections.disjoint(trustedSites, distrustedSites)) {
-            throw new Failure("pass --trust-entries-of or --drop-entries-of for a site, not both");
+            throw new CommandFailure("pass --trust-entries-of or --drop-entries-of for a site, not both");
         }
         lostHub.ifPresent(hub::declareLost);
         trustedSites.forEach(site -> hub.decideOnUnprovedEntries(site, true));

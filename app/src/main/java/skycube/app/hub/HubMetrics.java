@@ -15,7 +15,7 @@ final class HubMetrics {
 
     private HubMetrics() {}
 
-    static void report(HubCaller hubCaller, HubMonitor monitor, Metrics metrics) {
+    static void report(HubCaller hubCaller, HubStatusCache monitor, Metrics metrics) {
         boolean isPaused = hubCaller.reserve().shortage().isPresent();
         metrics.flag("skycube_hub_disk_full", "Whether the hub is paused until its disk has room.", isPaused);
         Optional<HubStatus> reading = hubCaller.standstill().isPresent() ? Optional.empty() : monitor.statusIfRead();

@@ -10,25 +10,25 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.app.Clock;
-import skycube.app.Failure;
-import skycube.app.FormatWatch;
+import skycube.app.CommandFailure;
+import skycube.app.FormatVersionGuard;
 import skycube.app.Halt;
-import skycube.app.Node;
-import skycube.app.SpillCollector;
+import skycube.app.NodeSetup;
+import skycube.app.SpillGcTrigger;
+import skycube.app.SystemClock;
 import skycube.app.alerts.AlertService;
-import skycube.app.alerts.HubFeed;
+import skycube.app.alerts.HubAnswerFeed;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpServer;
+import skycube.app.link.BusyHubHeartbeat;
 import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
-import skycube.app.link.LongTurnPulse;
 import skycube.cube.CorruptException;
 import skycube.hub.Hub;
-import skycube.hub.model.Capacity;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubCapacity;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
-import skycube.wire.NodeDirectory;
+import skycube.wire.NodeInfoEndpoint;
 import skycube.wire.TopologyRefusedException;
 import skycube.wire.codec.DecodingLimit;
 import skycube.wire.codec.LearningCodec;
@@ -43,26 +43,26 @@ record HubProcess(HttpServer http) {
     /** Several times what the largest first report of a new chain takes. */
     private static final long LEAST_DECODING_BYTES = 256 << 20;
 
-    static HubProcess start(Node node, WarmUp warmUp, Consumer<Hub> applyOptions)
+    static HubProcess start(NodeSetup node, WarmUp warmUp, Consumer<Hub> applyOptions)
             throws IOException, InterruptedException {
         var loop = new LinkLoop(cause -> {
             new StoreFolder(node.data().path()).noteIfDamage(cause);
             Halt.because(cause);
         });
-        var reserve = DiskReserve.of(node.data().path());
-        SpillCollector.start(node.data().path(), reserve::spareBytes);
+        var reserve = FullDiskGuard.of(node.data().path());
+        SpillGcTrigger.start(node.data().path(), reserve::spareBytes);
         Hub hub = recover(node, loop, reserve);
         applyOptions.accept(hub);
-        var sql = HubSql.of(new HubCaller(loop, hub, reserve));
-        var alerts = new AlertService(node, new HubFeed(hub, sql.standing()::follow), hub.store());
+        var sql = OuterSqlComponents.of(new HubCaller(loop, hub, reserve));
+        var alerts = new AlertService(node, new HubAnswerFeed(hub, sql.standing()::follow), hub.store());
         warmUp.await();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet, hub::isStillNeeded));
-        var directory = new NodeDirectory(
+        var directory = new NodeInfoEndpoint(
                 hub, node::asHub, peer -> hub.fleet().site(peer).isEmpty());
         loop.start(directory);
-        FormatWatch.start(node.data(), () -> hub.fleet().format());
-        LongTurnPulse.start(loop);
+        FormatVersionGuard.start(node.data(), () -> hub.fleet().format());
+        BusyHubHeartbeat.start(loop);
         alerts.start(loop);
         SqlWarmUp.start(sql, addresses.postgres().isPresent());
         var pages = AnswerPages.start(
@@ -79,7 +79,7 @@ record HubProcess(HttpServer http) {
     }
 
     /** All that a hub stores is also at the other hub or the sites, so a damaged store costs only time. */
-    private static Hub recover(Node node, LinkLoop loop, DiskReserve reserve) throws IOException {
+    private static Hub recover(NodeSetup node, LinkLoop loop, FullDiskGuard reserve) throws IOException {
         var folder = new StoreFolder(node.data().path());
         try {
             return open(node, loop, RocksStore.open(folder, reserve));
@@ -90,22 +90,22 @@ record HubProcess(HttpServer http) {
         }
     }
 
-    private static Hub open(Node node, LinkLoop loop, RocksStore store) {
+    private static Hub open(NodeSetup node, LinkLoop loop, RocksStore store) {
         try {
-            var hub = new Hub(parts(node, loop, store), Clock.now());
+            var hub = new Hub(parts(node, loop, store), SystemClock.now());
             store.onDamage(Halt::because);
             return hub;
         } catch (TopologyRefusedException e) {
-            throw new Failure(String.valueOf(e.getMessage()));
+            throw new CommandFailure(String.valueOf(e.getMessage()));
         } catch (CorruptException e) {
             store.close();
             throw e;
         }
     }
 
-    static HubParts parts(Node node, LinkLoop loop, Store store) {
+    static HubDependencies parts(NodeSetup node, LinkLoop loop, Store store) {
         var runtime = Runtime.getRuntime();
-        return new HubParts(
+        return new HubDependencies(
                 node.topology().layout(),
                 node.name(),
                 store,
@@ -115,7 +115,7 @@ record HubProcess(HttpServer http) {
                 threadsNamed("answers-"),
                 new SplittableRandom(new SecureRandom().nextLong()),
                 runtime.maxMemory() / 4,
-                Capacity.USUAL.within(runtime.maxMemory()),
+                HubCapacity.USUAL.within(runtime.maxMemory()),
                 node.topology().retention().finalsMillis(node.isFromFirstRelease()),
                 wakingUp(loop, threadsNamed("decoder-")));
     }

@@ -7,8 +7,8 @@ import static skycube.app.http.Routes.Access.SCOPED_QUESTION;
 
 import java.util.SortedMap;
 import java.util.function.Supplier;
-import skycube.app.Node;
-import skycube.app.alerts.AlertReports;
+import skycube.app.NodeSetup;
+import skycube.app.alerts.AlertRenderer;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.PageRequest;
 import skycube.app.http.Routes;
@@ -20,13 +20,13 @@ final class HubRoutes {
     private HubRoutes() {}
 
     static Routes of(
-            Node node,
-            HubSql sql,
+            NodeSetup node,
+            OuterSqlComponents sql,
             AnswerPages pages,
-            AlertReports alerts,
+            AlertRenderer alerts,
             Supplier<SortedMap<String, Nodes>> peersNodes) {
         HubCaller hubCaller = sql.hubCaller();
-        var monitor = HubMonitor.start(hubCaller);
+        var monitor = HubStatusCache.start(hubCaller);
         var queries = new QueryHandlers(hubCaller, monitor, sql.standing(), sql.quotas());
         var lookups = new LookupHandlers(hubCaller, sql.lookups());
         var answers = new AnswerHandlers(hubCaller, sql, pages);
@@ -37,7 +37,7 @@ final class HubRoutes {
         var schema = new SchemaHandlers(hubCaller, node);
         var nodes = new NodeHandlers(hubCaller, monitor, node, peersNodes);
         var routes = new Routes().auditedBy(audit);
-        Console.addTo(routes);
+        ConsoleFileHandler.addTo(routes);
 
         return routes.health(() -> {
                     hubCaller.requireHealthy();

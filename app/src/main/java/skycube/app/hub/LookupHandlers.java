@@ -6,11 +6,11 @@ import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.security.Grant;
-import skycube.hub.model.LookupChange;
+import skycube.app.security.TokenGrant;
+import skycube.hub.model.LookupChangeResult;
 import skycube.hub.model.LookupUpload;
 import skycube.outer.LookupTable;
 import skycube.outer.Lookups;
@@ -31,7 +31,7 @@ final class LookupHandlers {
         this.lookups = lookups;
     }
 
-    void put(Call call) throws IOException, InterruptedException {
+    void put(HttpCall call) throws IOException, InterruptedException {
         String name = name(call);
         byte[] content;
         enter();
@@ -45,7 +45,7 @@ final class LookupHandlers {
         call.reply(hadLookup ? 200 : 201, json(name, new LookupTable(content)));
     }
 
-    void get(Call call) throws IOException, InterruptedException {
+    void get(HttpCall call) throws IOException, InterruptedException {
         LookupTable table =
                 lookups.current(name(call)).orElseThrow(() -> unknown(call)).table();
         enter();
@@ -56,7 +56,7 @@ final class LookupHandlers {
         }
     }
 
-    void list(Call call) throws IOException {
+    void list(HttpCall call) throws IOException {
         ObjectNode reply = Json.object();
         ArrayNode all = reply.putArray("lookups");
         lookups.all()
@@ -66,7 +66,7 @@ final class LookupHandlers {
         call.reply(200, reply);
     }
 
-    void delete(Call call) {
+    void delete(HttpCall call) {
         if (!change(name(call), new byte[0], call.grant())) {
             throw unknown(call);
         }
@@ -74,8 +74,8 @@ final class LookupHandlers {
     }
 
     /** Returns whether a lookup had that name. */
-    private boolean change(String name, byte[] content, Grant grant) {
-        LookupChange change = hubCaller.await(CONFIRM_MILLIS, (hub, now) -> {
+    private boolean change(String name, byte[] content, TokenGrant grant) {
+        LookupChangeResult change = hubCaller.await(CONFIRM_MILLIS, (hub, now) -> {
             String owner = hub.lookups().current(name).map(LookupUpload::owner).orElse(grant.owner());
             if (!grant.mayChangeWhatBelongsTo(owner)) {
                 throw new Problem(
@@ -85,18 +85,18 @@ final class LookupHandlers {
             return hub.putLookup(name, content, owner, CONFIRM_MILLIS, now);
         });
         return switch (change) {
-            case LookupChange.Stored(boolean hadLookup) -> hadLookup;
-            case LookupChange.NoRoom(String detail) ->
+            case LookupChangeResult.Stored(boolean hadLookup) -> hadLookup;
+            case LookupChangeResult.NoRoom(String detail) ->
                 throw new Problem(
                         422,
                         "there is no room for it: " + detail
                                 + ". Delete lookups, or the queries that keep their old versions");
-            case LookupChange.Unconfirmed() -> throw new Problem(503, QueryHandlers.UNCONFIRMED);
+            case LookupChangeResult.Unconfirmed() -> throw new Problem(503, QueryHandlers.UNCONFIRMED);
         };
     }
 
     /** SQL ignores the case of a table's name, so a lookup's has none. */
-    private String name(Call call) {
+    private String name(HttpCall call) {
         String name = call.segment("name").toLowerCase(Locale.ROOT);
         if (!name.matches("[a-z][a-z0-9_-]{0,62}")
                 || name.equalsIgnoreCase(hubCaller.hub().schema().table())) {
@@ -114,7 +114,7 @@ final class LookupHandlers {
         }
     }
 
-    private static Problem unknown(Call call) {
+    private static Problem unknown(HttpCall call) {
         return new Problem(
                 404,
                 "there is no lookup named \"" + call.segment("name") + "\"; GET /v1/lookups lists those there are");

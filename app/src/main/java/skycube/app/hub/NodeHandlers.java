@@ -7,8 +7,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import skycube.app.Node;
-import skycube.app.http.Call;
+import skycube.app.NodeSetup;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
 import skycube.hub.model.SiteStatus;
@@ -16,17 +16,18 @@ import skycube.wire.NodeInfo;
 import skycube.wire.SessionMessage.Nodes;
 
 /** What each node runs with, and the confirmation of a release. */
-record NodeHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, Supplier<SortedMap<String, Nodes>> peersNodes) {
-    void list(Call call) throws IOException {
-        NodeCensus census = census();
+record NodeHandlers(
+        HubCaller hubCaller, HubStatusCache monitor, NodeSetup node, Supplier<SortedMap<String, Nodes>> peersNodes) {
+    void list(HttpCall call) throws IOException {
+        FleetNodesSnapshot census = census();
         ObjectNode reply = confirmedFormat().putPOJO("unheard", census.unheard());
         ArrayNode nodes = reply.putArray("nodes");
         census.heard().forEach((member, its) -> its.answering().forEach(info -> nodes.add(json(member, info))));
         call.reply(200, reply);
     }
 
-    void confirmRelease(Call call) throws IOException {
-        NodeCensus census = census();
+    void confirmRelease(HttpCall call) throws IOException {
+        FleetNodesSnapshot census = census();
         if (census.newestFormat() > hubCaller.hub().fleet().format()
                 && census.objectionToConfirming().orElse(null) instanceof String reason) {
             throw new Problem(409, "nothing has changed, because " + reason);
@@ -39,13 +40,13 @@ record NodeHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, Supplier
         return Json.object().put("format", hubCaller.hub().fleet().format());
     }
 
-    private NodeCensus census() {
+    private FleetNodesSnapshot census() {
         var heard = new TreeMap<>(peersNodes.get());
         heard.put(node.name(), node.asHub());
         Stream<String> sites = monitor.status().sites().stream()
                 .filter(site -> !site.isRetired())
                 .map(SiteStatus::site);
-        return new NodeCensus(
+        return new FleetNodesSnapshot(
                 heard,
                 Stream.concat(hubCaller.hub().fleet().hubNames().stream(), sites)
                         .toList());

@@ -4,17 +4,17 @@ import java.io.IOException;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.app.Failure;
-import skycube.app.Node;
+import skycube.app.CommandFailure;
+import skycube.app.NodeSetup;
 import skycube.app.ProcessLimits;
 import skycube.app.http.Metrics;
 import skycube.app.security.AuditLog;
-import skycube.app.security.Grant;
 import skycube.app.security.Tls;
+import skycube.app.security.TokenGrant;
 import skycube.app.security.Tokens;
 import skycube.app.topology.Address;
-import skycube.postgres.Database;
 import skycube.postgres.PostgresServer;
+import skycube.postgres.QueryBackend;
 
 /** A hub's port for PostgreSQL's protocol. It has the HTTP port's certificate and tokens. */
 record PostgresPort(PostgresServer server) {
@@ -27,7 +27,7 @@ record PostgresPort(PostgresServer server) {
     private static final long SESSION_BYTES = 1 << 20;
 
     /** Empty unless the topology gives this hub such a port. */
-    static Optional<PostgresPort> open(Node node, HubSql sql, AuditLog audit) {
+    static Optional<PostgresPort> open(NodeSetup node, OuterSqlComponents sql, AuditLog audit) {
         return node.topology()
                 .hub(node.name())
                 .postgres()
@@ -43,11 +43,11 @@ record PostgresPort(PostgresServer server) {
                 server.failures());
     }
 
-    private static PostgresPort open(Node node, Address address, HubSql sql, AuditLog audit) {
+    private static PostgresPort open(NodeSetup node, Address address, OuterSqlComponents sql, AuditLog audit) {
         Tokens tokens = node.tokens();
-        Database.Login login = token -> tokens.grantOf(token)
-                .filter(grant -> grant.role() != Grant.Role.INGEST)
-                .map(grant -> new HubDatabase(sql, grant, audit));
+        QueryBackend.Login login = token -> tokens.grantOf(token)
+                .filter(grant -> grant.role() != TokenGrant.Role.INGEST)
+                .map(grant -> new PostgresQueryAdapter(sql, grant, audit));
         var process = ProcessLimits.current();
         var limits = new PostgresServer.Limits(
                 Math.min(1_024, process.connections(STRANGER_BYTES, 32, 32)),
@@ -60,7 +60,7 @@ record PostgresPort(PostgresServer server) {
 
             return new PostgresPort(server);
         } catch (IOException e) {
-            throw new Failure("cannot listen on " + address + " for PostgreSQL's protocol: " + e.getMessage());
+            throw new CommandFailure("cannot listen on " + address + " for PostgreSQL's protocol: " + e.getMessage());
         }
     }
 }

@@ -13,26 +13,27 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.app.alerts.AlertRuleJson;
-import skycube.app.answers.Quotas;
-import skycube.app.http.Call;
+import skycube.app.answers.QuotaEnforcer;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.security.Grant;
-import skycube.app.topology.Setting;
+import skycube.app.security.TokenGrant;
+import skycube.app.topology.ConfigValueReader;
 import skycube.app.topology.Times;
 import skycube.cube.Span;
 import skycube.hub.Hub;
-import skycube.hub.model.Deletion;
+import skycube.hub.model.DeletionResult;
 import skycube.hub.model.QueryRequest;
-import skycube.hub.model.Registration;
+import skycube.hub.model.QuerySuspension;
+import skycube.hub.model.RegistrationResult;
 import skycube.hub.model.StandingQuery;
-import skycube.hub.model.Suspension;
-import skycube.outer.Scope;
-import skycube.outer.hub.StandingSql;
-import skycube.wire.Definition;
+import skycube.outer.ReaderScope;
+import skycube.outer.hub.StandingAnswerService;
+import skycube.wire.QueryDefinition;
 
 /** Putting, listing and deleting standing queries. A token reads those in its scope; only its owner deletes one. */
-record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standing, Quotas quotas) {
+record QueryHandlers(
+        HubCaller hubCaller, HubStatusCache monitor, StandingAnswerService standing, QuotaEnforcer quotas) {
     private static final String AMBIGUOUS =
             "an earlier query named \"%1$s\" has been deleted, and another has that name now, so nothing was changed. If"
                     + " this request was a repeat, there is nothing left to do. To delete the query that has the name now,"
@@ -47,44 +48,44 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
             ". A query that exists already is confirmed by the other hub, or else by"
                     + " all sites, since it may have just been deleted there. After a hub has rebooted, lost its disk or been removed, every site in service must be heard once";
 
-    void put(Call call) throws IOException, InterruptedException {
-        Scope scope = call.scope();
-        Setting body = call.json(KEYS);
-        QueryRequest written =
-                Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
+    void put(HttpCall call) throws IOException, InterruptedException {
+        ReaderScope scope = call.scope();
+        ConfigValueReader body = call.json(KEYS);
+        QueryRequest written = Problem.ifInvalid(
+                () -> request(ConfigValueReader.checkName(call.segment("name")), body, call.bearer()));
         QueryRequest request = written.withCut(prepare(written, scope).stored());
         switch (register(request, scope)) {
-            case Registration.Registered(StandingQuery query, var _)
+            case RegistrationResult.Registered(StandingQuery query, var _)
             when !scope.includes(query.definition()) -> throw new Problem(409, NOT_FREE);
-            case Registration.NameTaken(StandingQuery holder)
+            case RegistrationResult.NameTaken(StandingQuery holder)
             when !scope.includes(holder.definition()) -> throw new Problem(409, NOT_FREE);
-            case Registration.Registered(StandingQuery query, boolean isNew) ->
+            case RegistrationResult.Registered(StandingQuery query, boolean isNew) ->
                 call.reply(isNew ? 201 : 200, json(query));
-            case Registration.NameTaken(StandingQuery holder) ->
+            case RegistrationResult.NameTaken(StandingQuery holder) ->
                 throw new Problem(409, "another definition has that name; delete it first, or choose another name")
                         .with("existing", json(holder));
-            case Registration.CatalogFull(String detail) ->
+            case RegistrationResult.CatalogFull(String detail) ->
                 throw new Problem(422, "the catalog is full: " + detail + ". Delete queries that are no longer needed");
-            case Registration.Unconfirmed() -> throw new Problem(503, UNCONFIRMED + MAY_BE_DELETED);
+            case RegistrationResult.Unconfirmed() -> throw new Problem(503, UNCONFIRMED + MAY_BE_DELETED);
         }
     }
 
     /** Repeating a request adds nothing, so no quota refuses that. */
-    private Registration register(QueryRequest request, Scope scope) {
+    private RegistrationResult register(QueryRequest request, ReaderScope scope) {
         if (hubCaller.hub().definition(request.name()).isEmpty()) {
             quotas.requireLinkBytes(scope);
         }
         return hubCaller.await((hub, now) -> {
             if (hub.definition(request.name()).isEmpty()) {
-                Quotas.requireRoomForQuery(scope, hub.definitions().values());
+                QuotaEnforcer.requireRoomForQuery(scope, hub.definitions().values());
             }
             return hub.register(request, now);
         });
     }
 
-    void get(Call call) throws IOException {
+    void get(HttpCall call) throws IOException {
         String name = call.segment("name");
-        Scope scope = call.scope();
+        ReaderScope scope = call.scope();
         StandingQuery query = hubCaller
                 .ask((hub, _) -> hub.query(name))
                 .filter(found -> scope.includes(found.definition()))
@@ -92,10 +93,10 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
         call.reply(200, json(query));
     }
 
-    void list(Call call) throws IOException {
+    void list(HttpCall call) throws IOException {
         ObjectNode reply = Json.object();
         ArrayNode queries = reply.putArray("queries");
-        Scope scope = call.scope();
+        ReaderScope scope = call.scope();
         listed().filter(query -> scope.includes(query.definition())).forEach(query -> queries.add(json(query)));
         call.reply(200, reply);
     }
@@ -118,12 +119,12 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
                                 Optional.empty()));
     }
 
-    void delete(Call call) {
+    void delete(HttpCall call) {
         String name = call.segment("name");
-        Grant grant = call.grant();
+        TokenGrant grant = call.grant();
         OptionalLong id = id(call);
-        Deletion deletion = hubCaller.await((hub, now) -> {
-            Optional<Definition> target = id.isEmpty()
+        DeletionResult deletion = hubCaller.await((hub, now) -> {
+            Optional<QueryDefinition> target = id.isEmpty()
                     ? Optional.ofNullable(hub.definitions().get(name))
                     : hub.definitions().values().stream()
                             .filter(definition -> definition.id() == id.getAsLong())
@@ -131,7 +132,7 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
             if (!target.map(grant.scope()::includes).orElse(true)) {
                 throw unknown(name);
             }
-            String owner = target.map(Definition::owner).orElse(grant.owner());
+            String owner = target.map(QueryDefinition::owner).orElse(grant.owner());
             if (!grant.mayChangeWhatBelongsTo(owner)) {
                 throw new Problem(
                         403,
@@ -147,7 +148,7 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
         }
     }
 
-    static OptionalLong id(Call call) {
+    static OptionalLong id(HttpCall call) {
         return id(call.parameter("id"));
     }
 
@@ -159,8 +160,8 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
     }
 
     /** With an id, a reader is never given the answers of another query that has taken the name. */
-    static Definition definition(Hub hub, Scope scope, String name, OptionalLong id) {
-        Definition holder = hub.definition(name).filter(scope::includes).orElseThrow(() -> unknown(name));
+    static QueryDefinition definition(Hub hub, ReaderScope scope, String name, OptionalLong id) {
+        QueryDefinition holder = hub.definition(name).filter(scope::includes).orElseThrow(() -> unknown(name));
         if (id.isPresent() && holder.id() != id.getAsLong()) {
             throw new Problem(404, "the name \"" + name + "\" now stands for another query than the one with that id");
         }
@@ -171,16 +172,16 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
         return new Problem(404, "there is no query named \"" + name + "\"; GET /v1/queries lists those there are");
     }
 
-    static QueryRequest request(String name, Setting body, String owner) {
+    static QueryRequest request(String name, ConfigValueReader body, String owner) {
         long window = body.get("window").as(Times::duration, Times.duration("1m"));
         body.get("window")
                 .require(
-                        isSlices(window) && window <= Definition.MAX_WINDOW_MILLIS,
+                        isSlices(window) && window <= QueryDefinition.MAX_WINDOW_MILLIS,
                         "expected a multiple of 5s, up to 24h");
         long slide = body.get("slide").as(Times::duration, window);
         body.get("slide")
                 .require(
-                        isSlices(slide) && window % slide == 0 && window / slide <= Definition.MAX_SLIDES,
+                        isSlices(slide) && window % slide == 0 && window / slide <= QueryDefinition.MAX_SLIDES,
                         "expected a multiple of 5s that divides the window at most 60 times");
         long refresh = body.get("refresh").as(Times::duration, 5_000L);
         body.get("refresh").require(refresh >= 1_000 && refresh <= 10_000, "expected 1s to 10s");
@@ -204,13 +205,13 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
     }
 
     /** Refuses what is wrong with the text or with its alert, so that this costs the hub's thread nothing. */
-    StandingSql.Prepared prepare(QueryRequest request, Scope scope) throws InterruptedException {
+    StandingAnswerService.Prepared prepare(QueryRequest request, ReaderScope scope) throws InterruptedException {
         if (scope.isLimited() && request.alert().isPresent()) {
             throw new Problem(403, "an alert pages the cluster's operators, so it needs a token without a condition");
         }
         // A token's condition may have changed since its query was cut, so such a token never gets the earlier cut.
-        StandingSql.Prepared prepared = !scope.isLimited()
-                        && hubCaller.hub().definitions().get(request.name()) instanceof Definition holder
+        StandingAnswerService.Prepared prepared = !scope.isLimited()
+                        && hubCaller.hub().definitions().get(request.name()) instanceof QueryDefinition holder
                         && holder.owner().equals(request.owner())
                         && holder.sql().equals(request.sql())
                 ? standing.preparedAs(holder)
@@ -226,8 +227,8 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
     }
 
     private ObjectNode json(StandingQuery query) {
-        Optional<Suspension> suspension = query.suspension().or(() -> standing.suspensionOf(query.definition()));
-        Definition definition = query.definition();
+        Optional<QuerySuspension> suspension = query.suspension().or(() -> standing.suspensionOf(query.definition()));
+        QueryDefinition definition = query.definition();
         ObjectNode reply = Json.object()
                 .put("name", query.name())
                 .put("id", definition.idText())
@@ -247,7 +248,7 @@ record QueryHandlers(HubCaller hubCaller, HubMonitor monitor, StandingSql standi
                         suspension.map(why -> "suspended: " + why.reason()).orElse("running"))
                 .putPOJO(
                         "lacking_windows",
-                        suspension.map(Suspension::lackingWindows).orElse(List.of()));
+                        suspension.map(QuerySuspension::lackingWindows).orElse(List.of()));
         definition.alert().ifPresent(rule -> reply.set("alert", AlertRuleJson.write(rule)));
         return reply;
     }

@@ -28,14 +28,14 @@ import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
 import skycube.cube.CorruptException;
-import skycube.cube.HintFolder;
+import skycube.cube.SharedMemoryFolder;
 import skycube.hub.model.Store;
 
 /**
  * A hub's store on RocksDB, in about 100 MB of memory. Damage shows as a {@link CorruptException}, and so does a gap,
- * which the {@link WriteChain} reveals. The hub's keys are stored behind the byte 1, to keep them apart from the chain's.
+ * which the {@link WriteGapCheck} reveals. The hub's keys are stored behind the byte 1, to keep them apart from the chain's.
  */
 public final class RocksStore implements Store, AutoCloseable {
     private static final byte HUB_TABLE = 1;
@@ -54,26 +54,27 @@ public final class RocksStore implements Store, AutoCloseable {
     }
 
     private final StoreFolder folder;
-    private final DiskReserve reserve;
+    private final FullDiskGuard reserve;
     private final Options options;
     private final RocksDB database;
-    private final WriteChain chain;
-    private final StoreHint hint;
+    private final WriteGapCheck chain;
+    private final SharedMemoryWriteMarker hint;
     private final boolean isKnownCurrent;
     private final boolean isKnownOld;
     private final WriteOptions unsynced = new WriteOptions();
     private final AtomicInteger slowSyncs = new AtomicInteger();
     private volatile Consumer<CorruptException> onDamage = _ -> {};
 
-    private RocksStore(StoreFolder folder, DiskReserve reserve, Options options, RocksDB database) throws IOException {
+    private RocksStore(StoreFolder folder, FullDiskGuard reserve, Options options, RocksDB database)
+            throws IOException {
         this.folder = folder;
         this.reserve = reserve;
         this.options = options;
         this.database = database;
         var markers = new ArrayList<byte[]>();
-        iterate(new byte[] {WriteChain.TABLE}, entry -> markers.add(entry.key()));
-        this.chain = new WriteChain(markers);
-        hint = new StoreHint(HintFolder.usual(), folder.data());
+        iterate(new byte[] {WriteGapCheck.TABLE}, entry -> markers.add(entry.key()));
+        this.chain = new WriteGapCheck(markers);
+        hint = new SharedMemoryWriteMarker(SharedMemoryFolder.usual(), folder.data());
         isKnownCurrent = hint.recall().filter(chain::hasReached).isPresent();
         isKnownOld = !isKnownCurrent && hint.recall().isPresent();
         if (isKnownCurrent) {
@@ -85,11 +86,11 @@ public final class RocksStore implements Store, AutoCloseable {
 
     /** Opens the store in a hub's data folder, for a program other than that hub. */
     public static RocksStore open(Path data) throws IOException {
-        return open(new StoreFolder(data), DiskReserve.of(data));
+        return open(new StoreFolder(data), FullDiskGuard.of(data));
     }
 
     /** Like each write, this waits while the disk is full. */
-    static RocksStore open(StoreFolder folder, DiskReserve reserve) throws IOException {
+    static RocksStore open(StoreFolder folder, FullDiskGuard reserve) throws IOException {
         reserve.awaitRoom();
         folder.prepare();
         folder.loadNativeLibrary();
@@ -163,10 +164,10 @@ public final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public void sync() {
-        long began = Clock.elapsed();
+        long began = SystemClock.elapsed();
         try {
             database.syncWal();
-            boolean isSlow = Clock.elapsed() - began >= SLOW_SYNC_MILLIS;
+            boolean isSlow = SystemClock.elapsed() - began >= SLOW_SYNC_MILLIS;
             slowSyncs.updateAndGet(count -> isSlow ? Math.min(count + 1, SLOW_SYNCS_IN_A_ROW) : 0);
         } catch (RocksDBException e) {
             throw failure(folder, e);

@@ -4,28 +4,28 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Locale;
-import skycube.app.Node;
-import skycube.app.http.Call;
+import skycube.app.NodeSetup;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.topology.RollUpMarks;
+import skycube.app.topology.ConfigValueReader;
+import skycube.app.topology.RollUpDimensionFlags;
 import skycube.app.topology.SchemaReader;
-import skycube.app.topology.Setting;
-import skycube.cube.Coarsening;
+import skycube.cube.CoarseningRule;
 import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.cube.SchemaGrowth;
 
 /** {@code /v1/schema}: the fleet's schema in the form that a topology gives it, and additions to it. */
-record SchemaHandlers(HubCaller hubCaller, Node node) {
-    void get(Call call) throws IOException {
+record SchemaHandlers(HubCaller hubCaller, NodeSetup node) {
+    void get(HttpCall call) throws IOException {
         call.reply(200, json(hubCaller.ask((hub, _) -> hub.schema())));
     }
 
-    void put(Call call) throws IOException {
-        Setting body = call.json("table", "dimensions", "measures");
+    void put(HttpCall call) throws IOException {
+        ConfigValueReader body = call.json("table", "dimensions", "measures");
         Schema wanted = Problem.ifInvalid(() -> SchemaReader.read(body));
-        RollUpMarks marks = Problem.ifInvalid(() -> SchemaReader.rollUpMarks(body));
+        RollUpDimensionFlags marks = Problem.ifInvalid(() -> SchemaReader.rollUpMarks(body));
         SiteHandlers.requireMade(hubCaller.await((hub, now) -> hub.growSchema(
                 present -> SchemaGrowth.grown(present, wanted, marks.chooseAdded(present, node.isFromFirstRelease())),
                 now)));
@@ -74,9 +74,9 @@ record SchemaHandlers(HubCaller hubCaller, Node node) {
     private static ObjectNode level(Column.Level level) {
         ObjectNode json = Json.object().put("name", level.name());
         return switch (level.rule()) {
-            case Coarsening.AfterFirst(char separator) -> json.put("after_first", String.valueOf(separator));
-            case Coarsening.BeforeSecond(char separator) -> json.put("before_second", String.valueOf(separator));
-            case Coarsening.DivideBy(long divisor) -> json.put("divide_by", divisor);
+            case CoarseningRule.AfterFirst(char separator) -> json.put("after_first", String.valueOf(separator));
+            case CoarseningRule.BeforeSecond(char separator) -> json.put("before_second", String.valueOf(separator));
+            case CoarseningRule.DivideBy(long divisor) -> json.put("divide_by", divisor);
         };
     }
 }

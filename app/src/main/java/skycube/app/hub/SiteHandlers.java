@@ -7,35 +7,35 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import skycube.app.Clock;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
+import skycube.app.SystemClock;
 import skycube.app.Version;
-import skycube.app.alerts.AlertReports;
+import skycube.app.alerts.AlertRenderer;
 import skycube.app.answers.AnswerPages;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.topology.Setting;
+import skycube.app.topology.ConfigValueReader;
 import skycube.app.topology.Times;
 import skycube.cube.Column;
 import skycube.cube.Now;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.SiteStatus;
+import skycube.wire.ClusterLayout;
 import skycube.wire.FleetSite;
-import skycube.wire.Layout;
 
 /** What the hub knows of the sites, and what an operator can do about a site that has lost data. */
-record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertReports alerts) {
-    void status(Call call) throws IOException {
+record SiteHandlers(HubCaller hubCaller, HubStatusCache monitor, NodeSetup node, AlertRenderer alerts) {
+    void status(HttpCall call) throws IOException {
         HubStatus status = monitor.status();
         Schema schema = hubCaller.hub().schema();
         ObjectNode reply = Json.object()
                 .put("hub", node.name())
                 .put("version", Version.OF_THIS_BUILD)
-                .put("time", Clock.now().wall())
+                .put("time", SystemClock.now().wall())
                 .put("you", call.bearer())
                 .put("role", call.grant().role().toString());
         if (call.scope().isLimited()) {
@@ -77,11 +77,11 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
         return warnings;
     }
 
-    void put(Call call) throws IOException {
-        Setting body = call.json("region", "since", "until");
-        FleetSite wanted = Problem.ifInvalid(() -> FleetSite.of(new Layout.Site(
-                new Place(
-                        Setting.checkName(call.segment("site")),
+    void put(HttpCall call) throws IOException {
+        ConfigValueReader body = call.json("region", "since", "until");
+        FleetSite wanted = Problem.ifInvalid(() -> FleetSite.of(new ClusterLayout.Site(
+                new SiteLocation(
+                        ConfigValueReader.checkName(call.segment("site")),
                         body.get("region").text()),
                 node.name(),
                 body.get("since").as(Times::plausibleInstant, Long.MIN_VALUE),
@@ -98,9 +98,9 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
                 .put("until", site.until() == Long.MAX_VALUE ? null : site.until());
     }
 
-    void writeOff(Call call) throws IOException {
+    void writeOff(HttpCall call) throws IOException {
         String site = siteToChange(call);
-        Setting body = call.json("from");
+        ConfigValueReader body = call.json("from");
         long from = Problem.ifInvalid(() -> body.get("from").as(Times::plausibleInstant));
         requireMade(hubCaller.await((hub, now) -> hub.writeOff(site, from, now)));
         FleetSite.WriteOff inForce =
@@ -108,7 +108,7 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
         call.reply(200, Json.object().put("site", site).put("from", inForce.from()));
     }
 
-    void acceptLoss(Call call) throws IOException {
+    void acceptLoss(HttpCall call) throws IOException {
         String site = siteToChange(call);
         requireMade(hubCaller.await((hub, now) -> hub.acceptLoss(site, now)));
         FleetSite member = hubCaller.hub().fleet().site(site).orElseThrow();
@@ -125,7 +125,7 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node, AlertRep
         }
     }
 
-    private String siteToChange(Call call) {
+    private String siteToChange(HttpCall call) {
         String site = call.segment("site");
         if (hubCaller.ask((hub, _) -> hub.fleet()).site(site).isEmpty()) {
             throw new Problem(404, "the cluster has no site named \"" + site + "\"");

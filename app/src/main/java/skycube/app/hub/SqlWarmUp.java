@@ -8,15 +8,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.Series;
 import skycube.cube.Span;
+import skycube.cube.WindowSeries;
 import skycube.duckdb.Quoting;
 import skycube.hub.model.Answer;
-import skycube.outer.OneTimeSql;
-import skycube.outer.Question;
-import skycube.outer.Scope;
+import skycube.outer.OneTimeQuestion;
+import skycube.outer.OneTimeSqlRunner;
+import skycube.outer.ReaderScope;
 import skycube.sql.Plan;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /**
  * Starts the children and has the JVM compile a chart's way, which would cost the first real chart two seconds. It waits until charts are
@@ -30,13 +30,13 @@ final class SqlWarmUp {
     private static final int MAX_WINDOWS = 1_440;
     private static final int MAX_ROWS = 20_000;
 
-    private final HubSql sql;
+    private final OuterSqlComponents sql;
 
-    private SqlWarmUp(HubSql sql) {
+    private SqlWarmUp(OuterSqlComponents sql) {
         this.sql = sql;
     }
 
-    static void start(HubSql sql, boolean servesDashboards) {
+    static void start(OuterSqlComponents sql, boolean servesDashboards) {
         Thread.startVirtualThread(() -> {
             try {
                 new SqlWarmUp(sql).run(servesDashboards);
@@ -53,9 +53,9 @@ final class SqlWarmUp {
         rehearseCut();
         awaitHistory();
         // Queries with and without outer SQL take different ways.
-        var byKind = new TreeMap<Boolean, Definition>();
+        var byKind = new TreeMap<Boolean, QueryDefinition>();
         withHistory().forEach(query -> byKind.putIfAbsent(query.hasOuterSql(), query));
-        for (Definition query : byKind.values()) {
+        for (QueryDefinition query : byKind.values()) {
             rehearseChart(query);
         }
     }
@@ -66,7 +66,7 @@ final class SqlWarmUp {
         }
     }
 
-    private Stream<Definition> withHistory() {
+    private Stream<QueryDefinition> withHistory() {
         long before = System.currentTimeMillis() - HISTORY.toMillis();
         return sql.hubCaller().hub().definitions().values().stream()
                 .filter(query -> query.windows().first() < before);
@@ -78,14 +78,14 @@ final class SqlWarmUp {
                 + Quoting.identifier(sql.schema().table())
                 + " WHERE ts >= now() - INTERVAL 1 HOUR GROUP BY t ORDER BY t";
         var span = new Span(0, Span.SLICE_MILLIS);
-        OneTimeSql questions = sql.oneTime(Scope.EVERYTHING);
+        OneTimeSqlRunner questions = sql.oneTime(ReaderScope.EVERYTHING);
         for (int round = 0; round < ROUNDS; round++) {
-            questions.answer(new Question(sums, span, 0), () -> false);
-            questions.describe(new Question(chart, span, 0), () -> false);
+            questions.answer(new OneTimeQuestion(sums, span, 0), () -> false);
+            questions.describe(new OneTimeQuestion(chart, span, 0), () -> false);
         }
     }
 
-    private void rehearseChart(Definition query) throws InterruptedException {
+    private void rehearseChart(QueryDefinition query) throws InterruptedException {
         if (query.hasOuterSql()) {
             sql.standing().prestart();
         }
@@ -93,13 +93,13 @@ final class SqlWarmUp {
                 + " WHERE window_start >= now() - INTERVAL 1 DAY GROUP BY 1 ORDER BY 1";
         Optional<Span> starts = recentFinalsOf(query);
         for (int round = 0; round < ROUNDS && starts.isPresent(); round++) {
-            sql.oneTime(Scope.EVERYTHING).answer(new Question(chart, starts.get(), 0), () -> false);
+            sql.oneTime(ReaderScope.EVERYTHING).answer(new OneTimeQuestion(chart, starts.get(), 0), () -> false);
         }
     }
 
     /** The starts of a run of windows that are all final, and small together. */
-    private Optional<Span> recentFinalsOf(Definition query) {
-        Series windows = query.windows();
+    private Optional<Span> recentFinalsOf(QueryDefinition query) {
+        WindowSeries windows = query.windows();
         long end = windows.endingAfter(System.currentTimeMillis() - HISTORY.toMillis() / 2)
                 .first();
         List<Plan> plans = sql.standing().compile(query).plans();

@@ -8,9 +8,9 @@ import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /**
  * Where a hub's store lies within its data folder, and what is known about it before it is opened.
@@ -34,7 +34,7 @@ record StoreFolder(Path data) {
         Path folder = Files.createDirectories(data.resolve("native"));
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
         RocksDB.loadLibrary();
-        for (Path file : Disk.list(folder)) {
+        for (Path file : FileOperations.list(folder)) {
             var _ = file.toFile().delete(); // NFS keeps a file that is in use under another name, and refuses this.
         }
     }
@@ -61,16 +61,17 @@ record StoreFolder(Path data) {
     /**
      * Gives a new store its version, and checks that of an existing one.
      *
-     * @throws Failure if the store has another version; it is then unchanged
+     * @throws CommandFailure if the store has another version; it is then unchanged
      * @throws CorruptException if it has none, or damage was noted
      */
     void prepare() throws IOException {
-        Disk.makeFolder(store());
-        List<String> names =
-                Disk.list(store()).stream().map(file -> file.toFile().getName()).toList();
+        FileOperations.makeFolder(store());
+        List<String> names = FileOperations.list(store()).stream()
+                .map(file -> file.toFile().getName())
+                .toList();
         for (String name : names) {
             if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT)) {
-                throw new Failure(
+                throw new CommandFailure(
                         ("%s has %s, but this version of Skycube reads only %s. Nothing in it was changed. Run the"
                                         + " version that wrote it, or start this hub on an empty folder while the other hub is well")
                                 .formatted(store(), name, FORMAT));
@@ -78,7 +79,7 @@ record StoreFolder(Path data) {
         }
         if (names.isEmpty()) {
             Files.createFile(store().resolve(FORMAT));
-            Disk.sync(store());
+            FileOperations.sync(store());
         } else if (!names.contains(FORMAT)) {
             throw new CorruptException(store() + " has lost its file " + FORMAT);
         } else if (Files.exists(damageNote())) {

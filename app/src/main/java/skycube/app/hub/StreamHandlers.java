@@ -11,19 +11,19 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.app.Clock;
 import skycube.app.ProcessLimits;
+import skycube.app.SystemClock;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.PageRequest;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.HttpLimits;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.cube.Now;
 import skycube.hub.Hub;
-import skycube.outer.Scope;
-import skycube.outer.hub.StandingSql;
-import skycube.wire.Definition;
+import skycube.outer.ReaderScope;
+import skycube.outer.hub.StandingAnswerService;
+import skycube.wire.QueryDefinition;
 
 /** Following queries: one on a stream of its own, or many on one stream. */
 final class StreamHandlers {
@@ -45,41 +45,41 @@ final class StreamHandlers {
         }
     }
 
-    private record Wanted(Definition query, OptionalLong from, EventStream.Source source) {}
+    private record Wanted(QueryDefinition query, OptionalLong from, EventStream.Source source) {}
 
     private final HubCaller hubCaller;
-    private final StandingSql standing;
+    private final StandingAnswerService standing;
     private final AnswerPages pages;
     private final Semaphore streams = new Semaphore(MAX_STREAMS);
     private final Semaphore followed = new Semaphore(MAX_FOLLOWED);
     private final LongAdder slowReaders = new LongAdder();
 
-    StreamHandlers(HubCaller hubCaller, StandingSql standing, AnswerPages pages) {
+    StreamHandlers(HubCaller hubCaller, StandingAnswerService standing, AnswerPages pages) {
         this.hubCaller = hubCaller;
         this.standing = standing;
         this.pages = pages;
     }
 
-    void one(Call call) throws IOException, InterruptedException {
+    void one(HttpCall call) throws IOException, InterruptedException {
         String name = call.segment("name");
         PageRequest request = PageRequest.of(call);
-        Scope scope = call.scope();
+        ReaderScope scope = call.scope();
         OptionalLong from = EventStream.firstId(call, "from");
         OptionalLong id = QueryHandlers.id(call);
-        Definition query = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, scope, name, id));
+        QueryDefinition query = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, scope, name, id));
         serve(call, request, List.of(new Wanted(query, from, EventStream.Source.alone(name, mailboxFor(call)))));
     }
 
-    void many(Call call) throws IOException, InterruptedException {
+    void many(HttpCall call) throws IOException, InterruptedException {
         List<Named> names = namesIn(call);
         PageRequest request = PageRequest.of(call);
-        Scope scope = call.scope();
+        ReaderScope scope = call.scope();
         OptionalLong firstEnd = EventStream.firstId(call, "ending_from");
-        List<Definition> queries = hubCaller.ask((hub, _) -> names.stream()
+        List<QueryDefinition> queries = hubCaller.ask((hub, _) -> names.stream()
                 .map(named -> QueryHandlers.definition(hub, scope, named.name, named.id))
                 .toList());
         var wanted = new ArrayList<Wanted>();
-        for (Definition query : queries) {
+        for (QueryDefinition query : queries) {
             long length = query.windows().length();
             var source = EventStream.Source.amongOthers(names.get(wanted.size()).name, mailboxFor(call), length);
             wanted.add(
@@ -93,7 +93,7 @@ final class StreamHandlers {
         metrics.counter("skycube_slow_readers_total", "Streams cut off for falling behind.", slowReaders.sum());
     }
 
-    private static List<Named> namesIn(Call call) {
+    private static List<Named> namesIn(HttpCall call) {
         String list = Objects.requireNonNullElse(call.parameter("queries"), "");
         List<Named> names = Stream.of(list.split(",", -1)).map(Named::parse).toList();
         if (names.stream()
@@ -108,7 +108,8 @@ final class StreamHandlers {
         return names;
     }
 
-    private void serve(Call call, PageRequest request, List<Wanted> wanted) throws IOException, InterruptedException {
+    private void serve(HttpCall call, PageRequest request, List<Wanted> wanted)
+            throws IOException, InterruptedException {
         if (request.selection().isSorted()) {
             // Once the stream has begun, it is too late to refuse.
             wanted.forEach(one ->
@@ -134,7 +135,7 @@ final class StreamHandlers {
 
     private void follow(Hub hub, Wanted one, @Nullable String after, Now now) {
         String name = one.source.query();
-        QueryHandlers.definition(hub, Scope.EVERYTHING, name, OptionalLong.of(one.query.id()));
+        QueryHandlers.definition(hub, ReaderScope.EVERYTHING, name, OptionalLong.of(one.query.id()));
         Supplier<Boolean> follow = () -> standing.follow(hub, name, one.from, after, one.source.mailbox(), now);
         // Only a revision from the client excuses an IllegalArgumentException.
         if (!(after == null ? follow.get() : Problem.ifInvalid(follow))) {
@@ -142,8 +143,8 @@ final class StreamHandlers {
         }
     }
 
-    private Mailbox mailboxFor(Call call) {
-        return new Mailbox(Clock::elapsed, () -> {
+    private UnsentRevisions mailboxFor(HttpCall call) {
+        return new UnsentRevisions(SystemClock::elapsed, () -> {
             slowReaders.increment();
             Thread.startVirtualThread(call::disconnect);
         });

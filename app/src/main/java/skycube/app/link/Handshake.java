@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import skycube.app.security.Tls;
-import skycube.wire.ChangingTrust;
+import skycube.wire.ReloadableTrustManager;
 
 /** Turns a TCP connection into a mutually authenticated one, offering one of everything so as to send little. */
 final class Handshake {
@@ -20,7 +20,7 @@ final class Handshake {
     static SSLSocket perform(Tls tls, Socket socket, boolean asClient) throws IOException {
         // A context of its own has no session to resume, which would skip the check of the certificate.
         SSLSocket secured = perform(tls.context(), socket, asClient);
-        ChangingTrust.of(tls.trust()).closeWhenDistrusted(secured.getSession(), socket);
+        ReloadableTrustManager.of(tls.trust()).closeWhenDistrusted(secured.getSession(), socket);
         return secured;
     }
 

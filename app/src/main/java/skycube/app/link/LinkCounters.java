@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
 import skycube.app.http.Metrics;
 import skycube.cube.Now;
 import skycube.wire.LogThrottle;
@@ -34,8 +34,8 @@ final class LinkCounters {
     /** Logs one failure a minute for each peer, and only counts the rest. */
     synchronized void failed(String peer, String why) {
         failures.increment();
-        if (Clock.elapsed() - lastLogged.getOrDefault(peer, Now.LONG_AGO) >= QUIET_MILLIS) {
-            lastLogged.put(peer, Clock.elapsed());
+        if (SystemClock.elapsed() - lastLogged.getOrDefault(peer, Now.LONG_AGO) >= QUIET_MILLIS) {
+            lastLogged.put(peer, SystemClock.elapsed());
             LOG.warn("A link with {} failed: {}", peer, why);
         }
     }
@@ -43,7 +43,7 @@ final class LinkCounters {
     /** The node failed on what a peer sent, and has hung up. That is a bug at one end, so the log has the stack. */
     synchronized void survived(String peer, RuntimeException cause) {
         survivedFailures.increment();
-        if (survivals.admits(peer, Clock.now())) {
+        if (survivals.admits(peer, SystemClock.now())) {
             LOG.error("Hanging up, since this node failed on a message from {}. Please report this", peer, cause);
         }
     }

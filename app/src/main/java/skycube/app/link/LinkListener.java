@@ -10,9 +10,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLSocket;
-import skycube.app.Clock;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.ProcessLimits;
+import skycube.app.SystemClock;
 import skycube.app.security.Identity;
 import skycube.app.security.Tls;
 import skycube.app.topology.Address;
@@ -32,7 +32,7 @@ public final class LinkListener implements AutoCloseable {
     private final Tls tls;
     private final ServerSocket server;
     private final ConnectionLimit<Socket> handshaking = new ConnectionLimit<>(MAX_HANDSHAKES, Handshake::drop);
-    private final Map<Identity, NodeLinks> linksByNode = new ConcurrentHashMap<>();
+    private final Map<Identity, NodeLinkLimiter> linksByNode = new ConcurrentHashMap<>();
 
     public LinkListener(LinkLoop loop, Address address, Tls tls) {
         this.loop = loop;
@@ -42,7 +42,8 @@ public final class LinkListener implements AutoCloseable {
             server.setReuseAddress(true);
             server.bind(address.resolve(), ACCEPT_QUEUE);
         } catch (IOException e) {
-            throw new Failure(Failure.UNAVAILABLE, "cannot listen for links on " + address + ": " + e.getMessage());
+            throw new CommandFailure(
+                    CommandFailure.UNAVAILABLE, "cannot listen for links on " + address + ": " + e.getMessage());
         }
         Thread.ofPlatform().name("link-listener").daemon().start(this::acceptAll);
     }
@@ -79,8 +80,8 @@ public final class LinkListener implements AutoCloseable {
     }
 
     private void runLink(Identity peer, Socket socket, SSLSocket secured) throws IOException {
-        NodeLinks links = linksByNode.computeIfAbsent(peer, NodeLinks::new);
-        if (links.admitsAnother(Clock.now())) {
+        NodeLinkLimiter links = linksByNode.computeIfAbsent(peer, NodeLinkLimiter::new);
+        if (links.admitsAnother(SystemClock.now())) {
             links.run(new TlsConnection(loop, peer.member(), socket, false), secured);
         } else {
             loop.counters().failed(peer.member(), "its node " + peer.node() + " opens links too fast");

@@ -9,8 +9,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import skycube.app.Clock;
 import skycube.app.Halt;
+import skycube.app.SystemClock;
 import skycube.app.http.Metrics;
 import skycube.cube.Now;
 import skycube.wire.Endpoint;
@@ -115,19 +115,19 @@ public final class LinkLoop implements AutoCloseable {
 
     private void turn(Endpoint endpoint) throws InterruptedException {
         Event event = events.poll(endpoint.hasWork() ? 0 : POLL_MILLIS);
-        Now began = Clock.now();
+        Now began = SystemClock.now();
         Now now = began;
         turnBeganAt = began.elapsed();
         while (event != null) {
             long startNanos = System.nanoTime();
             event.happen(endpoint, now);
             events.charge(System.nanoTime() - startNanos);
-            now = Clock.now();
+            now = SystemClock.now();
             event = now.since(began.elapsed()) < MAX_TURN_MILLIS ? events.poll(0) : null;
         }
         endpoint.poll(now);
         unflushed.forEach(TlsConnection::flush);
         unflushed.clear();
-        counters.turnTook(Clock.elapsed() - began.elapsed());
+        counters.turnTook(SystemClock.elapsed() - began.elapsed());
     }
 }

@@ -13,7 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import javax.net.ssl.SSLSocket;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.wire.Connection;
@@ -223,7 +223,7 @@ final class TlsConnection implements Connection {
         if (result < 0) {
             throw new EOFException("it closed the connection");
         }
-        heardAt = Clock.elapsed();
+        heardAt = SystemClock.elapsed();
         return result;
     }
 

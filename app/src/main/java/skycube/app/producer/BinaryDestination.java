@@ -20,8 +20,8 @@ import skycube.cube.Digest;
 import skycube.cube.NullText;
 import skycube.cube.Schema;
 import skycube.shipper.delivery.Batch;
-import skycube.shipper.delivery.Courier;
-import skycube.shipper.delivery.Courier.Reply;
+import skycube.shipper.delivery.RetryingSender;
+import skycube.shipper.delivery.RetryingSender.Reply;
 import skycube.site.ingest.BinaryBody;
 import skycube.site.ingest.BinaryBodyMaker;
 
@@ -29,7 +29,7 @@ import skycube.site.ingest.BinaryBodyMaker;
  * Posts a {@link RecordProducer}'s batches, whose bodies are {@link BatchCodec}'s, to one node. A batch that the node will not save whole
  * goes again as lines, so that only its bad records are rejected.
  */
-final class BinaryDestination implements Courier.Destination {
+final class BinaryDestination implements RetryingSender.Destination {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final int SLOWEST_BYTES_PER_MILLI = 500;
     private static final String LINES = "application/x-ndjson";
@@ -82,7 +82,7 @@ final class BinaryDestination implements Courier.Destination {
     }
 
     @Override
-    public boolean isLedBy(Courier.Destination other) {
+    public boolean isLedBy(RetryingSender.Destination other) {
         return other instanceof BinaryDestination to
                 && leadersUrl.equalsIgnoreCase(to.node.getScheme() + "://" + to.node.getRawAuthority());
     }

@@ -13,9 +13,9 @@ import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
 import skycube.cube.Schema;
 import skycube.shipper.delivery.Batch;
-import skycube.shipper.delivery.Courier;
-import skycube.shipper.delivery.Verdict;
-import skycube.shipper.refusal.Refusal;
+import skycube.shipper.delivery.BatchVerdict;
+import skycube.shipper.delivery.RetryingSender;
+import skycube.shipper.refusal.ShipperStopException;
 
 /**
  * Sends records to one site in binary batches. It tries node after node until a batch is saved, and the site saves it once. Records
@@ -39,7 +39,7 @@ public final class RecordProducer {
     private static final long LINE_BYTES_PER_CHARACTER = 6;
 
     private final Settings settings;
-    private final Courier courier;
+    private final RetryingSender courier;
     /** The newest that a node has told. */
     private final AtomicReference<Schema> offered = new AtomicReference<>(new Schema("", List.of(), List.of()));
 
@@ -53,14 +53,15 @@ public final class RecordProducer {
     /**
      * Waits until a node has told the schema.
      *
-     * @throws Refusal if the token or the site is wrong
+     * @throws ShipperStopException if the token or the site is wrong
      */
     public RecordProducer(Settings settings) throws InterruptedException {
         this.settings = settings;
         HttpClient http = BinaryDestination.newClient(settings.tls());
-        courier = new Courier(
+        courier = new RetryingSender(
                 settings.nodes().stream()
-                        .<Courier.Destination>map(node -> new BinaryDestination(http, node, settings.token(), offered))
+                        .<RetryingSender.Destination>map(
+                                node -> new BinaryDestination(http, node, settings.token(), offered))
                         .toList(),
                 Thread::sleep);
         var _ = deliver(new Batch(settings.name(), ++sequence, settings.site(), new byte[0]));
@@ -103,15 +104,15 @@ public final class RecordProducer {
      * Waits until the records that were added are saved. If it throws, the next call sends the same batch again, and only that.
      *
      * @return a receipt, whose line numbers count the records from 1
-     * @throws Refusal for trouble that only an operator can mend
+     * @throws ShipperStopException for trouble that only an operator can mend
      */
-    public Verdict.Receipt flush() throws InterruptedException {
+    public BatchVerdict.Receipt flush() throws InterruptedException {
         if (unsaved == null) {
             byte[] body = records.size() == 0 ? new byte[0] : BatchCodec.encode(records.build());
             unsaved = new Batch(settings.name(), ++sequence, settings.site(), body);
             lineBytes = 0;
         }
-        Verdict.Receipt receipt = deliver(unsaved);
+        BatchVerdict.Receipt receipt = deliver(unsaved);
         unsaved = null;
         if (records.size() == 0 && !schema.equals(offered.get())) {
             schema = requireNonNull(offered.get());
@@ -120,12 +121,12 @@ public final class RecordProducer {
         return receipt;
     }
 
-    private Verdict.Receipt deliver(Batch batch) throws InterruptedException {
+    private BatchVerdict.Receipt deliver(Batch batch) throws InterruptedException {
         return switch (courier.deliver(batch)) {
-            case Verdict.Receipt receipt -> receipt;
-            case Verdict.OutOfService verdict -> throw new Refusal(verdict.detail());
-            case Verdict.OtherSite other ->
-                throw new Refusal("a node belongs to " + other.name() + ", not to " + settings.site());
+            case BatchVerdict.Receipt receipt -> receipt;
+            case BatchVerdict.OutOfService verdict -> throw new ShipperStopException(verdict.detail());
+            case BatchVerdict.OtherSite other ->
+                throw new ShipperStopException("a node belongs to " + other.name() + ", not to " + settings.site());
         };
     }
 }

@@ -32,7 +32,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.jspecify.annotations.Nullable;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.cube.Digest;
 
 /** The cluster's certificate authority. All keys are P-256. A node's certificate holds only its name and cluster. */
@@ -77,7 +77,7 @@ public record Authority(Credential credential) {
                     .findFirst()
                     .orElseGet(() -> Digest.of(authority.getPublicKey().getEncoded()) | 1);
         } catch (CertificateParsingException e) {
-            throw new Failure("an authority's certificate is damaged: " + e.getMessage());
+            throw new CommandFailure("an authority's certificate is damaged: " + e.getMessage());
         }
     }
 

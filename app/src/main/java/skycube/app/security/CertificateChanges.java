@@ -11,7 +11,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.topology.Topology;
 
 /**
@@ -20,18 +20,19 @@ import skycube.app.topology.Topology;
  */
 public final class CertificateChanges {
     private final Topology topology;
-    private final Secrets secrets;
+    private final SecretsFolder secrets;
     private final ClusterIdFile idFile;
     private final ClusterId cluster;
 
     public CertificateChanges(Topology topology, Path topologyFile) {
         this.topology = topology;
-        secrets = new Secrets(topology.secrets());
+        secrets = new SecretsFolder(topology.secrets());
         if (Files.notExists(secrets.authorityKey())) {
-            throw new Failure(secrets.authorityKey() + " is missing; run this command where `skycube init` was run");
+            throw new CommandFailure(
+                    secrets.authorityKey() + " is missing; run this command where `skycube init` was run");
         }
         idFile = new ClusterIdFile(topologyFile, secrets);
-        cluster = Secrets.clusterOf(signer(), secrets.authorityKey());
+        cluster = SecretsFolder.clusterOf(signer(), secrets.authorityKey());
     }
 
     public List<String> nodes() {
@@ -79,7 +80,7 @@ public final class CertificateChanges {
             if (hasTwoAuthorities()) {
                 throw outOfOrder("the last replacement is not finished", "retire");
             }
-            Secrets.write(
+            SecretsFolder.write(
                     secrets.nextAuthorityKey(),
                     secrets.authority().successor(Instant.now()).credential().pem());
         }
@@ -101,7 +102,7 @@ public final class CertificateChanges {
             try {
                 Files.move(secrets.nextAuthorityKey(), secrets.authorityKey(), StandardCopyOption.ATOMIC_MOVE);
             } catch (IOException e) {
-                throw new Failure("cannot replace " + secrets.authorityKey() + ": " + e);
+                throw new CommandFailure("cannot replace " + secrets.authorityKey() + ": " + e);
             }
         }
         renew(nodesOfOtherAuthority(), Provisioning.DEFAULT_LIFE);
@@ -155,14 +156,15 @@ public final class CertificateChanges {
     }
 
     private void write(TrustFile next) {
-        Secrets.write(secrets.authorityCertificate(), next.text());
+        SecretsFolder.write(secrets.authorityCertificate(), next.text());
     }
 
-    private static Failure unknown(String node) {
-        return new Failure("the topology has no node named \"" + node + "\"");
+    private static CommandFailure unknown(String node) {
+        return new CommandFailure("the topology has no node named \"" + node + "\"");
     }
 
-    private static Failure outOfOrder(String reason, String step) {
-        return new Failure(Failure.REFUSED, "%s; run `skycube authority %s` first".formatted(reason, step));
+    private static CommandFailure outOfOrder(String reason, String step) {
+        return new CommandFailure(
+                CommandFailure.REFUSED, "%s; run `skycube authority %s` first".formatted(reason, step));
     }
 }

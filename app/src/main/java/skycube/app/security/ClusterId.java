@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.security.auth.x500.X500Principal;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 
 /**
  * The id of a cluster: 16 hexadecimal digits, which are no secret. It is part of the authority's name, {@code
@@ -27,7 +27,7 @@ public record ClusterId(String text) {
 
     public ClusterId {
         if (!text.matches(DIGITS)) {
-            throw new Failure("a cluster id is 16 hexadecimal digits, found \"" + text + "\"");
+            throw new CommandFailure("a cluster id is 16 hexadecimal digits, found \"" + text + "\"");
         }
     }
 

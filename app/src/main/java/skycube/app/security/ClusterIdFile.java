@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 
 /**
  * The file {@code TOPOLOGY.cluster-id}, in which {@code init} keeps the cluster's id so that it outlives the secrets.
@@ -27,9 +27,9 @@ public final class ClusterIdFile {
 
     private final Path topology;
     private final Path file;
-    private final Secrets secrets;
+    private final SecretsFolder secrets;
 
-    public ClusterIdFile(Path topology, Secrets secrets) {
+    public ClusterIdFile(Path topology, SecretsFolder secrets) {
         this.topology = inRealFolder(topology.toAbsolutePath());
         this.file = this.topology.resolveSibling(topology.getFileName() + ".cluster-id");
         this.secrets = secrets;
@@ -43,12 +43,12 @@ public final class ClusterIdFile {
         }
         Content kept = read();
         if (inSecrets.isPresent() && !inSecrets.get().equals(kept.id())) {
-            throw new Failure(
+            throw new CommandFailure(
                     "%s holds secrets of cluster %s, but %s says %s; if the secrets are right, pass `--cluster %s`"
                             .formatted(secrets.folder(), inSecrets.get(), file, kept.id(), inSecrets.get()));
         }
         if (inSecrets.isEmpty() && !kept.topology().equals(topology.toString())) {
-            throw new Failure("%s names cluster %s, but was written for %s, so it may be a copy; %s"
+            throw new CommandFailure("%s names cluster %s, but was written for %s, so it may be a copy; %s"
                     .formatted(file, kept.id(), kept.topology(), CHOICES));
         }
         return kept.id();
@@ -57,8 +57,9 @@ public final class ClusterIdFile {
     /** Records the id, unless the secrets belong to another cluster. */
     public ClusterId choose(ClusterId id) {
         secrets.cluster().filter(found -> !found.equals(id)).ifPresent(found -> {
-            throw new Failure("%s holds secrets of cluster %s, whose id cannot change; use an empty secrets folder"
-                    .formatted(secrets.folder(), found));
+            throw new CommandFailure(
+                    "%s holds secrets of cluster %s, whose id cannot change; use an empty secrets folder"
+                            .formatted(secrets.folder(), found));
         });
         write(new Content(id, topology.toString(), authoritiesOf(id)));
         return id;
@@ -83,14 +84,14 @@ public final class ClusterIdFile {
     private Optional<Content> readIfOf(ClusterId id) {
         try {
             return Optional.of(read()).filter(kept -> kept.id().equals(id));
-        } catch (Failure _) {
+        } catch (CommandFailure _) {
             return Optional.empty();
         }
     }
 
     private void write(Content content) {
         try {
-            Secrets.write(
+            SecretsFolder.write(
                     file,
                     String.join(
                             "\n",
@@ -98,15 +99,15 @@ public final class ClusterIdFile {
                             content.id().text(),
                             content.topology(),
                             content.authorities().pem()));
-        } catch (Failure e) {
+        } catch (CommandFailure e) {
             LOG.warn("{}. To replace the secrets later, you will need `--cluster {}`", e.getMessage(), content.id());
         }
     }
 
     private Content read() {
-        List<String> lines = Secrets.read(file).lines().toList();
+        List<String> lines = SecretsFolder.read(file).lines().toList();
         if (lines.size() < 3 || !lines.getFirst().equals(HEADER)) {
-            throw new Failure(file + " is damaged or of another version; " + CHOICES);
+            throw new CommandFailure(file + " is damaged or of another version; " + CHOICES);
         }
         return new Content(new ClusterId(lines.get(1)), lines.get(2), FormerAuthorities.in(file));
     }
@@ -115,7 +116,7 @@ public final class ClusterIdFile {
         try {
             return file.resolveSibling("").toRealPath().resolve(file.getFileName());
         } catch (IOException e) {
-            throw new Failure("cannot find the folder of " + file + ": " + e);
+            throw new CommandFailure("cannot find the folder of " + file + ": " + e);
         }
     }
 }

@@ -15,14 +15,14 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 
 /** A private key and its certificate. They share one PEM file, so that a renewal replaces both or neither. */
 public record Credential(PrivateKey key, X509Certificate certificate) {
     static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
 
     public static Credential read(Path file) {
-        String pem = Secrets.read(file);
+        String pem = SecretsFolder.read(file);
         try {
             var key = new PKCS8EncodedKeySpec(section(pem, "PRIVATE KEY"));
             return new Credential(KeyFactory.getInstance("EC").generatePrivate(key), certificateIn(pem));
@@ -32,7 +32,7 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
     }
 
     public static X509Certificate readCertificate(Path file) {
-        return certificatesIn(Secrets.read(file), file).getFirst();
+        return certificatesIn(SecretsFolder.read(file), file).getFirst();
     }
 
     /** Returns at least one. */
@@ -103,8 +103,8 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
         return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(encoded);
     }
 
-    private static Failure unusable(Path file, String what, GeneralSecurityException cause) {
-        return new Failure("%s holds no usable %s (%s); copy it again from where `skycube init` was run"
+    private static CommandFailure unusable(Path file, String what, GeneralSecurityException cause) {
+        return new CommandFailure("%s holds no usable %s (%s); copy it again from where `skycube init` was run"
                 .formatted(file, what, cause.getMessage()));
     }
 

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 
 /**
  * The public keys of the authorities that a cluster has had, as PEM sections at the end of a file. {@code init} collects them
@@ -24,12 +24,12 @@ public record FormerAuthorities(List<PublicKey> keys) {
     static FormerAuthorities in(Path file) {
         try {
             var keys = new ArrayList<PublicKey>();
-            for (byte[] encoded : Credential.sections(Secrets.read(file), KIND)) {
+            for (byte[] encoded : Credential.sections(SecretsFolder.read(file), KIND)) {
                 keys.add(KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(encoded)));
             }
             return new FormerAuthorities(List.copyOf(keys));
         } catch (GeneralSecurityException e) {
-            throw new Failure("%s has a damaged section %s (%s); put back a sound copy, or delete that section"
+            throw new CommandFailure("%s has a damaged section %s (%s); put back a sound copy, or delete that section"
                     .formatted(file, KIND, e.getMessage()));
         }
     }

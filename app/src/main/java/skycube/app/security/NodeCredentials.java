@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 
 /**
  * The certificates that a node shows, and the authorities that it trusts. Their files pass the same checks at the start and at each
@@ -21,16 +21,16 @@ public final class NodeCredentials {
     private static final String ADVICE =
             "put this node's own file in place, or make a new one with `skycube cert renew`";
 
-    private final Secrets secrets;
-    private final LiveTrust trust;
+    private final SecretsFolder secrets;
+    private final ReloadingTrustStore trust;
     private final ClusterId cluster;
-    private final RenewingKeys nodeKeys;
-    private final Optional<RenewingKeys> httpsKeys;
+    private final ReloadingKeyManager nodeKeys;
+    private final Optional<ReloadingKeyManager> httpsKeys;
 
-    /** @throws Failure if a file is missing, damaged, expired, revoked, or not this node's */
-    public NodeCredentials(Secrets secrets, Identity identity, boolean https) {
+    /** @throws CommandFailure if a file is missing, damaged, expired, revoked, or not this node's */
+    public NodeCredentials(SecretsFolder secrets, Identity identity, boolean https) {
         this.secrets = secrets;
-        trust = new LiveTrust(secrets.authorityCertificate());
+        trust = new ReloadingTrustStore(secrets.authorityCertificate());
         cluster = clusterOf(trust.current());
         String node = identity.node();
         nodeKeys = keys(secrets.credential(node), identity.subject());
@@ -53,8 +53,8 @@ public final class NodeCredentials {
         return httpsKeys.map(keys -> new Tls(keys, new TrustByName(trust, keys::renewals, _ -> false)));
     }
 
-    public HubKeys catalogKeys() {
-        return new HubKeys(nodeKeys, trust);
+    public CertificateCatalogSigner catalogKeys() {
+        return new CertificateCatalogSigner(nodeKeys, trust);
     }
 
     /** When the certificate in use at the link and log ports expires. */
@@ -75,42 +75,43 @@ public final class NodeCredentials {
     /** Takes up the files that have changed, and logs why if it cannot. */
     public void refresh() {
         trust.refresh(this::checkTrust);
-        allKeys().forEach(RenewingKeys::refresh);
+        allKeys().forEach(ReloadingKeyManager::refresh);
     }
 
     public void followFiles() {
-        Secrets.poll(this::refresh);
+        SecretsFolder.poll(this::refresh);
     }
 
-    private Stream<RenewingKeys> allKeys() {
+    private Stream<ReloadingKeyManager> allKeys() {
         return Stream.concat(Stream.of(nodeKeys), httpsKeys.stream());
     }
 
-    private RenewingKeys keys(Path file, X500Principal subject) {
-        return new RenewingKeys(file, certificate -> check(file, certificate, subject));
+    private ReloadingKeyManager keys(Path file, X500Principal subject) {
+        return new ReloadingKeyManager(file, certificate -> check(file, certificate, subject));
     }
 
     private ClusterId clusterOf(TrustFile content) {
         Path file = secrets.authorityCertificate();
         if (content.authorities().stream().anyMatch(each -> Authority.lineageOf(each) != content.lineage())) {
-            throw new Failure(file + " joins authorities of different secrets; add one with `skycube authority add`");
+            throw new CommandFailure(
+                    file + " joins authorities of different secrets; add one with `skycube authority add`");
         }
-        return Secrets.clusterOf(content.authorities().getFirst(), file);
+        return SecretsFolder.clusterOf(content.authorities().getFirst(), file);
     }
 
     private void checkTrust(TrustFile next) {
         Path file = secrets.authorityCertificate();
         if (!clusterOf(next).equals(cluster)
                 || next.lineage() != trust.current().lineage()) {
-            throw new Failure(
+            throw new CommandFailure(
                     file
                             + " is of other secrets than those that this node started with. If you have replaced them all, restart it");
         }
-        for (RenewingKeys keys : allKeys().toList()) {
+        for (ReloadingKeyManager keys : allKeys().toList()) {
             List<X509Certificate> own =
                     List.of(keys.inUse().certificate(), keys.inFile().certificate());
             if (own.stream().noneMatch(next::hasSigned)) {
-                throw new Failure("%s lacks the authority of %s; %s".formatted(file, keys.file(), ADVICE));
+                throw new CommandFailure("%s lacks the authority of %s; %s".formatted(file, keys.file(), ADVICE));
             } else if (own.stream().allMatch(next::isRevoked)) {
                 LOG.error("{} is revoked, so others will refuse this node; {}", keys.file(), ADVICE);
             }
@@ -119,15 +120,17 @@ public final class NodeCredentials {
 
     private void check(Path file, X509Certificate certificate, X500Principal subject) {
         if (!certificate.getIssuerX500Principal().equals(cluster.authorityName())) {
-            throw new Failure("%s is of %s, but this node's ca.pem is of cluster %s; put this cluster's files in place"
-                    .formatted(file, ClusterId.describe(certificate), cluster));
+            throw new CommandFailure(
+                    "%s is of %s, but this node's ca.pem is of cluster %s; put this cluster's files in place"
+                            .formatted(file, ClusterId.describe(certificate), cluster));
         }
         if (!trust.current().hasSigned(certificate)) {
-            throw new Failure(file + " was not signed by an authority that this node trusts; put the newest ca.pem and"
-                    + " this node's newest files in place");
+            throw new CommandFailure(
+                    file + " was not signed by an authority that this node trusts; put the newest ca.pem and"
+                            + " this node's newest files in place");
         }
         if (!certificate.getSubjectX500Principal().equals(subject)) {
-            throw new Failure("%s names %s, but by the topology this is %s; correct the topology, or %s"
+            throw new CommandFailure("%s names %s, but by the topology this is %s; correct the topology, or %s"
                     .formatted(
                             file,
                             Identity.describe(certificate.getSubjectX500Principal()),
@@ -135,11 +138,12 @@ public final class NodeCredentials {
                             ADVICE));
         }
         if (trust.current().isRevoked(certificate)) {
-            throw new Failure("%s is revoked; %s".formatted(file, ADVICE));
+            throw new CommandFailure("%s is revoked; %s".formatted(file, ADVICE));
         }
         Instant expiry = certificate.getNotAfter().toInstant();
         if (expiry.isBefore(Instant.now())) {
-            throw new Failure("%s expired at %s; if this machine's clock is right, %s".formatted(file, expiry, ADVICE));
+            throw new CommandFailure(
+                    "%s expired at %s; if this machine's clock is right, %s".formatted(file, expiry, ADVICE));
         }
     }
 }

@@ -16,13 +16,13 @@ public final class Provisioning {
     public static final Duration DEFAULT_LIFE = Duration.ofDays(DEFAULT_DAYS);
 
     private final Topology topology;
-    private final Secrets secrets;
+    private final SecretsFolder secrets;
     private final Instant now;
     private final List<Path> written = new ArrayList<>();
 
     private Provisioning(Topology topology, Instant now) {
         this.topology = topology;
-        this.secrets = new Secrets(topology.secrets());
+        this.secrets = new SecretsFolder(topology.secrets());
         this.now = now;
     }
 
@@ -94,7 +94,7 @@ public final class Provisioning {
 
     private void write(Path file, boolean replace, Supplier<String> content) {
         if (replace || Files.notExists(file)) {
-            Secrets.write(file, content.get());
+            SecretsFolder.write(file, content.get());
             written.add(file);
         }
     }

@@ -20,19 +20,19 @@ public record Tls(X509ExtendedKeyManager keys, X509ExtendedTrustManager trust) {
     }
 
     /** Shows whatever certificate the file holds, to find out what a peer refuses. Nodes use {@link NodeCredentials}. */
-    public Tls(Secrets secrets, Path credential, Predicate<Identity> trusted) {
+    public Tls(SecretsFolder secrets, Path credential, Predicate<Identity> trusted) {
         this(
-                new RenewingKeys(credential, _ -> {}),
-                new TrustByName(new LiveTrust(secrets.authorityCertificate()), () -> 0, trusted));
+                new ReloadingKeyManager(credential, _ -> {}),
+                new TrustByName(new ReloadingTrustStore(secrets.authorityCertificate()), () -> 0, trusted));
     }
 
     /** For an HTTPS client: it follows that {@link TrustFile}, and checks host names as usual. */
     public static SSLContext forClients(Path authorityCertificate) {
-        var trust = new LiveTrust(authorityCertificate);
+        var trust = new ReloadingTrustStore(authorityCertificate);
         SSLContext context = context(new KeyManager[0], new TrustByHost(trust));
         context.getClientSessionContext()
                 .setSessionTimeout(1); // A resumed session would skip the check for a revocation.
-        Secrets.poll(() -> trust.refresh(_ -> {}));
+        SecretsFolder.poll(() -> trust.refresh(_ -> {}));
         return context;
     }
 

@@ -10,20 +10,20 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import skycube.app.security.Grant.Role;
-import skycube.app.topology.Setting;
+import skycube.app.security.TokenGrant.Role;
+import skycube.app.topology.ConfigValueReader;
 import skycube.outer.Quota;
 
 /**
  * A token with its grant, as a file has them. That is the token alone if the grant is the usual one for the file's place, and otherwise a JSON
  * object with both. So a copy that is cut short, or a release that knows no grants, never takes a limited token for an unlimited one.
  */
-public record TokenFile(String token, Grant grant) {
+public record TokenFile(String token, TokenGrant grant) {
     private static final int MIN_LENGTH = 16;
     private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
     /** A file that is missing, cut short or not understood lets nobody in. */
-    static Optional<TokenFile> read(Path file, Grant usual) {
+    static Optional<TokenFile> read(Path file, TokenGrant usual) {
         try {
             String text = Files.readString(file).strip();
             TokenFile read =
@@ -41,15 +41,17 @@ public record TokenFile(String token, Grant grant) {
 
     /** Whether it may do just what a named token may by default. */
     public boolean isUsual() {
-        return grant.equals(Grant.unlimited(grant.name(), Role.WRITE));
+        return grant.equals(TokenGrant.unlimited(grant.name(), Role.WRITE));
     }
 
     /** For a client, which may have been given either form. */
     public static String tokenIn(Path file) {
-        return read(file, Grant.unlimited("", Role.WRITE)).map(TokenFile::token).orElseGet(() -> Secrets.read(file));
+        return read(file, TokenGrant.unlimited("", Role.WRITE))
+                .map(TokenFile::token)
+                .orElseGet(() -> SecretsFolder.read(file));
     }
 
-    public static ObjectNode describe(Grant grant) {
+    public static ObjectNode describe(TokenGrant grant) {
         ObjectNode json = JSON.createObjectNode().put("role", grant.role().toString());
         grant.where().ifPresent(condition -> json.put("where", condition));
         grant.lookups().forEach(lookup -> json.withArray("lookups").add(lookup));
@@ -67,15 +69,15 @@ public record TokenFile(String token, Grant grant) {
         }
     }
 
-    private static long limit(Setting file, String key) {
+    private static long limit(ConfigValueReader file, String key) {
         return file.get(key).as(Long::parseLong, Quota.NO_LIMIT);
     }
 
     private static TokenFile parse(JsonNode json, String name) {
-        Setting file = Setting.root(json)
+        ConfigValueReader file = ConfigValueReader.root(json)
                 .allowing(
                         "token", "role", "where", "lookups", "sites", "max_queries", "max_questions", "max_link_bytes");
-        var grant = new Grant(
+        var grant = new TokenGrant(
                 name,
                 Role.valueOf(file.get("role").text().toUpperCase(Locale.ROOT)),
                 json.has("where") ? Optional.of(file.get("where").text()) : Optional.empty(),

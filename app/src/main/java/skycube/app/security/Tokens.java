@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import skycube.app.Clock;
-import skycube.app.security.Grant.Role;
+import skycube.app.SystemClock;
+import skycube.app.security.TokenGrant.Role;
 
 /** The bearer tokens in the secrets folder. It reads them again every second, so deleting one's file revokes it. */
 public final class Tokens {
@@ -23,17 +23,17 @@ public final class Tokens {
     private static final int RANDOM_BYTES = 24;
     private static final String SUFFIX = ".token";
 
-    private final Secrets secrets;
+    private final SecretsFolder secrets;
     private final Optional<String> site;
     private List<TokenFile> files;
-    private long readAt = Clock.elapsed();
+    private long readAt = SystemClock.elapsed();
 
-    public Tokens(Secrets secrets) {
+    public Tokens(SecretsFolder secrets) {
         this(secrets, Optional.empty());
     }
 
     /** @param site the node's own, since an ingest token may be valid at some sites only */
-    public Tokens(Secrets secrets, Optional<String> site) {
+    public Tokens(SecretsFolder secrets, Optional<String> site) {
         this.secrets = secrets;
         this.site = site;
         this.files = read();
@@ -46,21 +46,21 @@ public final class Tokens {
     }
 
     /** The named tokens that are valid, in the order of their names. */
-    public static List<TokenFile> named(Secrets secrets) {
+    public static List<TokenFile> named(SecretsFolder secrets) {
         return Stream.of(Objects.requireNonNullElse(secrets.operators().toFile().list(), new String[0]))
                 .filter(file -> file.endsWith(SUFFIX))
                 .map(file -> file.substring(0, file.length() - SUFFIX.length()))
                 .sorted()
-                .flatMap(name -> TokenFile.read(fileOf(secrets, name), Grant.unlimited(name, Role.WRITE)).stream())
+                .flatMap(name -> TokenFile.read(fileOf(secrets, name), TokenGrant.unlimited(name, Role.WRITE)).stream())
                 .toList();
     }
 
-    public static Path fileOf(Secrets secrets, String operator) {
+    public static Path fileOf(SecretsFolder secrets, String operator) {
         return secrets.operators().resolve(operator + SUFFIX);
     }
 
     /** Takes the same time however much of a token was guessed. */
-    public Optional<Grant> grantOf(String token) {
+    public Optional<TokenGrant> grantOf(String token) {
         byte[] shown = token.getBytes(UTF_8);
         return files().stream()
                 .filter(file -> MessageDigest.isEqual(shown, file.token().getBytes(UTF_8)))
@@ -71,18 +71,18 @@ public final class Tokens {
     }
 
     private synchronized List<TokenFile> files() {
-        if (Clock.elapsed() - readAt >= FRESH_MILLIS) {
+        if (SystemClock.elapsed() - readAt >= FRESH_MILLIS) {
             files = read();
-            readAt = Clock.elapsed();
+            readAt = SystemClock.elapsed();
         }
         return files;
     }
 
     private List<TokenFile> read() {
         var found = new ArrayList<TokenFile>();
-        TokenFile.read(secrets.ingestToken(), Grant.unlimited("ingest", Role.INGEST))
+        TokenFile.read(secrets.ingestToken(), TokenGrant.unlimited("ingest", Role.INGEST))
                 .ifPresent(found::add);
-        TokenFile.read(secrets.operatorToken(), Grant.unlimited(ADMINISTRATOR, Role.ADMIN))
+        TokenFile.read(secrets.operatorToken(), TokenGrant.unlimited(ADMINISTRATOR, Role.ADMIN))
                 .ifPresent(found::add);
         found.addAll(named(secrets));
         return found;

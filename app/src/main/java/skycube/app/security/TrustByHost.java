@@ -9,9 +9,9 @@ import javax.net.ssl.X509ExtendedTrustManager;
 
 /** For an HTTPS client: trusts a server by its host name as usual, for as long as {@code ca.pem} accepts its certificate. */
 final class TrustByHost extends X509ExtendedTrustManager {
-    private final LiveTrust trust;
+    private final ReloadingTrustStore trust;
 
-    TrustByHost(LiveTrust trust) {
+    TrustByHost(ReloadingTrustStore trust) {
         this.trust = trust;
     }
 

@@ -10,15 +10,15 @@ import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.X509ExtendedTrustManager;
-import skycube.wire.ChangingTrust;
+import skycube.wire.ReloadableTrustManager;
 
 /** Trusts a certificate that one of the cluster's authorities signed, that is in date and not revoked, and that names an expected node. */
-final class TrustByName extends X509ExtendedTrustManager implements ChangingTrust {
-    private final LiveTrust trust;
+final class TrustByName extends X509ExtendedTrustManager implements ReloadableTrustManager {
+    private final ReloadingTrustStore trust;
     private final LongSupplier ownRenewals;
     private final Predicate<Identity> expected;
 
-    TrustByName(LiveTrust trust, LongSupplier ownRenewals, Predicate<Identity> expected) {
+    TrustByName(ReloadingTrustStore trust, LongSupplier ownRenewals, Predicate<Identity> expected) {
         this.trust = trust;
         this.ownRenewals = ownRenewals;
         this.expected = expected;

@@ -19,7 +19,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 
 /**
  * The content of {@code ca.pem}: whose signatures count, and which certificates are revoked all the same. Edition 0 is just one
@@ -38,7 +38,7 @@ public record TrustFile(int edition, List<X509Certificate> authorities, SortedMa
     private static final Pattern NODE_NAME = Pattern.compile("CN=([^,]+)");
 
     public static TrustFile read(Path file) {
-        String text = Secrets.read(file);
+        String text = SecretsFolder.read(file);
         List<X509Certificate> authorities = Credential.certificatesIn(text, file);
         Matcher header = HEADER.matcher(text);
         boolean hasHeader = header.find();
@@ -142,8 +142,8 @@ public record TrustFile(int edition, List<X509Certificate> authorities, SortedMa
         return revocations;
     }
 
-    private static Failure damaged(Path file, String reason) {
-        return new Failure(
+    private static CommandFailure damaged(Path file, String reason) {
+        return new CommandFailure(
                 "%s is damaged: %s. Copy it again from where `skycube init` was run".formatted(file, reason));
     }
 }

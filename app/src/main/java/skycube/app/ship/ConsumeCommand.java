@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.kafka.KafkaSource;
 import skycube.kafka.SourceOptions;
@@ -77,13 +77,13 @@ public final class ConsumeCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         if (!site.isComplete()) {
-            throw new Failure("give --to and --token-file");
+            throw new CommandFailure("give --to and --token-file");
         }
         try {
             return SourceRunner.exitCodeOf(this::consume);
         } catch (KafkaException e) {
-            throw new Failure(
-                    Failure.BROKEN,
+            throw new CommandFailure(
+                    CommandFailure.BROKEN,
                     "Kafka: " + e.getMessage() + (e.getCause() == null ? "" : " (" + e.getCause() + ")"));
         }
     }
@@ -113,7 +113,7 @@ public final class ConsumeCommand implements Subcommand, Callable<Integer> {
             properties.load(new StringReader(
                     kafkaConfig == null ? "" : Files.readString(kafkaConfig).replace("\uFEFF", "")));
         } catch (IOException | IllegalArgumentException e) {
-            throw new Failure("--kafka-config: cannot read " + kafkaConfig + " as properties in UTF-8: " + e);
+            throw new CommandFailure("--kafka-config: cannot read " + kafkaConfig + " as properties in UTF-8: " + e);
         }
         var settings = new HashMap<String, String>();
         properties.forEach((name, value) -> settings.put(name.toString(), value.toString()));

@@ -5,17 +5,17 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.formats.FormatException;
-import skycube.formats.Formats;
+import skycube.formats.FormatResolver;
 import skycube.formats.LineFormat;
 
 /** The options that say how to read a line. */
 final class FormatOptions {
     @Option(
             names = "--format",
-            description =
-                    "json (the default) for a record on each line, a format file, or one of " + Formats.STOCK + ".")
+            description = "json (the default) for a record on each line, a format file, or one of "
+                    + FormatResolver.STOCK + ".")
     private String format = "json";
 
     @Option(
@@ -32,9 +32,9 @@ final class FormatOptions {
 
     LineFormat lineFormat() {
         try {
-            return Formats.of(format, Optional.ofNullable(logFormat), fields);
+            return FormatResolver.of(format, Optional.ofNullable(logFormat), fields);
         } catch (FormatException e) {
-            throw new Failure(Failure.MISCONFIGURED, String.valueOf(e.getMessage()));
+            throw new CommandFailure(CommandFailure.MISCONFIGURED, String.valueOf(e.getMessage()));
         }
     }
 }

@@ -17,8 +17,8 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import skycube.app.CommandFailure;
 import skycube.app.DataFolder;
-import skycube.app.Failure;
 import skycube.app.Subcommand;
 import skycube.app.topology.Address;
 import skycube.formats.LineFormat;
@@ -26,10 +26,10 @@ import skycube.shipper.DryRun;
 import skycube.shipper.Limits;
 import skycube.shipper.SendOptions;
 import skycube.shipper.Shipper;
-import skycube.shipper.accounting.OldLines;
+import skycube.shipper.accounting.OldLinesPolicy;
 import skycube.shipper.delivery.IngestToken;
 import skycube.shipper.follow.FollowOptions;
-import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.refusal.UncertainLinesPolicy;
 
 @Command(
         name = "ship",
@@ -71,7 +71,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
             names = "--when-unsure",
             paramLabel = "WHAT",
             description = "For lines that may be saved already: refuse (the default), send or skip.")
-    private WhenUnsure whenUnsure = WhenUnsure.REFUSE;
+    private UncertainLinesPolicy whenUnsure = UncertainLinesPolicy.REFUSE;
 
     // "send" counts a new log's past, but in the present window, whose totals are then too high. Choose it for a
     // one-time load. Nothing was measured; journal/shipper-keeps-every-line.md has the reasons.
@@ -79,7 +79,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
             names = "--old-lines",
             paramLabel = "WHAT",
             description = "For a new log's lines that are over an hour old: refuse (the default), skip or send.")
-    private OldLines oldLines = OldLines.REFUSE;
+    private OldLinesPolicy oldLines = OldLinesPolicy.REFUSE;
 
     // Saves lines that the site would now take, as after its schema or its clock was mended. It is off because most
     // such lines would only be rejected again. journal/shipper-keeps-every-line.md has the reasons.
@@ -118,7 +118,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
 
     private List<String> printRecords() throws IOException {
         if (!once) {
-            throw new Failure("--dry-run needs --once");
+            throw new CommandFailure("--dry-run needs --once");
         }
         var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
         var run = new DryRun(format.lineFormat(), out);
@@ -132,7 +132,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
 
     private List<String> ship() throws IOException, InterruptedException {
         if (!site.isComplete() || state == null) {
-            throw new Failure("give --to, --token-file and --state, or else --dry-run --once");
+            throw new CommandFailure("give --to, --token-file and --state, or else --dry-run --once");
         }
         LineFormat lineFormat = format.lineFormat();
         IngestToken token = site.token(!once);

@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 import skycube.app.http.HttpServer;
 import skycube.app.http.Metrics;
 import skycube.app.http.Routes;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.security.Tokens;
 import skycube.app.topology.Address;
 import skycube.shipper.ShipperStats;
@@ -23,7 +23,7 @@ final class ShipperMetrics {
                         Routes.Access.PUBLIC,
                         call -> call.reply(
                                 200, Metrics.CONTENT_TYPE, of(stats.get()).toBytes()));
-        return new HttpServer(address, null, new Tokens(new Secrets(state)), routes);
+        return new HttpServer(address, null, new Tokens(new SecretsFolder(state)), routes);
     }
 
     private static Metrics of(ShipperStats stats) {

@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.security.Tls;
-import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.IngestToken;
+import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.delivery.SiteClient;
 import skycube.site.ingest.BinaryBodyMaker;
 
@@ -42,13 +42,13 @@ final class SiteOptions {
 
     /** @param waitsForAnother see {@link IngestToken} */
     IngestToken token(boolean waitsForAnother) {
-        return new IngestToken(() -> Secrets.read(requireNonNull(tokenFile)), waitsForAnother);
+        return new IngestToken(() -> SecretsFolder.read(requireNonNull(tokenFile)), waitsForAnother);
     }
 
     /** Makes a courier to some nodes. All of them share their connections. */
-    Function<List<URI>, Courier> couriers(IngestToken token) {
+    Function<List<URI>, RetryingSender> couriers(IngestToken token) {
         HttpClient http = SiteClient.httpClient(authority == null ? null : Tls.forClients(authority));
-        return some -> new Courier(
+        return some -> new RetryingSender(
                 SiteClient.connect(http, some, token, schema -> new BinaryBodyMaker(schema)::convert), Thread::sleep);
     }
 }

@@ -6,8 +6,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.app.Failure;
-import skycube.shipper.refusal.Refusal;
+import skycube.app.CommandFailure;
+import skycube.shipper.refusal.ShipperStopException;
 
 /** Gives the commands that send records their exit codes, and lets them finish a batch on SIGTERM. */
 final class SourceRunner {
@@ -25,15 +25,17 @@ final class SourceRunner {
         try {
             List<String> problems = run.run();
             if (!problems.isEmpty()) {
-                throw new Failure(String.join("\n", problems));
+                throw new CommandFailure(String.join("\n", problems));
             }
             return 0;
-        } catch (Refusal refusal) {
-            throw new Failure(
-                    refusal.by() == Refusal.By.SITE ? Failure.REFUSED : Failure.MISCONFIGURED,
+        } catch (ShipperStopException refusal) {
+            throw new CommandFailure(
+                    refusal.by() == ShipperStopException.By.SITE
+                            ? CommandFailure.REFUSED
+                            : CommandFailure.MISCONFIGURED,
                     String.valueOf(refusal.getMessage()));
         } catch (IOException e) {
-            throw new Failure(Failure.BROKEN, "cannot go on shipping: " + e);
+            throw new CommandFailure(CommandFailure.BROKEN, "cannot go on shipping: " + e);
         }
     }
 

@@ -8,30 +8,30 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.Halt;
-import skycube.cube.Demand;
-import skycube.cube.Place;
-import skycube.hub.Demands;
-import skycube.site.ControlLog;
+import skycube.cube.SiteLocation;
+import skycube.cube.ViewDemand;
+import skycube.hub.SiteDemands;
+import skycube.site.CatalogAndVoteLog;
 import skycube.site.SiteSchema;
 import skycube.site.log.ReplicatedLog;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.KeptFrom;
-import skycube.wire.Layout;
 import skycube.wire.SignedEntry;
 import skycube.wire.TopologyRefusedException;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.vote.LogMark;
+import skycube.wire.vote.SealDigest;
 
 /**
  * The log's catalog, shown only once its SQL is compiled and the cube keeps its views. That happens on a thread of its
  * own, on every node, so thousands of new queries hold up neither the log nor the link, and a new leader has no work
  * left to do.
  */
-final class CompiledCatalog implements ControlLog {
+final class CompiledCatalog implements CatalogAndVoteLog {
     private static final Logger LOG = LoggerFactory.getLogger(CompiledCatalog.class);
 
     /** Each change has the cube and the uplink go through all their views. So those that come in a rest after it are taken together. */
@@ -40,26 +40,30 @@ final class CompiledCatalog implements ControlLog {
     private static final long LONGEST_REST_NANOS = 500_000_000;
 
     /** They are replaced together, so that a reader of the demands then finds their columns in the catalog. */
-    private record Shown(Catalog catalog, KeptFrom keptFrom, List<Demand> demands) {}
+    private record Shown(Catalog catalog, KeptFrom keptFrom, List<ViewDemand> demands) {}
 
     private final ReplicatedLog log;
-    private final ConfirmedSchema confirmed;
-    private final Place place;
-    private final Consumer<List<Demand>> keepViews;
-    private final Demands compiler;
+    private final FoundingSchemaState confirmed;
+    private final SiteLocation place;
+    private final Consumer<List<ViewDemand>> keepViews;
+    private final SiteDemands compiler;
     private long restsUntilNanos = System.nanoTime();
     private Catalog compiling = Catalog.EMPTY;
     private volatile Shown shown = new Shown(Catalog.EMPTY, KeptFrom.NONE, List.of());
     private volatile OptionalLong shownInTerm = OptionalLong.empty();
 
-    CompiledCatalog(ReplicatedLog log, ConfirmedSchema confirmed, Place place, Consumer<List<Demand>> keepViews) {
+    CompiledCatalog(
+            ReplicatedLog log,
+            FoundingSchemaState confirmed,
+            SiteLocation place,
+            Consumer<List<ViewDemand>> keepViews) {
         this.log = log;
 
         this.confirmed = confirmed;
         this.place = place;
         this.keepViews = keepViews;
         var schema = new SiteSchema(confirmed.schema(), () -> compiling);
-        compiler = new Demands(sql -> Plan.compileStored(schema.get(), sql), place.site());
+        compiler = new SiteDemands(sql -> Plan.compileStored(schema.get(), sql), place.site());
     }
 
     @Override
@@ -83,7 +87,7 @@ final class CompiledCatalog implements ControlLog {
     }
 
     @Override
-    public LogMark newestMark() {
+    public SealDigest newestMark() {
         return log.newestMark();
     }
 
@@ -92,7 +96,7 @@ final class CompiledCatalog implements ControlLog {
         log.forget(digests);
     }
 
-    List<Demand> demands() {
+    List<ViewDemand> demands() {
         return shown.demands();
     }
 
@@ -103,7 +107,7 @@ final class CompiledCatalog implements ControlLog {
     }
 
     /** The site as the fleet has it, or as the file has it until the fleet lists it. */
-    FleetSite site(Layout.Site inFile) {
+    FleetSite site(ClusterLayout.Site inFile) {
         Catalog committed = log.catalog();
         requireAgreement(committed);
         return committed.fleet().flatMap(fleet -> fleet.site(place.site())).orElseGet(() -> FleetSite.of(inFile));
@@ -146,7 +150,7 @@ final class CompiledCatalog implements ControlLog {
             long began = System.nanoTime();
             requireAgreement(committed);
             compiling = committed;
-            List<Demand> next = compiler.of(committed);
+            List<ViewDemand> next = compiler.of(committed);
             keepViews.accept(next);
             regionIn(committed)
                     .filter(region ->

@@ -3,7 +3,7 @@ package skycube.app.site;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import skycube.hub.model.CatalogKeys;
+import skycube.hub.model.CatalogSigner;
 import skycube.wire.Catalog;
 import skycube.wire.Fleet;
 import skycube.wire.FormatVersions;
@@ -12,10 +12,10 @@ import skycube.wire.SignedEntry;
 /** The format of the fleet in a site's log, or 0. A stolen key can forge that fleet, so a format that stops the node needs a hub's proof. */
 final class ConfirmedFormat implements IntSupplier {
     private final Supplier<Catalog> catalog;
-    private final CatalogKeys keys;
+    private final CatalogSigner keys;
     private @Nullable SignedEntry unproved;
 
-    ConfirmedFormat(Supplier<Catalog> catalog, CatalogKeys keys) {
+    ConfirmedFormat(Supplier<Catalog> catalog, CatalogSigner keys) {
         this.catalog = catalog;
         this.keys = keys;
     }

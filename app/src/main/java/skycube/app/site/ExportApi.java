@@ -9,23 +9,23 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.http.SiteHeader;
+import skycube.app.http.SiteHeaderCheck;
 import skycube.cube.Batch;
-import skycube.cube.Booked;
 import skycube.cube.Column;
 import skycube.cube.NullText;
-import skycube.cube.Place;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.cube.aggregate.Binding;
 import skycube.cube.aggregate.RecordMatcher;
-import skycube.outer.Scope;
-import skycube.site.Records;
+import skycube.cube.aggregate.ViewLocationSpecializer;
+import skycube.outer.ReaderScope;
+import skycube.site.CommittedRecords;
 import skycube.sql.Plan;
-import skycube.sql.RecordCondition;
+import skycube.sql.RowLevelAccessFilter;
 import skycube.wire.FleetSite;
 
 /** {@code GET /v1/records}: the saved records of a span, from which anyone can compute a final answer again. */
@@ -37,19 +37,19 @@ final class ExportApi {
 
     private final Supplier<FleetSite> member;
     private final Supplier<Schema> schema;
-    private final Records saved;
+    private final CommittedRecords saved;
     private final ReadBarrier barrier;
     private final Semaphore places = new Semaphore(MAX_EXPORTS);
 
-    ExportApi(Supplier<FleetSite> member, Supplier<Schema> schema, Records saved, ReadBarrier barrier) {
+    ExportApi(Supplier<FleetSite> member, Supplier<Schema> schema, CommittedRecords saved, ReadBarrier barrier) {
         this.member = member;
         this.schema = schema;
         this.saved = saved;
         this.barrier = barrier;
     }
 
-    void export(Call call) throws IOException, InterruptedException {
-        SiteHeader.requireSite(call, member.get().name());
+    void export(HttpCall call) throws IOException, InterruptedException {
+        SiteHeaderCheck.requireSite(call, member.get().name());
         call.noteReadOfRecords();
         if (!call.canBreakOff()) {
             throw new Problem(
@@ -74,9 +74,9 @@ final class ExportApi {
         }
     }
 
-    private void stream(Call call, long from, long to) throws IOException, InterruptedException {
-        Function<Booked, int[]> visible = visibleTo(call.scope(), from);
-        Progress.Mark mark = barrier.await(to, ReadBarrier.LIMIT_MILLIS);
+    private void stream(HttpCall call, long from, long to) throws IOException, InterruptedException {
+        Function<PositionedBatch, int[]> visible = visibleTo(call.scope(), from);
+        AppliedPositionTracker.Mark mark = barrier.await(to, ReadBarrier.LIMIT_MILLIS);
         requireKept(from);
         call.replyHeader("Skycube-Through", Long.toString(mark.position()))
                 .replyHeader("Skycube-Sealed-Before", Long.toString(mark.sealedBefore()));
@@ -91,19 +91,20 @@ final class ExportApi {
     }
 
     /** Gives the places of a batch's records that are in that scope. A span goes by the site's region at its start. */
-    private Function<Booked, int[]> visibleTo(Scope scope, long from) {
+    private Function<PositionedBatch, int[]> visibleTo(ReaderScope scope, long from) {
         if (!(scope.condition().orElse(null) instanceof String condition)) {
             return booked -> IntStream.range(0, booked.batch().size()).toArray();
         }
-        Plan plan = RecordCondition.of(schema.get(), condition).count();
-        Place place = member.get().placeAt(from);
+        Plan plan = RowLevelAccessFilter.of(schema.get(), condition).count();
+        SiteLocation place = member.get().placeAt(from);
         return plan.covers(place)
-                ? new RecordMatcher(Binding.bind(plan.view(), place).filter())::matching
+                ? new RecordMatcher(
+                        ViewLocationSpecializer.bind(plan.view(), place).filter())::matching
                 : _ -> new int[0];
     }
 
     private void write(
-            Booked booked, int[] records, List<Column.Field> fields, long from, long to, JsonGenerator json) {
+            PositionedBatch booked, int[] records, List<Column.Field> fields, long from, long to, JsonGenerator json) {
         try {
             for (int record : records) {
                 if (from <= booked.time(record) && booked.time(record) < to) {
@@ -115,7 +116,7 @@ final class ExportApi {
         }
     }
 
-    private void writeRecord(Booked booked, int record, List<Column.Field> fields, JsonGenerator json)
+    private void writeRecord(PositionedBatch booked, int record, List<Column.Field> fields, JsonGenerator json)
             throws IOException {
         json.writeStartObject();
         json.writeNumberField("ts", booked.batch().times()[record]);
@@ -147,7 +148,7 @@ final class ExportApi {
         }
     }
 
-    private static long required(Call call, String name) {
+    private static long required(HttpCall call, String name) {
         return call.number(name)
                 .orElseThrow(() -> new Problem(400, name + ": missing; give milliseconds since the epoch"));
     }

@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.OptionalLong;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.http.SiteHeader;
+import skycube.app.http.SiteHeaderCheck;
 import skycube.site.Lease;
 import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
@@ -18,7 +18,7 @@ import skycube.site.log.state.LeaseSummary;
 
 /** {@code /v1/leases}: a producer renews its lease or gives it back, and an operator lists the leases or ends one. */
 record LeasesApi(String site, ReplicatedLog log, ServicePeriodCheck service, ReadBarrier barrier) {
-    void renew(Call call) throws IOException {
+    void renew(HttpCall call) throws IOException {
         String producer = producerOf(call);
         OptionalLong sequence = ProducerHeaders.sequence(call);
         OptionalLong sentThrough = ProducerHeaders.sentThrough(call);
@@ -39,7 +39,7 @@ record LeasesApi(String site, ReplicatedLog log, ServicePeriodCheck service, Rea
     }
 
     /** With a sequence number it is the producer that gives its lease back. Without, somebody ends it in its absence. */
-    void end(Call call) throws IOException {
+    void end(HttpCall call) throws IOException {
         String producer = producerOf(call);
         OptionalLong sequence = ProducerHeaders.sequence(call);
         LeaseReceipt receipt = commit(
@@ -53,8 +53,8 @@ record LeasesApi(String site, ReplicatedLog log, ServicePeriodCheck service, Rea
     }
 
     /** The one that is furthest behind comes first. */
-    void list(Call call) throws IOException, InterruptedException {
-        SiteHeader.requireSite(call, site);
+    void list(HttpCall call) throws IOException, InterruptedException {
+        SiteHeaderCheck.requireSite(call, site);
         long sealedBefore =
                 barrier.await(Long.MAX_VALUE, ReadBarrier.LIMIT_MILLIS).sealedBefore();
         long clock = log.clockMillis();
@@ -83,20 +83,20 @@ record LeasesApi(String site, ReplicatedLog log, ServicePeriodCheck service, Rea
         return lease.holdsFrom() < clock - LeaseSummary.SILENT_AFTER_MILLIS ? "silent" : "current";
     }
 
-    private String producerOf(Call call) {
-        SiteHeader.requireSite(call, site);
+    private String producerOf(HttpCall call) {
+        SiteHeaderCheck.requireSite(call, site);
         return ProducerHeaders.leaseName(call.segment("name"));
     }
 
     private LeaseReceipt commit(LeaseRequest request) {
         SiteLog.Outcome outcome = log.changeLease(request).join();
         if (outcome instanceof SiteLog.Refusal refusal) {
-            throw Refusals.problemOf(refusal, "the change of the lease");
+            throw RefusalReplies.problemOf(refusal, "the change of the lease");
         }
         return (LeaseReceipt) outcome;
     }
 
-    private void reply(Call call, String producer, LeaseReceipt receipt) throws IOException {
+    private void reply(HttpCall call, String producer, LeaseReceipt receipt) throws IOException {
         Lease lease = receipt.lease();
         call.reply(
                 200,

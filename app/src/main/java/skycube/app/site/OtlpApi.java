@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
 import skycube.cube.ByteWriter;
@@ -27,7 +27,7 @@ record OtlpApi(RecordsApi records) {
     /** Like those for a wrong token, these are HTTP's own refusals, whose number gives the reason. */
     private static final Set<Integer> PLAIN_STATUSES = Set.of(413, 415);
 
-    void save(Call call) throws IOException, InterruptedException {
+    void save(HttpCall call) throws IOException, InterruptedException {
         try {
             records.serve(call, OtlpApi::formatOf, receipt -> replyTo(receipt, RecordsApi.mediaType(call)));
         } catch (Problem problem) {
@@ -39,7 +39,7 @@ record OtlpApi(RecordsApi records) {
     }
 
     /** OTLP's clients show an error's reason only if it comes as a {@code Status} message, in the encoding of the request. */
-    private static void replyWithStatus(Call call, Problem problem) throws IOException {
+    private static void replyWithStatus(HttpCall call, Problem problem) throws IOException {
         // They would drop a batch on these two, which are worth another try.
         int status = problem.status() == 507 || problem.status() == 408 ? 503 : problem.status();
         boolean invitesRetry = status == 503 || status == 429;
@@ -62,7 +62,7 @@ record OtlpApi(RecordsApi records) {
 
     private static RecordsApi.Reply replyTo(Receipt receipt, String mediaType) throws IOException {
         if (receipt.saved() == 0 && receipt.rejectedCount() > 0) {
-            throw Receipts.noGoodLine(receipt);
+            throw ReceiptReplies.noGoodLine(receipt);
         }
         return new RecordsApi.Reply(
                 mediaType,

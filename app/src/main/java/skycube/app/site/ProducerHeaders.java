@@ -3,10 +3,10 @@ package skycube.app.site;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Problem;
 import skycube.site.SiteLog;
-import skycube.site.ingest.Intake;
+import skycube.site.ingest.IngestService;
 
 /** Reads the headers in which a producer names itself, numbers its batch and says how far it has sent. A wrong one is a 400. */
 final class ProducerHeaders {
@@ -28,12 +28,12 @@ final class ProducerHeaders {
 
     private ProducerHeaders() {}
 
-    static boolean isNamed(Call call) {
+    static boolean isNamed(HttpCall call) {
         return call.header(PRODUCER) != null;
     }
 
     /** Null for a producer without a name. */
-    static Intake.@Nullable Sequence ofBatch(Call call) {
+    static IngestService.@Nullable Sequence ofBatch(HttpCall call) {
         String producer = call.header(PRODUCER);
         OptionalLong sequence = sequence(call);
         OptionalLong sentThrough = sentThrough(call);
@@ -48,8 +48,8 @@ final class ProducerHeaders {
             throw new Problem(400, PRODUCER + ": expected 1 to 128 printable ASCII characters, without spaces");
         }
         return sentThrough.isEmpty() || producer.startsWith(SiteLog.Sender.MARK_PREFIX)
-                ? new Intake.Sequence(producer, sequence.getAsLong())
-                : new Intake.Sequence(leaseName(producer), sequence.getAsLong(), sentThrough);
+                ? new IngestService.Sequence(producer, sequence.getAsLong())
+                : new IngestService.Sequence(leaseName(producer), sequence.getAsLong(), sentThrough);
     }
 
     static String leaseName(String name) {
@@ -61,11 +61,11 @@ final class ProducerHeaders {
         return name;
     }
 
-    static OptionalLong sequence(Call call) {
+    static OptionalLong sequence(HttpCall call) {
         return number(call, SEQUENCE, 0, Long.MAX_VALUE, "a number from 0 to 2^63 - 1");
     }
 
-    static OptionalLong sentThrough(Call call) {
+    static OptionalLong sentThrough(HttpCall call) {
         return number(call, SENT_THROUGH, EARLIEST_MILLIS, LATEST_MILLIS, "whole milliseconds since the epoch");
     }
 
@@ -74,7 +74,7 @@ final class ProducerHeaders {
         return '"' + (value.length() > 100 ? value.substring(0, 100) + "..." : value) + '"';
     }
 
-    private static OptionalLong number(Call call, String header, long least, long most, String expected) {
+    private static OptionalLong number(HttpCall call, String header, long least, long most, String expected) {
         String text = call.header(header);
         if (text == null) {
             return OptionalLong.empty();

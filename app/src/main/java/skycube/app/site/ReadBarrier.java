@@ -2,7 +2,7 @@ package skycube.app.site;
 
 import java.time.Duration;
 import java.util.OptionalLong;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
 import skycube.app.http.Problem;
 import skycube.site.SiteLog;
 import skycube.site.log.ReplicatedLog;
@@ -12,7 +12,7 @@ import skycube.site.log.ReplicatedLog;
  * follower applies a batch a moment after the receipt, and only after an election if the leader is lost in that moment.
  * No hub takes part.
  */
-record ReadBarrier(ReplicatedLog log, Progress progress) {
+record ReadBarrier(ReplicatedLog log, AppliedPositionTracker progress) {
     /** An election begins after 1 to 2 s of silence, so this allows for several. */
     static final long LIMIT_MILLIS = 8_000;
 
@@ -23,13 +23,13 @@ record ReadBarrier(ReplicatedLog log, Progress progress) {
      * @param end of the span that is to be read
      * @throws Problem with 503 if the node cannot serve, or cannot prove in time that it is current
      */
-    Progress.Mark await(long end, long limitMillis) throws InterruptedException {
-        long deadline = Clock.elapsed() + Math.min(limitMillis, LIMIT_MILLIS);
+    AppliedPositionTracker.Mark await(long end, long limitMillis) throws InterruptedException {
+        long deadline = SystemClock.elapsed() + Math.min(limitMillis, LIMIT_MILLIS);
         OptionalLong wanted = OptionalLong.empty();
         while (true) {
             SiteLog.Health health = log.health();
             boolean serves = health.role() != SiteLog.Role.NOT_SERVING;
-            if (serves && progress.mark().orElse(null) instanceof Progress.Mark mark) {
+            if (serves && progress.mark().orElse(null) instanceof AppliedPositionTracker.Mark mark) {
                 if (end <= mark.sealedBefore()) {
                     return mark;
                 }
@@ -38,7 +38,7 @@ record ReadBarrier(ReplicatedLog log, Progress progress) {
                     return mark;
                 }
             }
-            if (Clock.elapsed() >= deadline || !log.hasCaughtUp()) {
+            if (SystemClock.elapsed() >= deadline || !log.hasCaughtUp()) {
                 String reason = serves ? "this node cannot prove that it has every saved batch" : health.detail();
                 throw new Problem(503, reason + "; try another node of the site");
             }

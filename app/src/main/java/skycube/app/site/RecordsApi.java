@@ -12,34 +12,34 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
-import skycube.app.http.SiteHeader;
+import skycube.app.http.SiteHeaderCheck;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
-import skycube.site.ingest.Attempts;
 import skycube.site.ingest.BinaryBody;
+import skycube.site.ingest.BodyCompression;
 import skycube.site.ingest.BodyException;
-import skycube.site.ingest.Encoding;
 import skycube.site.ingest.Format;
-import skycube.site.ingest.Intake;
+import skycube.site.ingest.IngestService;
 import skycube.site.ingest.LineSyntax;
 import skycube.site.ingest.RejectedLines;
-import skycube.site.ingest.UnnamedRequest;
+import skycube.site.ingest.UnsequencedRequest;
+import skycube.site.ingest.UnsequencedRequestOutcomes;
 import skycube.wire.FleetSite;
 
 /** {@code POST /v1/records}, and the sample of what it rejected. */
 record RecordsApi(
         Supplier<FleetSite> member,
-        Intake intake,
-        Attempts attempts,
+        IngestService intake,
+        UnsequencedRequestOutcomes attempts,
         Runnable requireServing,
-        Consumer<Call> adviseProducer,
+        Consumer<HttpCall> adviseProducer,
         Supplier<SiteLog.Expected> expect,
-        LaggingSenders laggingSenders) {
+        LaggingSenderSealHold laggingSenders) {
     /** A client that is still sending cannot hear a refusal, so this much more of its body is read and dropped. */
     private static final long MAX_DRAINED_BYTES = 64 << 20;
 
@@ -54,20 +54,21 @@ record RecordsApi(
         Reply replyTo(Receipt receipt) throws IOException;
     }
 
-    void save(Call call) throws IOException, InterruptedException {
+    void save(HttpCall call) throws IOException, InterruptedException {
         serve(
                 call,
                 type -> type.equals("text/plain") && namesSyntax(call) ? Format.NDJSON : formatOf(type),
                 receipt -> {
                     if (receipt.saved() == 0) {
-                        throw Receipts.noGoodLine(receipt);
+                        throw ReceiptReplies.noGoodLine(receipt);
                     }
                     return new Reply(
-                            "application/json", Json.MAPPER.writeValueAsBytes(Receipts.toJson(receipt, member.get())));
+                            "application/json",
+                            Json.MAPPER.writeValueAsBytes(ReceiptReplies.toJson(receipt, member.get())));
                 });
     }
 
-    void listRejected(Call call) throws IOException {
+    void listRejected(HttpCall call) throws IOException {
         call.noteReadOfRecords();
         ObjectNode reply =
                 Json.object().put("rejected_count", intake.rejectedLines().count());
@@ -84,19 +85,20 @@ record RecordsApi(
     }
 
     /** @param formats tells the format from the media type, or throws a 415 */
-    void serve(Call call, Function<String, Format> formats, Replier replier) throws IOException, InterruptedException {
+    void serve(HttpCall call, Function<String, Format> formats, Replier replier)
+            throws IOException, InterruptedException {
         adviseProducer.accept(call);
         if (ProducerHeaders.isNamed(call)) {
             Reply reply = replier.replyTo(take(call, formats, null));
             call.reply(200, reply.contentType, reply.body);
             return;
         }
-        try (var unnamed = new UnnamedRequest(attempts, call.peer() + " " + call.bearer(), call::hasHungUp)) {
+        try (var unnamed = new UnsequencedRequest(attempts, call.peer() + " " + call.bearer(), call::hasHungUp)) {
             Receipt receipt = take(call, formats, unnamed);
             if (unnamed.hasLaggingRecords()) {
                 laggingSenders.holdSeal();
             }
-            deliver(call, replier.replyTo(Receipts.shortened(receipt)));
+            deliver(call, replier.replyTo(ReceiptReplies.shortened(receipt)));
             unnamed.onAnswered();
         }
     }
@@ -105,7 +107,7 @@ record RecordsApi(
      * Throws if the reply has surely not arrived. A client that has timed out looks just like one that has only closed its
      * sending side and still reads. So such a client gets the reply in two writes, of which the second fails if it is gone.
      */
-    private static void deliver(Call call, Reply reply) throws IOException, InterruptedException {
+    private static void deliver(HttpCall call, Reply reply) throws IOException, InterruptedException {
         if (!call.hasHungUp()) {
             call.reply(200, reply.contentType, reply.body);
             return;
@@ -117,13 +119,13 @@ record RecordsApi(
         out.close();
     }
 
-    private Receipt take(Call call, Function<String, Format> formats, @Nullable UnnamedRequest unnamed)
+    private Receipt take(HttpCall call, Function<String, Format> formats, @Nullable UnsequencedRequest unnamed)
             throws IOException {
         InputStream body = call.bodyStream();
         try (var _ = expect.get()) {
-            SiteHeader.requireSite(call, member.get().name());
+            SiteHeaderCheck.requireSite(call, member.get().name());
             Format format = formats.apply(mediaType(call));
-            var request = new Intake.Request(
+            var request = new IngestService.Request(
                     body,
                     format,
                     syntaxOf(call, format),
@@ -143,7 +145,7 @@ record RecordsApi(
     }
 
     /** Plain lines come from a program that is written for this API, and whose slips should show. All else comes from log agents. */
-    private LineSyntax syntaxOf(Call call, Format format) {
+    private LineSyntax syntaxOf(HttpCall call, Format format) {
         if (!namesSyntax(call)) {
             return format == Format.NDJSON ? LineSyntax.STRICT : LineSyntax.LOOSE;
         }
@@ -153,7 +155,7 @@ record RecordsApi(
                 intake.schema()));
     }
 
-    private static boolean namesSyntax(Call call) {
+    private static boolean namesSyntax(HttpCall call) {
         return call.parameter("format") != null || call.parameter("map") != null;
     }
 
@@ -171,7 +173,7 @@ record RecordsApi(
                                 "this producer's newest batch has sequence " + newest
                                         + ": send that very body again, or go on with a higher number")
                         .with("newest_sequence", newest);
-            case Refusal refusal -> throw Refusals.problemOf(refusal, "the batch");
+            case Refusal refusal -> throw RefusalReplies.problemOf(refusal, "the batch");
             case SiteLog.EqualBodies _, SiteLog.LeaseReceipt _ ->
                 throw new IllegalStateException("a batch got " + outcome);
         };
@@ -201,16 +203,16 @@ record RecordsApi(
         };
     }
 
-    static String mediaType(Call call) {
+    static String mediaType(HttpCall call) {
         return lowerCase(call.header("Content-Type")).split(";", 2)[0].strip();
     }
 
-    private static Encoding encodingOf(Call call) {
+    private static BodyCompression encodingOf(HttpCall call) {
         String name = lowerCase(call.header("Content-Encoding"));
         return switch (name) {
-            case "", "identity" -> Encoding.IDENTITY;
-            case "gzip", "x-gzip" -> Encoding.GZIP;
-            case "zstd" -> Encoding.ZSTD;
+            case "", "identity" -> BodyCompression.IDENTITY;
+            case "gzip", "x-gzip" -> BodyCompression.GZIP;
+            case "zstd" -> BodyCompression.ZSTD;
             default ->
                 throw new Problem(
                         415, "Content-Encoding: expected gzip, zstd or none, found " + ProducerHeaders.quoted(name));

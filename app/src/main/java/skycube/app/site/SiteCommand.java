@@ -6,8 +6,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import skycube.app.Node;
 import skycube.app.NodeOptions;
+import skycube.app.NodeSetup;
 import skycube.app.OverwriteDetector;
 import skycube.app.Subcommand;
 import skycube.app.http.HttpServer;
@@ -22,9 +22,9 @@ public final class SiteCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Node node = options.open(Identity.Role.SITE);
-        var site = new SiteNode(node, SchemaCheck.run(node));
-        IngestRehearsal.run(node.topology().schema()); // while the log looks for its peers
+        NodeSetup node = options.open(Identity.Role.SITE);
+        var site = new SiteNode(node, FoundingSchemaFinder.run(node));
+        IngestWarmUp.run(node.topology().schema()); // while the log looks for its peers
         HttpServer server = node.serve(site.routes());
         OverwriteDetector.watch(node.data());
         LOG.info(

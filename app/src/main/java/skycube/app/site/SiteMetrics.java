@@ -2,10 +2,10 @@ package skycube.app.site;
 
 import skycube.app.http.Metrics;
 import skycube.app.link.LinkLoop;
-import skycube.site.Horizon;
 import skycube.site.Retention;
+import skycube.site.RetentionHorizon;
 import skycube.site.SiteLog;
-import skycube.site.ingest.Intake;
+import skycube.site.ingest.IngestService;
 import skycube.site.log.ReplicatedLog;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.SiteSettings;
@@ -13,7 +13,7 @@ import skycube.site.uplink.Uplink;
 import skycube.site.views.SiteCube;
 
 /** What a site node adds to {@code /metrics}. It waits neither for the link loop nor for the cube, whose turns can take seconds. */
-record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loop, Uplink uplink) {
+record SiteMetrics(ReplicatedLog log, SiteCube cube, IngestService intake, LinkLoop loop, Uplink uplink) {
     void report(Metrics metrics) {
         reportLog(metrics);
         reportIntake(metrics);
@@ -100,7 +100,7 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loo
     }
 
     private void reportHorizon(Metrics metrics) {
-        Horizon horizon = log.records().horizon();
+        RetentionHorizon horizon = log.records().horizon();
         String name = "skycube_site_kept_from_seconds";
         String help = "The oldest time of which the site keeps records, and retained totals; 0 until any have expired.";
         metrics.gauge(name, help, horizon.recordsFrom() / 1e3, "of", "records");
@@ -118,7 +118,7 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loo
     }
 
     private void reportIntake(Metrics metrics) {
-        Intake.Stats stats = intake.stats();
+        IngestService.Stats stats = intake.stats();
         metrics.counter("skycube_ingest_bytes_total", "Bytes of bodies, once decoded.", stats.decodedBytes());
         metrics.counter("skycube_ingest_records_total", "Records in this node's receipts.", stats.savedRecords());
         metrics.counter("skycube_ingest_late_records_total", "Of those, the late ones.", stats.lateRecords());

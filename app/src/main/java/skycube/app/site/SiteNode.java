@@ -13,15 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import skycube.app.Clock;
-import skycube.app.Failure;
-import skycube.app.FormatWatch;
+import skycube.app.CommandFailure;
+import skycube.app.FormatVersionGuard;
 import skycube.app.Halt;
-import skycube.app.Node;
-import skycube.app.SpillCollector;
+import skycube.app.NodeSetup;
+import skycube.app.SpillGcTrigger;
+import skycube.app.SystemClock;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.PageRequest;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Problem;
 import skycube.app.http.Routes;
 import skycube.app.http.Routes.Access;
@@ -31,16 +31,16 @@ import skycube.app.link.TunnelDialer;
 import skycube.app.link.TunnelServer;
 import skycube.app.security.Tls;
 import skycube.app.topology.Topology;
-import skycube.cube.Place;
 import skycube.cube.Schema;
-import skycube.cube.Spill;
+import skycube.cube.SiteLocation;
+import skycube.cube.SpillFiles;
 import skycube.duckdb.DuckDbPool;
-import skycube.site.NodeDisk;
+import skycube.site.DiskSpaceBudget;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
 import skycube.site.SiteSchema;
 import skycube.site.ingest.BinaryBodyMaker;
-import skycube.site.ingest.Intake;
+import skycube.site.ingest.IngestService;
 import skycube.site.ingest.ServicePeriodCheck;
 import skycube.site.log.ForeignLogException;
 import skycube.site.log.LogConfig;
@@ -48,7 +48,7 @@ import skycube.site.log.PeerSchemas;
 import skycube.site.log.ReplicatedLog;
 import skycube.site.log.port.NodeInfoExchange;
 import skycube.site.log.port.NodeTls;
-import skycube.site.log.state.FleetNews;
+import skycube.site.log.state.FactsFromHubs;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
@@ -58,8 +58,8 @@ import skycube.site.views.SiteCube;
 import skycube.wire.Connection;
 import skycube.wire.FleetSite;
 import skycube.wire.FrameCodec;
-import skycube.wire.LinkBudget;
-import skycube.wire.NodeDirectory;
+import skycube.wire.LinkCongestionController;
+import skycube.wire.NodeInfoEndpoint;
 
 /**
  * A running site node. Its data folder holds {@code log} (the only truth), {@code panes} (totals, which can be computed
@@ -77,7 +77,7 @@ final class SiteNode {
         void take() throws InterruptedException;
     }
 
-    private final Node node;
+    private final NodeSetup node;
     private final Map<String, String> urlsByNode = new HashMap<>();
     /** The one with which the log began. */
     private final Schema firstSchema;
@@ -88,17 +88,17 @@ final class SiteNode {
     private final CompletableFuture<ReplicatedLog> opened = new CompletableFuture<>();
 
     private final SiteCube cube;
-    private final Progress progress;
+    private final AppliedPositionTracker progress;
     private final ReplicatedLog log;
     private final CompiledCatalog catalog;
     private final Uplink uplink;
     private final ServicePeriodCheck service;
-    private final Intake intake;
+    private final IngestService intake;
     private final AnswerPages pages;
     /** Until the uplink exists, nothing may expire. */
     private volatile LongSupplier hubsNeedFrom = () -> 0;
 
-    SiteNode(Node node, ConfirmedSchema confirmed) throws IOException {
+    SiteNode(NodeSetup node, FoundingSchemaState confirmed) throws IOException {
         this.node = node;
         firstSchema = confirmed.schema();
         schema = new SiteSchema(firstSchema, () -> opened.join().catalog());
@@ -106,14 +106,14 @@ final class SiteNode {
                 .nodes()
                 .forEach(each -> urlsByNode.put(
                         each.name(), node.topology().url(each.http()).toString()));
-        var disk = new NodeDisk(node.data().path());
-        Spill spill = SpillCollector.start(node.data().path(), disk::bytesForSpill);
+        var disk = new DiskSpaceBudget(node.data().path());
+        SpillFiles spill = SpillGcTrigger.start(node.data().path(), disk::bytesForSpill);
         cube = new SiteCube(cubeParts(spill));
         cube.waitWith(millis -> new CompletableFuture<>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
-        cube.evaluateWith(new DuckDbScalars(new DuckDbPool(DuckDbScalars.LIMITS)));
+        cube.evaluateWith(new DuckDbExpressionEvaluator(new DuckDbPool(DuckDbExpressionEvaluator.LIMITS)));
         cube.followSchema(schema);
         cube.announceLoadsWith(loop::wake);
-        progress = new Progress(cube);
+        progress = new AppliedPositionTracker(cube);
         log = ReplicatedLog.open(logConfig());
         cube.rollUpBy(() -> log.settings().rollUp());
         opened.complete(log);
@@ -125,10 +125,10 @@ final class SiteNode {
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
         service = new ServicePeriodCheck(firstSchema, this::member, log::sealedBefore, log::append);
-        intake = new Intake(schema, log::time, service::append, HEAP_BYTES / 4);
+        intake = new IngestService(schema, log::time, service::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(withNodeDirectory(uplink));
-        FormatWatch.start(
+        FormatVersionGuard.start(
                 node.data(),
                 new ConfirmedFormat(log::catalog, node.credentials().catalogKeys()));
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
@@ -138,7 +138,7 @@ final class SiteNode {
             catalog.refresh();
             long regionsKnownThrough = uplink.confirmRegions(log.figures().sealedBefore());
             long checkedEpoch = uplink.confirmEpoch(log.fleetNews().checkedEpoch());
-            log.note(new FleetNews(regionsKnownThrough, uplink.schemaConflict(), checkedEpoch, uplink.copyCheck()));
+            log.note(new FactsFromHubs(regionsKnownThrough, uplink.schemaConflict(), checkedEpoch, uplink.copyCheck()));
             cube.follow(log.leadersPanes());
             if (!catalog.isBehind() && log.health().role() != SiteLog.Role.NOT_SERVING) {
                 log.awaitChange(QUIET_PAUSE);
@@ -146,7 +146,7 @@ final class SiteNode {
         });
     }
 
-    static Path logFolder(Node node) {
+    static Path logFolder(NodeSetup node) {
         return node.data().path().resolve("log");
     }
 
@@ -158,7 +158,7 @@ final class SiteNode {
                 this::awaitServing,
                 this::adviseProducer,
                 log::expect,
-                new LaggingSenders(log::expect));
+                new LaggingSenderSealHold(log::expect));
         var barrier = new ReadBarrier(log, progress);
         var export = new ExportApi(this::member, schema, log.records(), barrier);
         var sql = new SqlApi(schema, this::member, log::fleetNews, log::catalog, cube, barrier, pages);
@@ -177,24 +177,24 @@ final class SiteNode {
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
     }
 
-    private NodeDirectory withNodeDirectory(Uplink endpoint) {
+    private NodeInfoEndpoint withNodeDirectory(Uplink endpoint) {
         NodeInfoExchange nodes = log.exchangeNodeInfo(node::info);
         repeat(
                 "node-info",
                 Duration.ofSeconds(2),
                 () -> nodes.refresh(log.leadingTerm().isPresent()));
-        return new NodeDirectory(endpoint, nodes::known, _ -> true);
+        return new NodeInfoEndpoint(endpoint, nodes::known, _ -> true);
     }
 
     private FleetSite member() {
         return catalog.site(node.site().layout());
     }
 
-    private IdleRehearser rehearser(Uplink.Parts uplinkParts) {
-        return new IdleRehearser(
+    private WarmUpScheduler rehearser(Uplink.Parts uplinkParts) {
+        return new WarmUpScheduler(
                 progress::awaitsFirstBatch,
                 () -> catalog.leadingTerm().isPresent() ? catalog.demands() : List.of(),
-                demands -> new ReportRehearsal(uplinkParts, demands).run(progress::awaitsFirstBatch));
+                demands -> new ReportWarmUp(uplinkParts, demands).run(progress::awaitsFirstBatch));
     }
 
     private static void repeat(String name, Duration pause, Turn turn) {
@@ -226,7 +226,7 @@ final class SiteNode {
     }
 
     /** A producer spares the site the forwarding of its batches if it sends to the leader, and the parsing if it knows the schema. */
-    private void adviseProducer(Call call) {
+    private void adviseProducer(HttpCall call) {
         if (call.header("Skycube-Wants-Schema") != null) {
             call.replyHeader("Skycube-Schema", BinaryBodyMaker.offerOf(schema.get()));
         }
@@ -242,7 +242,7 @@ final class SiteNode {
         return role;
     }
 
-    private SiteCube.Parts cubeParts(Spill spill) throws IOException {
+    private SiteCube.Parts cubeParts(SpillFiles spill) throws IOException {
         return new SiteCube.Parts(
                 firstSchema,
                 place(),
@@ -252,7 +252,7 @@ final class SiteNode {
                 Executors.newCachedThreadPool(
                         Thread.ofPlatform().name("cube-", 1).daemon().factory()),
                 CubeSettings.defaults().withSpill(spill::mapIfRoomy),
-                Clock::elapsed);
+                SystemClock::elapsed);
     }
 
     private LogConfig logConfig() {
@@ -282,12 +282,12 @@ final class SiteNode {
 
     private static void halt(Throwable cause) {
         if (cause instanceof ForeignLogException) {
-            Halt.with(new Failure(String.valueOf(cause.getMessage())));
+            Halt.with(new CommandFailure(String.valueOf(cause.getMessage())));
         }
         Halt.because(cause);
     }
 
-    static PeerSchemas peerSchemas(Node node) {
+    static PeerSchemas peerSchemas(NodeSetup node) {
         List<LogConfig.Member> members =
                 node.site().nodes().stream().map(SiteNode::logMember).toList();
         LogConfig.Member self = members.stream()
@@ -314,11 +314,11 @@ final class SiteNode {
                 dialer,
                 tunnelDialers(),
                 FrameCodec.STANDARD,
-                new LinkBudget(),
+                new LinkCongestionController(),
                 new SecureRandom(),
                 HEAP_BYTES / 8,
                 outboxes,
-                Clock::elapsed,
+                SystemClock::elapsed,
                 log::leadDoubtMillis);
     }
 
@@ -328,7 +328,7 @@ final class SiteNode {
         return dialers;
     }
 
-    private Place place() {
+    private SiteLocation place() {
         return node.site().layout().place();
     }
 

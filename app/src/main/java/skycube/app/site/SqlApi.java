@@ -14,31 +14,31 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
 import skycube.app.answers.AnswerPages;
-import skycube.app.answers.Quotas;
-import skycube.app.http.Call;
+import skycube.app.answers.QuotaEnforcer;
+import skycube.app.http.HttpCall;
 import skycube.app.http.Problem;
-import skycube.app.http.SiteHeader;
-import skycube.cube.Partial;
-import skycube.cube.Place;
+import skycube.app.http.SiteHeaderCheck;
+import skycube.cube.PartialTotals;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.cube.aggregate.Binding;
+import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.hub.model.Answer;
 import skycube.hub.model.LookupIndex;
 import skycube.outer.Lookups;
-import skycube.outer.OneTimeSql;
-import skycube.outer.PartSource;
-import skycube.outer.Scope;
+import skycube.outer.OneTimeSqlRunner;
+import skycube.outer.PartAnswerSource;
+import skycube.outer.ReaderScope;
 import skycube.site.RecordsBehindException;
-import skycube.site.log.state.FleetNews;
+import skycube.site.log.state.FactsFromHubs;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.RollUpPendingException;
 import skycube.site.views.SiteCube;
-import skycube.site.views.SpanReader;
+import skycube.site.views.SpanSnapshotReader;
 import skycube.site.views.StaleSnapshotException;
 import skycube.site.views.TooCostlyException;
 import skycube.sql.Plan;
@@ -47,16 +47,16 @@ import skycube.wire.Catalog;
 import skycube.wire.FleetSite;
 
 /** {@code POST /v1/sql}: a question about the past, answered exactly from this node's own cube, with no hub's help. */
-final class SqlApi implements PartSource {
+final class SqlApi implements PartAnswerSource {
     /** Each holds a whole result on the heap, which saving records needs more. */
     private static final int MAX_QUESTIONS = 4;
 
     private static final DuckDbPool.Limits OUTER_SQL =
             new DuckDbPool.Limits(2, 256 << 20, DuckDbPool.Limits.resultBytes(16 << 20));
 
-    private final Function<Scope, OneTimeSql> sql;
+    private final Function<ReaderScope, OneTimeSqlRunner> sql;
     private final Supplier<FleetSite> member;
-    private final Supplier<FleetNews> news;
+    private final Supplier<FactsFromHubs> news;
     private final SiteCube cube;
     private final ReadBarrier barrier;
     private final AnswerPages pages;
@@ -65,15 +65,15 @@ final class SqlApi implements PartSource {
     SqlApi(
             Supplier<Schema> schema,
             Supplier<FleetSite> member,
-            Supplier<FleetNews> news,
+            Supplier<FactsFromHubs> news,
             Supplier<Catalog> catalog,
             SiteCube cube,
             ReadBarrier barrier,
             AnswerPages pages) {
         var children = new DuckDbPool(OUTER_SQL);
         var lookups = new Lookups(() -> new LookupIndex(catalog.get()));
-        var quotas = new Quotas((_, _) -> 0, Clock::elapsed); // No answer of a site node crosses a link.
-        this.sql = scope -> new OneTimeSql(
+        var quotas = new QuotaEnforcer((_, _) -> 0, SystemClock::elapsed); // No answer of a site node crosses a link.
+        this.sql = scope -> new OneTimeSqlRunner(
                 schema.get(), children, quotas.limiting(this, scope), scope.lookupsOf(lookups.catalog()), scope);
         this.member = member;
         this.news = news;
@@ -82,8 +82,8 @@ final class SqlApi implements PartSource {
         this.pages = pages;
     }
 
-    void answer(Call call) throws IOException, InterruptedException {
-        SiteHeader.requireSite(call, member.get().name());
+    void answer(HttpCall call) throws IOException, InterruptedException {
+        SiteHeaderCheck.requireSite(call, member.get().name());
         pages.replyToLookBack(
                 call,
                 question ->
@@ -92,21 +92,24 @@ final class SqlApi implements PartSource {
 
     @Override
     public long newestSealed() {
-        return PartSource.endOfQuestion(
-                barrier.progress().mark().map(Progress.Mark::sealedBefore).orElse(0L),
-                Clock.now().wall());
+        return PartAnswerSource.endOfQuestion(
+                barrier.progress()
+                        .mark()
+                        .map(AppliedPositionTracker.Mark::sealedBefore)
+                        .orElse(0L),
+                SystemClock.now().wall());
     }
 
     @Override
     public List<Answer> answer(List<Plan> plans, Span span, long timeoutMillis, BooleanSupplier isAbandoned)
             throws InterruptedException {
-        long deadline = Clock.elapsed() + timeoutMillis;
+        long deadline = SystemClock.elapsed() + timeoutMillis;
         barrier.await(span.end(), timeoutMillis);
-        if (!places.tryAcquire(deadline - Clock.elapsed(), TimeUnit.MILLISECONDS)) {
+        if (!places.tryAcquire(deadline - SystemClock.elapsed(), TimeUnit.MILLISECONDS)) {
             throw new Problem(429, "this node is busy with other questions; try another");
         }
         try {
-            List<SpanReader> looks = lookAtOnePosition(plans, span, deadline);
+            List<SpanSnapshotReader> looks = lookAtOnePosition(plans, span, deadline);
             var answers = new ArrayList<Answer>();
             for (Plan plan : plans) {
                 answers.add(compute(plan, looks.get(answers.size()), span, deadline));
@@ -124,32 +127,34 @@ final class SqlApi implements PartSource {
     }
 
     /** A batch can come between two looks, but that is rare, and looking again costs little. */
-    private List<SpanReader> lookAtOnePosition(List<Plan> plans, Span span, long deadline) throws TimeoutException {
-        Place place = member.get().placeAt(span.start());
+    private List<SpanSnapshotReader> lookAtOnePosition(List<Plan> plans, Span span, long deadline)
+            throws TimeoutException {
+        SiteLocation place = member.get().placeAt(span.start());
         do {
-            List<SpanReader> looks = plans.stream()
-                    .map(plan -> cube.look(Binding.bind(plan.view(), place), span))
+            List<SpanSnapshotReader> looks = plans.stream()
+                    .map(plan -> cube.look(ViewLocationSpecializer.bind(plan.view(), place), span))
                     .toList();
             if (looks.getFirst().through() == looks.getLast().through()) {
                 return looks;
             }
-        } while (Clock.elapsed() < deadline);
+        } while (SystemClock.elapsed() < deadline);
         throw new TimeoutException();
     }
 
-    private Answer compute(Plan plan, SpanReader look, Span span, long deadline)
+    private Answer compute(Plan plan, SpanSnapshotReader look, Span span, long deadline)
             throws InterruptedException, ExecutionException, TimeoutException {
         // A site that is cut off cannot know whether the hubs have given it another region.
         boolean knowsPlace = !plan.usesRegion() || span.start() <= news.get().regionsKnownThrough();
         FleetSite site = member.get();
-        Place place = site.placeAt(span.start());
+        SiteLocation place = site.placeAt(span.start());
         boolean isSettled = look.isComplete() && knowsPlace;
         if (!plan.covers(place)) {
-            var nothing = new SiteGroups(plan, place, Partial.empty(plan.view().shape()));
+            var nothing = new LocalQueryTotals(
+                    plan, place, PartialTotals.empty(plan.view().shape()));
             return answer(plan, span, List.of(), nothing.evaluate(), isSettled);
         }
 
-        var groups = new SiteGroups(plan, place, await(look.load(), deadline));
+        var groups = new LocalQueryTotals(plan, place, await(look.load(), deadline));
         Result result = groups.evaluate();
         for (var ranges = groups.rangesToSplit(result); !ranges.isEmpty(); ranges = groups.rangesToSplit(result)) {
             groups.narrow(await(look.split(ranges), deadline));
@@ -188,7 +193,7 @@ final class SqlApi implements PartSource {
     private static <T> T await(CompletableFuture<T> work, long deadline)
             throws InterruptedException, ExecutionException, TimeoutException {
         try {
-            return work.get(deadline - Clock.elapsed(), TimeUnit.MILLISECONDS);
+            return work.get(deadline - SystemClock.elapsed(), TimeUnit.MILLISECONDS);
         } finally {
             work.cancel(false);
         }

@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import skycube.cube.Coarsening;
+import skycube.cube.CoarseningRule;
 import skycube.cube.Column;
 import skycube.cube.Schema;
 
@@ -17,7 +17,7 @@ public final class SchemaReader {
 
     private SchemaReader() {}
 
-    public static Schema read(Setting schema) {
+    public static Schema read(ConfigValueReader schema) {
         schema.allowing("table", "dimensions", "measures");
         var reader = new SchemaReader();
         schema.get("dimensions").items().forEach(reader::dimension);
@@ -27,26 +27,26 @@ public final class SchemaReader {
     }
 
     /** Call it after {@link #read}, which checks the names. */
-    public static RollUpMarks rollUpMarks(Setting schema) {
-        return new RollUpMarks(schema.get("dimensions").items().stream()
+    public static RollUpDimensionFlags rollUpMarks(ConfigValueReader schema) {
+        return new RollUpDimensionFlags(schema.get("dimensions").items().stream()
                 .filter(dimension -> dimension.get("rollup").isPresent())
                 .collect(Collectors.toMap(
                         dimension -> dimension.get("name").text(),
                         dimension -> dimension.get("rollup").flag(false))));
     }
 
-    private void dimension(Setting dimension) {
+    private void dimension(ConfigValueReader dimension) {
         dimension.allowing("name", "type", "levels", "rollup", "optional");
         var type = dimension.get("type").as(SchemaReader::type, Column.Type.TEXT);
         var field = field(
                 dimension.get("name"), type, false, dimension.get("optional").flag(false));
-        for (Setting level : dimension.get("levels").items()) {
+        for (ConfigValueReader level : dimension.get("levels").items()) {
             var rule = type == Column.Type.TEXT ? textRule(level) : integerRule(level);
             levels.add(new Column.Level(newName(level.get("name")), field, rule));
         }
     }
 
-    private void measure(Setting measure) {
+    private void measure(ConfigValueReader measure) {
         if (measure.hasKeys()) {
             field(
                     measure.allowing("name", "optional").get("name"),
@@ -58,34 +58,34 @@ public final class SchemaReader {
         }
     }
 
-    private Column.Field field(Setting name, Column.Type type, boolean isMeasure, boolean isOptional) {
+    private Column.Field field(ConfigValueReader name, Column.Type type, boolean isMeasure, boolean isOptional) {
         fields.add(new Column.Field(newName(name), type, fields.size(), isMeasure, isOptional));
         return fields.getLast();
     }
 
-    private static Coarsening textRule(Setting level) {
-        Setting afterFirst =
+    private static CoarseningRule textRule(ConfigValueReader level) {
+        ConfigValueReader afterFirst =
                 level.allowing("name", "after_first", "before_second").get("after_first");
-        Setting beforeSecond = level.get("before_second");
+        ConfigValueReader beforeSecond = level.get("before_second");
         level.require(
                 afterFirst.isPresent() != beforeSecond.isPresent(), "expected either after_first or before_second");
         return afterFirst.isPresent()
-                ? new Coarsening.AfterFirst(separator(afterFirst))
-                : new Coarsening.BeforeSecond(separator(beforeSecond));
+                ? new CoarseningRule.AfterFirst(separator(afterFirst))
+                : new CoarseningRule.BeforeSecond(separator(beforeSecond));
     }
 
-    private static Coarsening integerRule(Setting level) {
-        Setting divisor = level.allowing("name", "divide_by").get("divide_by");
+    private static CoarseningRule integerRule(ConfigValueReader level) {
+        ConfigValueReader divisor = level.allowing("name", "divide_by").get("divide_by");
         divisor.require(divisor.text().matches("[1-9]\\d{0,12}"), "expected a whole number above 0");
-        return new Coarsening.DivideBy(Long.parseLong(divisor.text()));
+        return new CoarseningRule.DivideBy(Long.parseLong(divisor.text()));
     }
 
-    private static char separator(Setting setting) {
+    private static char separator(ConfigValueReader setting) {
         setting.require(setting.text().matches("[ -~]"), "expected one ASCII character");
         return setting.text().charAt(0);
     }
 
-    private String newName(Setting setting) {
+    private String newName(ConfigValueReader setting) {
         String name = setting.as(SchemaReader::identifier);
         setting.require(taken.add(name), "\"" + name + "\" is reserved or already declared");
         return name;

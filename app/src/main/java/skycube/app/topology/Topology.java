@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.cube.RollUpDimensions;
 import skycube.cube.Schema;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /** The cluster, as its topology file describes it. {@code docs/topology.md} lists the keys. */
 public record Topology(
@@ -19,7 +19,7 @@ public record Topology(
         boolean https,
         boolean privateMetrics,
         Schema schema,
-        RollUpMarks rollUpMarks,
+        RollUpDimensionFlags rollUpMarks,
         Retention retention,
         List<Hub> hubs,
         List<Site> sites,
@@ -29,7 +29,8 @@ public record Topology(
     public record Hub(String name, Address http, Address link, Optional<Address> postgres, Map<String, Address> via) {}
 
     /** @param producerWaitMillis how long the site holds its seal for a silent producer with a lease */
-    public record Site(Layout.Site layout, long producerWaitMillis, Map<String, Address> via, List<SiteNode> nodes) {
+    public record Site(
+            ClusterLayout.Site layout, long producerWaitMillis, Map<String, Address> via, List<SiteNode> nodes) {
         public long latenessMillis() {
             return layout.latenessMillis();
         }
@@ -52,18 +53,18 @@ public record Topology(
         }
     }
 
-    /** @throws Failure naming the file, and the key or the line that is wrong */
+    /** @throws CommandFailure naming the file, and the key or the line that is wrong */
     public static Topology load(Path file) {
         try {
             return new TopologyReader(YamlFile.read(file)).read(file.toAbsolutePath());
         } catch (IllegalArgumentException e) {
-            throw new Failure(file + ": " + e.getMessage());
+            throw new CommandFailure(file + ": " + e.getMessage());
         } catch (IOException e) {
-            throw new Failure("cannot read the topology: " + e);
+            throw new CommandFailure("cannot read the topology: " + e);
         }
     }
 
-    /** @throws Failure if the marks cannot be followed */
+    /** @throws CommandFailure if the marks cannot be followed */
     public RollUpDimensions rollUp(boolean isFromFirstRelease) {
         return rollUp(schema, isFromFirstRelease);
     }
@@ -73,12 +74,12 @@ public record Topology(
         try {
             return rollUpMarks.choose(first, isFromFirstRelease);
         } catch (IllegalArgumentException e) {
-            throw new Failure("schema.dimensions: " + e.getMessage());
+            throw new CommandFailure("schema.dimensions: " + e.getMessage());
         }
     }
 
-    public Layout layout() {
-        return new Layout(
+    public ClusterLayout layout() {
+        return new ClusterLayout(
                 schema,
                 hubs.stream().map(Hub::name).toList(),
                 sites.stream().map(Site::layout).toList());
@@ -109,7 +110,7 @@ public record Topology(
         return URI.create((https ? "https://" : "http://") + http);
     }
 
-    private static Failure unknown(String kind, String name) {
-        return new Failure("the topology has no " + kind + " named \"" + name + "\"");
+    private static CommandFailure unknown(String kind, String name) {
+        return new CommandFailure("the topology has no " + kind + " named \"" + name + "\"");
     }
 }

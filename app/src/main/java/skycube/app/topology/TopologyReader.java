@@ -7,21 +7,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.site.log.state.SiteSettings;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /** Reads one topology, and checks what no single key can: that names and addresses are not used twice. */
 final class TopologyReader {
     private static final int NODES_PER_SITE = 3;
     private static final long MAX_LATENESS_MILLIS = 3_600_000;
 
-    private final Setting root;
+    private final ConfigValueReader root;
     private final List<String> hubNames;
     private final Map<Object, String> firstUses = new HashMap<>();
 
-    TopologyReader(Setting root) {
+    TopologyReader(ConfigValueReader root) {
         this.root = root.allowing(
                 "secrets", "https", "private_metrics", "schema", "retention", "hubs", "sites", "alertmanagers");
         this.hubNames = root.get("hubs").items().stream()
@@ -47,8 +47,8 @@ final class TopologyReader {
                         .toList());
     }
 
-    private static Topology.Retention retention(Setting retention) {
-        Setting finals = retention.get("finals");
+    private static Topology.Retention retention(ConfigValueReader retention) {
+        ConfigValueReader finals = retention.get("finals");
         return new Topology.Retention(
                 period(retention.get("records"), "24h"),
                 period(retention.get("minutes"), "7d"),
@@ -56,53 +56,55 @@ final class TopologyReader {
                 finals.isPresent() ? OptionalLong.of(period(finals)) : OptionalLong.empty());
     }
 
-    private static long period(Setting setting, String otherwise) {
+    private static long period(ConfigValueReader setting, String otherwise) {
         return setting.isPresent() ? period(setting) : Times.duration(otherwise);
     }
 
-    private static long period(Setting setting) {
+    private static long period(ConfigValueReader setting) {
         long millis = setting.as(Times::duration);
         setting.require(millis > 0, "must be longer than nothing");
         return millis;
     }
 
-    private AlertmanagerUrl alertmanager(Setting setting) {
+    private AlertmanagerUrl alertmanager(ConfigValueReader setting) {
         AlertmanagerUrl url = setting.as(AlertmanagerUrl::parse);
         unused(setting, url.base(), "");
         return url;
     }
 
-    private Topology.Hub hub(Setting hub) {
+    private Topology.Hub hub(ConfigValueReader hub) {
         hub.allowing("name", "http", "link", "postgres", "via");
         return new Topology.Hub(
                 newName(hub),
                 newAddress(hub.get("http")),
                 newAddress(hub.get("link")),
-                Optional.of(hub.get("postgres")).filter(Setting::isPresent).map(this::newAddress),
+                Optional.of(hub.get("postgres"))
+                        .filter(ConfigValueReader::isPresent)
+                        .map(this::newAddress),
                 via(hub.get("via")));
     }
 
-    private Topology.Site site(Setting site) {
+    private Topology.Site site(ConfigValueReader site) {
         site.allowing("name", "region", "home", "via", "nodes", "lateness", "producer_wait", "since", "until");
-        var place = new Place(newName(site), site.get("region").text());
-        String home = site.get("home").as(Setting::checkName, hubNames.getFirst());
+        var place = new SiteLocation(newName(site), site.get("region").text());
+        String home = site.get("home").as(ConfigValueReader::checkName, hubNames.getFirst());
         site.get("home").require(hubNames.contains(home), "expected one of the hubs: " + String.join(", ", hubNames));
         long since = site.get("since").as(Times::plausibleInstant, Long.MIN_VALUE);
         long until = site.get("until").as(Times::plausibleInstant, Long.MAX_VALUE);
         site.get("until").require(since < until, "must be later than since");
-        long lateness = site.get("lateness").as(Times::duration, Layout.Site.DEFAULT_LATENESS_MILLIS);
+        long lateness = site.get("lateness").as(Times::duration, ClusterLayout.Site.DEFAULT_LATENESS_MILLIS);
         site.get("lateness").require(lateness <= MAX_LATENESS_MILLIS, "must be 1h at most");
         var nodes = site.get("nodes").items().stream().map(this::node).toList();
         site.get("nodes").require(nodes.size() == NODES_PER_SITE, "expected three nodes, found " + nodes.size());
         return new Topology.Site(
-                new Layout.Site(place, home, since, until, lateness),
+                new ClusterLayout.Site(place, home, since, until, lateness),
                 producerWait(site.get("producer_wait"), lateness),
                 via(site.get("via")),
                 nodes);
     }
 
     /** A shorter wait would run out between two renewals. Hubs open no window that lies much over an hour beyond the seals. */
-    private static long producerWait(Setting setting, long lateness) {
+    private static long producerWait(ConfigValueReader setting, long lateness) {
         long longest = MAX_LATENESS_MILLIS + 300_000 - lateness;
         long wait = setting.as(Times::duration, Math.min(longest, SiteSettings.DEFAULT_PRODUCER_WAIT_MILLIS));
         setting.require(
@@ -110,12 +112,12 @@ final class TopologyReader {
         return wait;
     }
 
-    private Topology.SiteNode node(Setting node) {
+    private Topology.SiteNode node(ConfigValueReader node) {
         node.allowing("name", "http", "log");
         return new Topology.SiteNode(newName(node), newAddress(node.get("http")), newAddress(node.get("log")));
     }
 
-    private Map<String, Address> via(Setting via) {
+    private Map<String, Address> via(ConfigValueReader via) {
         via.allowing(hubNames.toArray(String[]::new));
         return hubNames.stream()
                 .distinct()
@@ -124,17 +126,17 @@ final class TopologyReader {
                         hub -> hub, hub -> via.get(hub).as(Address::parse)));
     }
 
-    private String newName(Setting owner) {
+    private String newName(ConfigValueReader owner) {
         return unused(owner.get("name"), owner.get("name").name(), "");
     }
 
     /** Sites may reuse private addresses, so an address need be unique only within its site, or among the hubs. */
-    private Address newAddress(Setting setting) {
+    private Address newAddress(ConfigValueReader setting) {
         return unused(
                 setting, setting.as(Address::parse), setting.key().replaceFirst("(^hubs|^sites\\[\\d+]).*", "$1"));
     }
 
-    private <T> T unused(Setting setting, T value, String scope) {
+    private <T> T unused(ConfigValueReader setting, T value, String scope) {
         String earlier = firstUses.putIfAbsent(List.of(scope, value), setting.key());
         setting.require(earlier == null, value + " is already used by " + earlier);
         return value;

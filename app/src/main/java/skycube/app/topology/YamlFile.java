@@ -17,7 +17,7 @@ import org.snakeyaml.engine.v2.schema.CoreSchema;
 
 /**
  * Reads a file that holds one YAML 1.2 document, with its aliases resolved. Every value but null stays the text that was
- * typed, so {@code 010} and {@code 1.10} are not taken for numbers: the reader of each {@link Setting} decides what it means.
+ * typed, so {@code 010} and {@code 1.10} are not taken for numbers: the reader of each {@link ConfigValueReader} decides what it means.
  */
 public final class YamlFile {
     /** Each of a thousand sites may use several. */
@@ -36,12 +36,12 @@ public final class YamlFile {
     private YamlFile() {}
 
     /** @throws IllegalArgumentException with the line, if the file is malformed, repeats a key or has a second document */
-    public static Setting read(Path file) throws IOException {
+    public static ConfigValueReader read(Path file) throws IOException {
         try (InputStream text = Files.newInputStream(file)) {
             Object document = new Load(SETTINGS).loadFromInputStream(text);
             // Writing JSON limits the depth, which an alias within its own anchor would make endless.
             var json = new ObjectMapper();
-            return Setting.root(json.readTree(json.writeValueAsBytes(document)));
+            return ConfigValueReader.root(json.readTree(json.writeValueAsBytes(document)));
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("a key is null, or an alias stands within its own anchor", e);
         } catch (YamlEngineException e) {

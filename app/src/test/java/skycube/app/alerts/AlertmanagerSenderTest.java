@@ -23,18 +23,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.app.Clock;
+import skycube.app.SystemClock;
 import skycube.app.http.Json;
 import skycube.app.topology.AlertmanagerUrl;
 import skycube.hub.alerts.Alert;
-import skycube.hub.alerts.Outbox;
+import skycube.hub.alerts.AlertOutbox;
 
 @Timeout(60)
 class AlertmanagerSenderTest {
     /** The server begins a reply and never ends it. */
     private static final int HANGS = 0;
 
-    private final Outbox outbox = new Outbox(1, Clock.now());
+    private final AlertOutbox outbox = new AlertOutbox(1, SystemClock.now());
     private final Queue<Integer> replies = new ConcurrentLinkedQueue<>();
     private final BlockingQueue<String> requests = new LinkedBlockingQueue<>();
     private HttpServer server;
@@ -100,7 +100,7 @@ class AlertmanagerSenderTest {
 
     private void fire(String name) {
         var alert = new Alert(new TreeMap<>(Map.of("alertname", name)), Alert.State.FIRING, new TreeMap<>(), 0, 0);
-        outbox.setFiring(name, List.of(alert), Clock.now());
+        outbox.setFiring(name, List.of(alert), SystemClock.now());
     }
 
     private void reply(HttpExchange exchange) throws IOException {

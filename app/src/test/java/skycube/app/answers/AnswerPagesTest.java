@@ -28,7 +28,7 @@ import skycube.app.http.Problem;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
-import skycube.outer.Question;
+import skycube.outer.OneTimeQuestion;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
@@ -128,7 +128,7 @@ class AnswerPagesTest {
         String last = cursor;
         assertThatThrownBy(() -> pages.next("other", last, 1, Answers::unasked)).hasMessageContaining("another answer");
 
-        elapsed.addAndGet(Pins.HOLD_MILLIS + 1);
+        elapsed.addAndGet(PinnedAnswers.HOLD_MILLIS + 1);
 
         assertThatThrownBy(() -> pages.next("q", last, 1, Answers::unasked))
                 .isInstanceOfSatisfying(
@@ -139,7 +139,7 @@ class AnswerPagesTest {
     void whenMemoryIsShortAndNothingCanMoveNewLargeAnswersWaitButNoCursorBreaksAndSmallAnswersPass()
             throws IOException {
         var cursors = new ArrayList<String>();
-        for (Optional<Page> page; (page = pages.first("big", Answers.of(50_000), 1)).isPresent(); ) {
+        for (Optional<AnswerPage> page; (page = pages.first("big", Answers.of(50_000), 1)).isPresent(); ) {
             cursors.add(json(page.get()).get("cursor").asText());
         }
 
@@ -149,7 +149,7 @@ class AnswerPagesTest {
                 .allSatisfy(cursor -> assertThat(json(pages.next("big", cursor, 1, Answers::unasked))
                                 .hasNonNull("cursor"))
                         .isTrue());
-        elapsed.addAndGet(Pins.HOLD_MILLIS + 1);
+        elapsed.addAndGet(PinnedAnswers.HOLD_MILLIS + 1);
         assertThat(pages.first("giant", Answers.of(100_000_000), 1)).isPresent();
         assertThat(pages.first("giant", Answers.of(100_000_000), 1)).isEmpty();
     }
@@ -208,7 +208,7 @@ class AnswerPagesTest {
         String expected = text(first.next("q", cursor, 4, Answers::unasked));
         AnswerPages.LookBackSource store = question -> {
             assertThat(question)
-                    .isEqualTo(new Question(sqlOf(7), answer.window(), QuestionBody.DEFAULT_TIMEOUT_MILLIS));
+                    .isEqualTo(new OneTimeQuestion(sqlOf(7), answer.window(), SqlRequestParser.DEFAULT_TIMEOUT_MILLIS));
             return answer;
         };
 
@@ -312,11 +312,11 @@ class AnswerPagesTest {
                 List.of());
     }
 
-    private static JsonNode json(Page page) throws IOException {
+    private static JsonNode json(AnswerPage page) throws IOException {
         return Web.json(text(page));
     }
 
-    private static String text(Page page) throws IOException {
+    private static String text(AnswerPage page) throws IOException {
         var out = new ByteArrayOutputStream();
         page.writeTo(out);
         return out.toString(UTF_8);

@@ -68,7 +68,7 @@ class QueryWatchTest {
         hub.start();
         var shown = new ArrayList<Long>();
         try {
-            var client = new Client(
+            var client = new FailoverClient(
                     List.of(URI.create("http://127.0.0.1:" + hub.getAddress().getPort())), "token", null);
             new QueryWatch(client, List.of("q"), "&limit=10", _ -> {}).run(answer -> {
                 shown.add(answer.at("/window/start").asLong());

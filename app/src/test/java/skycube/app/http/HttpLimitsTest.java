@@ -23,11 +23,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.ProcessLimits;
 import skycube.app.SmallCluster;
 import skycube.app.Web;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.security.Tls;
 import skycube.app.security.Tokens;
 
@@ -217,7 +217,7 @@ class HttpLimitsTest {
     }
 
     private void start(Duration time) {
-        Node node = cluster.open("east");
+        NodeSetup node = cluster.open("east");
         Routes routes = new Routes()
                 .health(() -> "hub")
                 .metrics(node, _ -> {
@@ -248,7 +248,7 @@ class HttpLimitsTest {
     }
 
     private String ingestToken() {
-        return Secrets.read(cluster.secrets().ingestToken());
+        return SecretsFolder.read(cluster.secrets().ingestToken());
     }
 
     private String withToken(String request, String... headers) {

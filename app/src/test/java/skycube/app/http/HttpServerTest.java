@@ -17,10 +17,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.SmallCluster;
 import skycube.app.Web;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.security.Tokens;
 import skycube.cube.Schema;
 import skycube.sql.Plan;
@@ -35,7 +35,7 @@ class HttpServerTest {
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
         cluster = SmallCluster.in(folder, true);
-        Node node = cluster.open("fra-1");
+        NodeSetup node = cluster.open("fra-1");
         server = node.serve(new Routes()
                 .health(() -> {
                     throw new Problem(503, "waiting for fra-2");
@@ -71,7 +71,7 @@ class HttpServerTest {
                     throw new Problem(503, "midway");
                 }));
         operator = Web.of(cluster, "fra-1");
-        producer = operator.as(Secrets.read(cluster.secrets().ingestToken()));
+        producer = operator.as(SecretsFolder.read(cluster.secrets().ingestToken()));
     }
 
     @AfterEach
@@ -96,7 +96,7 @@ class HttpServerTest {
     @Test
     void aNamedTokenWorksUntilItsFileIsGone() throws Exception {
         Web ada = operator.as(Tokens.generate());
-        Secrets.write(Tokens.fileOf(cluster.secrets(), "ada"), ada.token());
+        SecretsFolder.write(Tokens.fileOf(cluster.secrets(), "ada"), ada.token());
         while (ada.get("/read/who").statusCode() == 401) {
             Thread.sleep(50);
         }

@@ -27,7 +27,7 @@ import skycube.app.Web;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.Answers;
 import skycube.app.answers.PageRequest;
-import skycube.app.http.Call;
+import skycube.app.http.HttpCall;
 import skycube.app.http.HttpServer;
 import skycube.app.http.Problem;
 import skycube.app.http.Routes;
@@ -36,16 +36,16 @@ import skycube.hub.model.Answer;
 @Timeout(60)
 class EventStreamTest {
     private final AtomicLong elapsed = new AtomicLong();
-    private final CompletableFuture<Mailbox> following = new CompletableFuture<>();
+    private final CompletableFuture<UnsentRevisions> following = new CompletableFuture<>();
     private final CompletableFuture<Boolean> handlerEnded = new CompletableFuture<>();
     private final List<EventStream.Source> both = List.of(
-            EventStream.Source.amongOthers("seconds", new Mailbox(elapsed::get, () -> {}), 5_000),
-            EventStream.Source.amongOthers("hours", new Mailbox(elapsed::get, () -> {}), 3_600_000));
+            EventStream.Source.amongOthers("seconds", new UnsentRevisions(elapsed::get, () -> {}), 5_000),
+            EventStream.Source.amongOthers("hours", new UnsentRevisions(elapsed::get, () -> {}), 3_600_000));
     private volatile boolean isHubStalled;
     private HttpServer server;
     private Web web;
     private BufferedReader reader;
-    private Mailbox mailbox;
+    private UnsentRevisions mailbox;
 
     @BeforeEach
     void follow(@TempDir Path folder) throws Exception {
@@ -62,7 +62,7 @@ class EventStreamTest {
                                 call -> new EventStream(call, both, PageRequest.first(1), pages)
                                         .run(this::requireRunning))
                         .add("GET", "/stream", Routes.Access.OPERATOR, call -> {
-                            following.complete(new Mailbox(elapsed::get, call::disconnect));
+                            following.complete(new UnsentRevisions(elapsed::get, call::disconnect));
                             try {
                                 new EventStream(
                                                 call,
@@ -117,7 +117,7 @@ class EventStreamTest {
         for (int window = 0; window < 200; window++) {
             mailbox.onAnswer(Answers.of(5_000L * window, "r", true, new Answers.Counting(100_000)));
         }
-        elapsed.addAndGet(Mailbox.MAX_LAG_MILLIS + 1);
+        elapsed.addAndGet(UnsentRevisions.MAX_LAG_MILLIS + 1);
 
         mailbox.onAnswer(Answers.of(0));
 
@@ -142,7 +142,7 @@ class EventStreamTest {
 
     @Test
     void aRevisionThatComesWhileAnotherIsTakenNeitherWaitsNorIsLost() {
-        var idle = new Mailbox(elapsed::get, () -> {});
+        var idle = new UnsentRevisions(elapsed::get, () -> {});
         Answer last = Answers.of(0, "last", true, new Answers.Counting(1));
         idle.onAnswer(Answers.of(1));
 
@@ -159,7 +159,7 @@ class EventStreamTest {
 
     @Test
     void andItKeepsItsPlaceBeforeLaterWindows() {
-        var idle = new Mailbox(elapsed::get, () -> {});
+        var idle = new UnsentRevisions(elapsed::get, () -> {});
         Answer first = Answers.of(0, "last", true, new Answers.Counting(1));
         Answer second = Answers.of(5_000, "last", true, new Answers.Counting(1));
         idle.onAnswer(Answers.of(1));
@@ -175,7 +175,7 @@ class EventStreamTest {
 
     @Test
     void anEventsIdStaysAtTheOldestFinalThatHasNotBeenSent() {
-        var idle = new Mailbox(elapsed::get, () -> {});
+        var idle = new UnsentRevisions(elapsed::get, () -> {});
         Answer older = Answers.of(5_000, "last", true, new Answers.Counting(1));
         Answer newer = Answers.of(10_000, "last", true, new Answers.Counting(1));
         idle.onAnswer(newer);
@@ -190,7 +190,7 @@ class EventStreamTest {
 
     @Test
     void norDoesItPassTheFinalsThatAClosedStreamDrops() {
-        var idle = new Mailbox(elapsed::get, () -> {});
+        var idle = new UnsentRevisions(elapsed::get, () -> {});
         idle.onSettled(5_000);
 
         idle.close();
@@ -213,8 +213,8 @@ class EventStreamTest {
 
     @Test
     void aStreamOfManyResumesAtTheEarliestEndThatAnyQueryOwesAndOutlivesADeletion() throws Exception {
-        Mailbox seconds = both.getFirst().mailbox();
-        Mailbox hours = both.getLast().mailbox();
+        UnsentRevisions seconds = both.getFirst().mailbox();
+        UnsentRevisions hours = both.getLast().mailbox();
         seconds.onSettled(600_000);
         Iterator<String> lines = web.client()
                 .send(web.request("/both").build(), HttpResponse.BodyHandlers.ofLines())
@@ -244,7 +244,7 @@ class EventStreamTest {
         assertThat(firstStart("", "yesterday").statusCode()).isEqualTo(400);
     }
 
-    private static void replyWithFirstStart(Call call) throws IOException {
+    private static void replyWithFirstStart(HttpCall call) throws IOException {
         long start = EventStream.firstId(call, "from").orElse(-1);
         call.reply(200, "text/plain", Long.toString(start).getBytes(UTF_8));
     }

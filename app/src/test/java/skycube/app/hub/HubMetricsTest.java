@@ -9,17 +9,17 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import skycube.app.http.Metrics;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.hub.model.Keeping;
+import skycube.hub.model.RetentionHold;
 import skycube.hub.model.SiteStatus;
+import skycube.wire.ClusterLayout;
 import skycube.wire.FleetSite;
-import skycube.wire.Layout;
 
 class HubMetricsTest {
     @Test
     void theSpanOfFinalsThatMayDifferIsGivenInSecondsBySite() {
-        var member = FleetSite.of(new Layout.Site(new Place("fra", "europe"), "east"));
+        var member = FleetSite.of(new ClusterLayout.Site(new SiteLocation("fra", "europe"), "east"));
         Optional<Span> inDoubt = Optional.of(new Span(60_000, 120_000));
         var site = new SiteStatus(
                 member,
@@ -39,7 +39,7 @@ class HubMetricsTest {
                 0,
                 0,
                 0,
-                new Keeping(0, List.of(), false));
+                new RetentionHold(0, List.of(), false));
         var metrics = new Metrics();
 
         HubMetrics.reportDoubt(site, metrics);

@@ -11,9 +11,9 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Clock;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.SmallCluster;
+import skycube.app.SystemClock;
 import skycube.app.link.LinkLoop;
 import skycube.app.topology.Topology;
 import skycube.hub.Hub;
@@ -22,14 +22,15 @@ class PostgresPortTest {
     @Test
     void itTakesOnlyAnOperatorsTokenAndOnlyUnderTheClustersCertificate(@TempDir Path folder) throws Exception {
         SmallCluster cluster = withPostgres(SmallCluster.in(folder, true));
-        Node node = cluster.open("east");
-        var reserve = new DiskReserve(folder, 0, () -> 0);
+        NodeSetup node = cluster.open("east");
+        var reserve = new FullDiskGuard(folder, 0, () -> 0);
         var loop = new LinkLoop();
         String verified = "sslmode=verify-full&sslrootcert=" + cluster.secrets().authorityCertificate();
         Path operator = cluster.secrets().operatorToken();
         try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
-            var hubCaller = new HubCaller(loop, new Hub(HubProcess.parts(node, loop, store), Clock.now()), reserve);
-            try (var server = PostgresPort.open(node, HubSql.of(hubCaller), node.openAudit())
+            var hubCaller =
+                    new HubCaller(loop, new Hub(HubProcess.parts(node, loop, store), SystemClock.now()), reserve);
+            try (var server = PostgresPort.open(node, OuterSqlComponents.of(hubCaller), node.openAudit())
                             .orElseThrow()
                             .server();
                     var connection = connect(server.port(), verified, operator);

@@ -25,10 +25,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.app.CommandFailure;
 import skycube.app.DataFolder;
-import skycube.app.Failure;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.hub.model.Store;
 
 class RocksStoreTest {
@@ -76,7 +76,7 @@ class RocksStoreTest {
             assertThat(store.isKnownCurrent()).as("it has never caught up").isFalse();
             store.markCurrent();
             store.write(write);
-            for (Path file : Disk.list(folder.store())) {
+            for (Path file : FileOperations.list(folder.store())) {
                 Files.copy(file, Files.createDirectories(spare.resolve("old")).resolve(file.getFileName()));
             }
             store.write(write);
@@ -247,13 +247,14 @@ class RocksStoreTest {
     void aStoreOfAnotherVersionIsRefusedAndLeftAsItIs() throws IOException {
         Files.move(fillAndFind("format-1"), folder.store().resolve("format-99"));
         folder.noteDamage("a note that only that version can judge");
-        List<Path> before = Disk.list(folder.store());
+        List<Path> before = FileOperations.list(folder.store());
 
         assertThatThrownBy(() -> open(folder))
                 .isInstanceOfSatisfying(
-                        Failure.class, failure -> assertThat(failure.exitCode()).isEqualTo(Failure.MISCONFIGURED))
+                        CommandFailure.class,
+                        failure -> assertThat(failure.exitCode()).isEqualTo(CommandFailure.MISCONFIGURED))
                 .hasMessageContaining("has format-99");
-        assertThat(Disk.list(folder.store())).isEqualTo(before);
+        assertThat(FileOperations.list(folder.store())).isEqualTo(before);
     }
 
     @Test
@@ -280,7 +281,7 @@ class RocksStoreTest {
     void aWriteWaitsWhileTheDiskIsFullAndThenGoesOn() throws Exception {
         var free = new AtomicLong(1_000);
         var checksWhileFull = new Semaphore(0);
-        var reserve = new DiskReserve(folder.data(), 100, () -> {
+        var reserve = new FullDiskGuard(folder.data(), 100, () -> {
             long bytes = free.get();
             checksWhileFull.release(bytes < 1_000 ? 1 : 0);
             return bytes;
@@ -308,7 +309,7 @@ class RocksStoreTest {
     }
 
     private static RocksStore open(StoreFolder folder) throws IOException {
-        return RocksStore.open(folder, new DiskReserve(folder.data(), 0, () -> 0));
+        return RocksStore.open(folder, new FullDiskGuard(folder.data(), 0, () -> 0));
     }
 
     private static void put(Store store, int key) {
@@ -324,7 +325,7 @@ class RocksStoreTest {
 
     private static Path copy(Path from, Path to) throws IOException {
         Files.createDirectories(to);
-        for (Path file : Disk.list(from)) {
+        for (Path file : FileOperations.list(from)) {
             Files.copy(file, to.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
         }
         return to;

@@ -8,13 +8,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Clock;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.SmallCluster;
+import skycube.app.SystemClock;
 import skycube.app.Web;
-import skycube.app.alerts.AlertReports;
+import skycube.app.alerts.AlertRenderer;
 import skycube.app.alerts.AlertService;
-import skycube.app.alerts.HubFeed;
+import skycube.app.alerts.HubAnswerFeed;
 import skycube.app.answers.AnswerPages;
 import skycube.app.link.LinkLoop;
 import skycube.cube.Now;
@@ -25,15 +25,20 @@ class StalledHubTest {
     void aHubWhoseThreadStandsStillSaysSoAtOnceAndARequestForItsCatalogWaitsForIt(@TempDir Path folder)
             throws Exception {
         var cluster = SmallCluster.in(folder, false);
-        Node node = cluster.open("east");
-        var reserve = new DiskReserve(folder, 0, () -> 0);
+        NodeSetup node = cluster.open("east");
+        var reserve = new FullDiskGuard(folder, 0, () -> 0);
         var loop = new LinkLoop();
         var pages = AnswerPages.start(cluster.topology()::schema, 256 << 20, folder.resolve("cursors"));
         try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
-            var lastRan = new Now(Clock.elapsed() - 6_000, Clock.now().wall() - 6_000);
+            var lastRan =
+                    new Now(SystemClock.elapsed() - 6_000, SystemClock.now().wall() - 6_000);
             var hub = new Hub(HubProcess.parts(node, loop, store), lastRan);
             try (var _ = node.serve(HubRoutes.of(
-                    node, HubSql.of(new HubCaller(loop, hub, reserve)), pages, alertsOf(node, hub), TreeMap::new))) {
+                    node,
+                    OuterSqlComponents.of(new HubCaller(loop, hub, reserve)),
+                    pages,
+                    alertsOf(node, hub),
+                    TreeMap::new))) {
                 Web web = Web.of(cluster, "east");
 
                 for (String path : new String[] {"/health", "/v1/status", "/v1/queries/q/windows/0"}) {
@@ -54,22 +59,27 @@ class StalledHubTest {
     @Test
     void itsHealthMetricsAndStatusDoNotWaitForALongTurnOfItsThread(@TempDir Path folder) throws Exception {
         var cluster = SmallCluster.in(folder, false);
-        Node node = cluster.open("east");
-        var reserve = new DiskReserve(folder, 0, () -> 0);
+        NodeSetup node = cluster.open("east");
+        var reserve = new FullDiskGuard(folder, 0, () -> 0);
         var loop = new LinkLoop();
         var pages = AnswerPages.start(cluster.topology()::schema, 256 << 20, folder.resolve("cursors"));
         try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
-            var hub = new Hub(HubProcess.parts(node, loop, store), Clock.now());
+            var hub = new Hub(HubProcess.parts(node, loop, store), SystemClock.now());
             loop.start(hub);
             try (var _ = node.serve(HubRoutes.of(
-                    node, HubSql.of(new HubCaller(loop, hub, reserve)), pages, alertsOf(node, hub), TreeMap::new))) {
+                    node,
+                    OuterSqlComponents.of(new HubCaller(loop, hub, reserve)),
+                    pages,
+                    alertsOf(node, hub),
+                    TreeMap::new))) {
                 Web web = Web.of(cluster, "east");
                 web.get("/v1/status");
                 // This turn never ends, and the hub does not come to count as stalled.
                 stopForGood(
                         loop,
-                        () -> hub.noticePause(
-                                new Now(Clock.elapsed() + 600_000, Clock.now().wall() + 600_000)));
+                        () -> hub.noticePause(new Now(
+                                SystemClock.elapsed() + 600_000,
+                                SystemClock.now().wall() + 600_000)));
 
                 assertThat(web.get("/health").body()).contains("catching up");
                 assertThat(web.get("/metrics").body()).contains("skycube_queries 0");
@@ -93,7 +103,7 @@ class StalledHubTest {
         stopped.join();
     }
 
-    private static AlertReports alertsOf(Node node, Hub hub) {
-        return new AlertService(node, new HubFeed(hub), hub.store()).reports();
+    private static AlertRenderer alertsOf(NodeSetup node, Hub hub) {
+        return new AlertService(node, new HubAnswerFeed(hub), hub.store()).reports();
     }
 }

@@ -15,37 +15,37 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Clock;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.SmallCluster;
+import skycube.app.SystemClock;
 import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
-import skycube.app.security.HubKeys;
+import skycube.app.security.CertificateCatalogSigner;
 import skycube.cube.Now;
 import skycube.cube.Schema;
-import skycube.cube.Series;
+import skycube.cube.WindowSeries;
 import skycube.hub.Hub;
 import skycube.hub.model.StandingQuery;
 import skycube.wire.Catalog;
 import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
-import skycube.wire.Definition;
 import skycube.wire.DeletedIds;
 import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
 import skycube.wire.Message;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
+import skycube.wire.QueryDefinition;
 import skycube.wire.SessionMessage;
 import skycube.wire.SignedEntry;
 
 /** A thief with the key of the node fra-3 sends catalog entries to a real hub, over TLS. */
 @Timeout(120)
 class StolenSiteKeyTest {
-    private static final Definition QUERY = new Definition(
+    private static final QueryDefinition QUERY = new QueryDefinition(
             7,
             "hits",
             "SELECT count(*) AS n FROM requests",
-            new Series(5_000, 5_000, 5_000L << 30),
+            new WindowSeries(5_000, 5_000, 5_000L << 30),
             5_000,
             false,
             "",
@@ -67,13 +67,13 @@ class StolenSiteKeyTest {
     @BeforeEach
     void giveTheHubAFleetAndAQuery(@TempDir Path folder) throws Exception {
         cluster = SmallCluster.in(folder, false);
-        Node east = cluster.open("east");
-        store = RocksStore.open(new StoreFolder(east.data().path()), new DiskReserve(folder, 0, () -> 0));
-        hub = new Hub(HubProcess.parts(east, hubLoop, store), Clock.now());
+        NodeSetup east = cluster.open("east");
+        store = RocksStore.open(new StoreFolder(east.data().path()), new FullDiskGuard(folder, 0, () -> 0));
+        hub = new Hub(HubProcess.parts(east, hubLoop, store), SystemClock.now());
         listener = new LinkListener(hubLoop, cluster.topology().hub("east").link(), east.linkTls(hub::fleet));
         hubLoop.start(hub);
 
-        Node thief = cluster.open("fra-3");
+        NodeSetup thief = cluster.open("fra-3");
         thiefLoop.start(new Listener());
         link = thiefLoop.submit(_ -> thief.dialer(thiefLoop).dial("east")).join();
         send(new SessionMessage.Hello("fra", 1, 1, 1, false));
@@ -120,7 +120,8 @@ class StolenSiteKeyTest {
 
     @Test
     void anEntryOfAnotherClustersHubIsRefused(@TempDir Path folder) throws Exception {
-        var staging = new HubKeys(SmallCluster.in(folder, false).secrets(), "west");
+        var staging =
+                new CertificateCatalogSigner(SmallCluster.in(folder, false).secrets(), "west");
 
         assertRefused(signed(staging, DeletedIds.of(QUERY)));
     }
@@ -159,29 +160,29 @@ class StolenSiteKeyTest {
     private void send(Message message) {
         thiefLoop
                 .submit(_ -> {
-                    link.send(Messages.encode(message));
+                    link.send(MessageCodec.encode(message));
                     return message;
                 })
                 .join();
     }
 
-    private Optional<Definition> query() {
+    private Optional<QueryDefinition> query() {
         return hubLoop.submit(_ -> hub.query("hits").map(StandingQuery::definition))
                 .join();
     }
 
     private SignedEntry signedBy(String node, Catalog.Entry entry) {
-        return signed(new HubKeys(cluster.secrets(), node), entry);
+        return signed(new CertificateCatalogSigner(cluster.secrets(), node), entry);
     }
 
-    private static SignedEntry signed(HubKeys keys, Catalog.Entry entry) {
+    private static SignedEntry signed(CertificateCatalogSigner keys, Catalog.Entry entry) {
         return keys.sign(entry);
     }
 
     private final class Listener implements Endpoint {
         @Override
         public void onMessage(Connection from, byte[] message, Now now) {
-            replies.add(Messages.decode(message));
+            replies.add(MessageCodec.decode(message));
         }
 
         @Override

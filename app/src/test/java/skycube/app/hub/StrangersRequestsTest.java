@@ -34,7 +34,7 @@ class StrangersRequestsTest {
     void aMalformedRequestIsRefusedAndNotLogged(String request, @TempDir Path folder) throws IOException {
         SmallCluster cluster = SmallCluster.in(folder, false);
         var routes = new Routes();
-        Console.addTo(routes);
+        ConsoleFileHandler.addTo(routes);
         var logged = new ByteArrayOutputStream();
         PrintStream usual = System.err;
         try (var _ = cluster.open("east").serve(routes);

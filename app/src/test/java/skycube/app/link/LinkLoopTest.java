@@ -20,8 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Clock;
 import skycube.app.SmallCluster;
+import skycube.app.SystemClock;
 import skycube.app.security.Tls;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
@@ -65,7 +65,7 @@ class LinkLoopTest {
             hub.send(heard.connection(), heard.message());
             assertThat(Arrays.mismatch(site.heard.take().message(), message)).isEqualTo(-1);
         }
-        assertThat(dialed.heardAt()).isBetween(0L, Clock.elapsed());
+        assertThat(dialed.heardAt()).isBetween(0L, SystemClock.elapsed());
     }
 
     @Test

@@ -26,13 +26,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.SmallCluster;
 import skycube.app.security.Authority;
 import skycube.app.security.Credential;
 import skycube.app.security.Identity;
 import skycube.app.security.Provisioning;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.security.Tls;
 import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
@@ -140,7 +140,7 @@ class LinkSecurityTest {
 
     @Test
     void aDialerSendsNothingToTheWrongHub() throws Exception {
-        Node node = cluster.open("fra-1");
+        NodeSetup node = cluster.open("fra-1");
         var westAtEast = new Topology.Hub(
                 "west",
                 new Address("127.0.0.1", 1),
@@ -159,7 +159,7 @@ class LinkSecurityTest {
                 real.sites(),
                 List.of());
 
-        try (var site = new Peer(new Node(misled, node.identity(), node.credentials(), node.data(), null))) {
+        try (var site = new Peer(new NodeSetup(misled, node.identity(), node.credentials(), node.data(), null))) {
             Connection dialed = site.dial("west", new byte[1]);
 
             assertThat(site.heard.take()).isEqualTo(new Peer.Heard(dialed, null));
@@ -203,7 +203,7 @@ class LinkSecurityTest {
     void aNodeThatOpensTooManyLinksLosesItsOldest() throws Exception {
         SSLContext node = new Tls(cluster.secrets(), cluster.secrets().credential("fra-1"), _ -> true).context();
         var links = new ArrayList<SSLSocket>();
-        for (int i = 0; i <= NodeLinks.MAX_LINKS; i++) {
+        for (int i = 0; i <= NodeLinkLimiter.MAX_LINKS; i++) {
             links.add(Handshake.perform(node, connect(), true));
             links.getLast().getOutputStream().write(new byte[] {1, 42});
             hub.heard.take();
@@ -234,12 +234,12 @@ class LinkSecurityTest {
 
     @Test
     void aSitesNodeGetsNewLinksOnlySoFast() {
-        var links = new NodeLinks(FRA_1);
+        var links = new NodeLinkLimiter(FRA_1);
 
         assertThat(IntStream.range(0, 1_000)
                         .filter(_ -> links.admitsAnother(new Now(0, 0)))
                         .count())
-                .isEqualTo(NodeLinks.MAX_NEW_LINKS_AT_ONCE);
+                .isEqualTo(NodeLinkLimiter.MAX_NEW_LINKS_AT_ONCE);
         assertThat(links.admitsAnother(new Now(300, 0))).isTrue();
     }
 
@@ -263,7 +263,7 @@ class LinkSecurityTest {
 
     private Tls showing(Credential credential) {
         Path file = cluster.folder().resolve("shown.pem");
-        Secrets.write(file, credential.pem());
+        SecretsFolder.write(file, credential.pem());
         return new Tls(cluster.secrets(), file, _ -> true);
     }
 

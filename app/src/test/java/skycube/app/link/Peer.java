@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.security.Identity;
 import skycube.cube.Now;
 import skycube.wire.Connection;
@@ -26,10 +26,10 @@ final class Peer implements Endpoint, AutoCloseable {
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     final LinkLoop loop = new LinkLoop(failure::complete);
     final AtomicInteger polls = new AtomicInteger();
-    private final Node node;
+    private final NodeSetup node;
     private LinkListener listener;
 
-    Peer(Node node) {
+    Peer(NodeSetup node) {
         this.node = node;
         if (node.identity().role() == Identity.Role.HUB) {
             listener = new LinkListener(

@@ -14,17 +14,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.SmallCluster;
 import skycube.app.Web;
 import skycube.app.http.Routes;
 import skycube.app.security.CertificateChanges;
-import skycube.site.log.port.CallChannel;
-import skycube.site.log.port.CallService;
+import skycube.site.log.port.ConnectionPurpose;
 import skycube.site.log.port.LogPort;
 import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
-import skycube.site.log.port.Purpose;
+import skycube.site.log.port.RpcClient;
+import skycube.site.log.port.RpcServer;
 
 @Timeout(60)
 class RevokedConnectionsTest {
@@ -39,7 +39,7 @@ class RevokedConnectionsTest {
 
     @Test
     void aHubEndsTheLinkOfARevokedNodeAndKeepsTheOthers() throws Exception {
-        Node east = cluster.open("east");
+        NodeSetup east = cluster.open("east");
         try (var hub = new Peer(east);
                 var revoked = new Peer(cluster.open("fra-1"));
                 var other = new Peer(cluster.open("gru-1"))) {
@@ -62,13 +62,13 @@ class RevokedConnectionsTest {
 
     @Test
     void atTheLogPortOnlyCallsFromBeforeTheRenewalEndWithTheRevokedCertificate() throws Exception {
-        Node caller = cluster.open("fra-1");
-        Node server = cluster.open("fra-2");
+        NodeSetup caller = cluster.open("fra-1");
+        NodeSetup server = cluster.open("fra-2");
         BlockingQueue<CompletableFuture<byte[]>> replies = new LinkedBlockingQueue<>();
         try (var port = new LogPort(tlsOf(server), "fra-2");
-                var channel = new CallChannel(
-                        new PeerDialer(tlsOf(caller), "fra-2", "127.0.0.1", port.open("127.0.0.1", 0)))) {
-            port.offer(Purpose.CALLS, new CallService((_, _) -> {
+                var channel =
+                        new RpcClient(new PeerDialer(tlsOf(caller), "fra-2", "127.0.0.1", port.open("127.0.0.1", 0)))) {
+            port.offer(ConnectionPurpose.CALLS, new RpcServer((_, _) -> {
                 var reply = new CompletableFuture<byte[]>();
                 replies.add(reply);
                 return reply;
@@ -110,7 +110,7 @@ class RevokedConnectionsTest {
         Files.delete(cluster.secrets().httpsCredential(node));
     }
 
-    private static NodeTls tlsOf(Node node) {
+    private static NodeTls tlsOf(NodeSetup node) {
         return new NodeTls(node.logTls().keys(), node.logTls().trust());
     }
 }

@@ -15,7 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.SmallCluster;
 import skycube.wire.DeletedIds;
 import skycube.wire.SignedEntry;
@@ -55,7 +55,7 @@ class CertificateChangesTest {
                         new Identity(Identity.Role.SITE, "fra", "fra-1"),
                         Instant.now().plusSeconds(3_600),
                         Duration.ofDays(9));
-        Secrets.write(cluster.secrets().credential("fra-1"), early.pem());
+        SecretsFolder.write(cluster.secrets().credential("fra-1"), early.pem());
 
         changes.revoke("fra-1");
 
@@ -65,9 +65,9 @@ class CertificateChangesTest {
 
     @Test
     void aNodeDoesNotStartWithARevokedCertificate() {
-        String revoked = Secrets.read(cluster.secrets().credential("fra-1"));
+        String revoked = SecretsFolder.read(cluster.secrets().credential("fra-1"));
         changes.revoke("fra-1");
-        Secrets.write(cluster.secrets().credential("fra-1"), revoked);
+        SecretsFolder.write(cluster.secrets().credential("fra-1"), revoked);
 
         assertThatThrownBy(() -> cluster.open("fra-1")).hasMessageContaining("fra-1.pem is revoked");
     }
@@ -80,12 +80,12 @@ class CertificateChangesTest {
 
     @Test
     void anOlderEditionUndoesNoRevocation() {
-        String before = Secrets.read(trustFile);
+        String before = SecretsFolder.read(trustFile);
         X509Certificate revoked = certificateOf("fra-1");
         changes.revoke("fra-1");
         east.refresh();
 
-        Secrets.write(trustFile, before);
+        SecretsFolder.write(trustFile, before);
 
         assertThat(isTrusted(revoked)).isFalse();
     }
@@ -99,7 +99,7 @@ class CertificateChangesTest {
 
         for (int length = 0; length < text.lastIndexOf("-----END"); length++) {
             Files.writeString(trustFile, text.substring(0, length));
-            assertThatThrownBy(changes::trust).isInstanceOf(Failure.class);
+            assertThatThrownBy(changes::trust).isInstanceOf(CommandFailure.class);
         }
         Files.writeString(trustFile, "\uFEFF" + text.replace("\n", "\r\n"));
         assertThat(changes.trust()).isEqualTo(whole);
@@ -149,15 +149,15 @@ class CertificateChangesTest {
     @Test
     void aNodeThatMissedAllStepsTakesTheLastFilesOnlyTogether() {
         Path own = cluster.secrets().credential("east");
-        String old = Secrets.read(own);
+        String old = SecretsFolder.read(own);
         replaceAuthority();
-        String renewed = Secrets.read(own);
+        String renewed = SecretsFolder.read(own);
 
-        Secrets.write(own, old);
+        SecretsFolder.write(own, old);
         east.refresh();
         assertThat(east.trustEdition()).isZero();
 
-        Secrets.write(own, renewed);
+        SecretsFolder.write(own, renewed);
         east.refresh();
         assertThat(east.trustEdition()).isEqualTo(2);
         assertThat(east.serialNumbers()).isEqualTo(changes.serialNumbersOf("east"));
@@ -176,7 +176,7 @@ class CertificateChangesTest {
 
     @Test
     void theCatalogsProofsOutlastTheirAuthorityButAreNoLongerOfAPresentSigner() {
-        HubKeys running = east.catalogKeys();
+        CertificateCatalogSigner running = east.catalogKeys();
         SignedEntry before = running.sign(new DeletedIds(1, 2));
 
         replaceAuthority();
@@ -185,7 +185,8 @@ class CertificateChangesTest {
         SignedEntry after = running.sign(new DeletedIds(1, 2));
 
         assertThat(after.digest()).isEqualTo(before.digest());
-        for (HubKeys keys : List.of(running, cluster.open("west").credentials().catalogKeys())) {
+        for (CertificateCatalogSigner keys :
+                List.of(running, cluster.open("west").credentials().catalogKeys())) {
             assertThat(List.of(before, after)).allMatch(keys::verifies);
             assertThat(keys.hasPresentSigner(before.proof())).isFalse();
             assertThat(keys.hasPresentSigner(after.proof())).isTrue();
@@ -194,9 +195,9 @@ class CertificateChangesTest {
 
     @Test
     void aRevokedHubIsNoPresentSigner() {
-        HubKeys running = east.catalogKeys();
+        CertificateCatalogSigner running = east.catalogKeys();
         long version = running.signersVersion();
-        SignedEntry byWest = new HubKeys(cluster.secrets(), "west").sign(new DeletedIds(1, 2));
+        SignedEntry byWest = new CertificateCatalogSigner(cluster.secrets(), "west").sign(new DeletedIds(1, 2));
         assertThat(running.hasPresentSigner(byWest.proof())).isTrue();
 
         changes.revoke("west");

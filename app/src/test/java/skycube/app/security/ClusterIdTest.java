@@ -14,15 +14,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Main;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.SmallCluster;
 import skycube.app.topology.Topology;
 import skycube.cube.Schema;
+import skycube.wire.ClusterLayout;
 import skycube.wire.DeletedIds;
 import skycube.wire.Fleet;
-import skycube.wire.Layout;
 import skycube.wire.SignedEntry;
 
 class ClusterIdTest {
@@ -98,7 +98,7 @@ class ClusterIdTest {
         var staging = SmallCluster.in(folder.resolve("staging"), false);
 
         assertThatThrownBy(() -> startEast(staging.file()))
-                .isInstanceOf(Failure.class)
+                .isInstanceOf(CommandFailure.class)
                 .hasMessageContaining(
                         "belongs to hub east in cluster %s, not to hub east in cluster %s", id, staging.id());
     }
@@ -109,7 +109,7 @@ class ClusterIdTest {
         X509Certificate[] shown = {Credential.readCertificate(staging.secrets().credential("fra-1"))};
 
         assertThatThrownBy(() -> cluster.open("east")
-                        .linkTls(() -> Fleet.draft(new Layout(Schema.CDN, List.of(), List.of()), 1))
+                        .linkTls(() -> Fleet.draft(new ClusterLayout(Schema.CDN, List.of(), List.of()), 1))
                         .trust()
                         .checkClientTrusted(shown, "EC"))
                 .hasMessageContaining("of cluster %s, but this is cluster %s", staging.id(), id);
@@ -117,7 +117,7 @@ class ClusterIdTest {
 
     @Test
     void aNewClusterNeedsEmptySecretsAndRefusesTheOldFolders() throws IOException {
-        assertThat(init(cluster.file(), "--new-cluster")).isEqualTo(Failure.MISCONFIGURED);
+        assertThat(init(cluster.file(), "--new-cluster")).isEqualTo(CommandFailure.MISCONFIGURED);
         assertThat(init(cluster.file())).isZero();
         removeSecrets();
 
@@ -131,7 +131,7 @@ class ClusterIdTest {
         removeSecrets();
         Path copy = Files.move(cluster.folder(), folder.resolve("copy")).resolve("topology.yaml");
 
-        assertThat(init(copy)).isEqualTo(Failure.MISCONFIGURED);
+        assertThat(init(copy)).isEqualTo(CommandFailure.MISCONFIGURED);
         assertThat(complaints.toString()).contains(id.text(), "--cluster", "--new-cluster");
 
         assertThat(init(copy, "--cluster", id.text())).isZero();
@@ -145,23 +145,23 @@ class ClusterIdTest {
                 SmallCluster.in(folder.resolve("staging"), false).secrets().folder(),
                 cluster.secrets().folder());
 
-        assertThat(init(cluster.file(), "--renew")).isEqualTo(Failure.MISCONFIGURED);
+        assertThat(init(cluster.file(), "--renew")).isEqualTo(CommandFailure.MISCONFIGURED);
         assertThat(complaints.toString()).contains(id.text(), cluster.id().text());
     }
 
     @Test
     void initSignsNothingWithTheKeyOfAnEarlierAuthority() throws IOException {
-        String earlier = Secrets.read(cluster.secrets().authorityKey());
+        String earlier = SecretsFolder.read(cluster.secrets().authorityKey());
         removeSecrets();
         init(cluster.file());
-        Secrets.write(cluster.secrets().authorityKey(), earlier);
+        SecretsFolder.write(cluster.secrets().authorityKey(), earlier);
 
-        assertThat(init(cluster.file(), "--renew")).isEqualTo(Failure.MISCONFIGURED);
+        assertThat(init(cluster.file(), "--renew")).isEqualTo(CommandFailure.MISCONFIGURED);
         assertThat(complaints.toString()).contains("two authorities");
     }
 
-    private HubKeys keysOf(String node) {
-        return new HubKeys(cluster.secrets(), node);
+    private CertificateCatalogSigner keysOf(String node) {
+        return new CertificateCatalogSigner(cluster.secrets(), node);
     }
 
     private void removeSecrets() throws IOException {
@@ -169,7 +169,7 @@ class ClusterIdTest {
     }
 
     private void startEast(Path topology) throws IOException {
-        Node.open(Topology.load(topology), Identity.Role.HUB, "east", folder.resolve("east"), null)
+        NodeSetup.open(Topology.load(topology), Identity.Role.HUB, "east", folder.resolve("east"), null)
                 .data()
                 .close();
     }

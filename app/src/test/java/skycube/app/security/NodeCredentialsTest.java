@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import skycube.app.Failure;
-import skycube.app.Node;
+import skycube.app.CommandFailure;
+import skycube.app.NodeSetup;
 import skycube.app.SmallCluster;
 
 class NodeCredentialsTest {
@@ -31,7 +31,8 @@ class NodeCredentialsTest {
                 "names node fra-1 of site gru",
                 cluster -> issue(cluster.authority(), new Identity(Identity.Role.SITE, "gru", "fra-1"), 0)),
         A_HUB("names hub east", cluster -> own(cluster, "east")),
-        ITS_HTTPS_FILE("O=https", cluster -> Secrets.read(cluster.secrets().httpsCredential("fra-1"))),
+        ITS_HTTPS_FILE(
+                "O=https", cluster -> SecretsFolder.read(cluster.secrets().httpsCredential("fra-1"))),
         ANOTHER_CLUSTER("is of cluster", _ -> issue(Authority.create(ClusterId.random(), Instant.now()), FRA_1, 0)),
         ANOTHER_AUTHORITY("not signed by", cluster -> issue(Authority.create(cluster.id(), Instant.now()), FRA_1, 0)),
         EXPIRED("expired at", cluster -> issue(cluster.authority(), FRA_1, -2)),
@@ -69,11 +70,11 @@ class NodeCredentialsTest {
     @ParameterizedTest
     @EnumSource
     void aWrongFileStopsTheStartBeforeTheFolderIsMade(WrongFile wrong) {
-        Secrets.write(file, wrong.content.apply(cluster));
+        SecretsFolder.write(file, wrong.content.apply(cluster));
         Path data = cluster.folder().resolve("data");
 
-        assertThatThrownBy(() -> Node.open(cluster.topology(), Identity.Role.SITE, "fra-1", data, null))
-                .isInstanceOf(Failure.class)
+        assertThatThrownBy(() -> NodeSetup.open(cluster.topology(), Identity.Role.SITE, "fra-1", data, null))
+                .isInstanceOf(CommandFailure.class)
                 .hasMessageContaining(wrong.complaint);
         assertThat(data).doesNotExist();
     }
@@ -81,24 +82,24 @@ class NodeCredentialsTest {
     @ParameterizedTest
     @EnumSource
     void aWrongRenewalIsIgnoredAndTheNextRightOneIsTakenUp(WrongFile wrong) {
-        Node node = cluster.open("fra-1");
+        NodeSetup node = cluster.open("fra-1");
         Tls tls = node.logTls();
         X509Certificate first = shownBy(tls);
 
-        Secrets.write(file, wrong.content.apply(cluster));
+        SecretsFolder.write(file, wrong.content.apply(cluster));
         assertThat(shownBy(tls)).isEqualTo(first);
         assertThat(node.credentials().expiry()).isEqualTo(first.getNotAfter().toInstant());
 
-        Secrets.write(file, issue(cluster.authority(), FRA_1, 0));
+        SecretsFolder.write(file, issue(cluster.authority(), FRA_1, 0));
         assertThat(shownBy(tls)).isEqualTo(Credential.readCertificate(file));
     }
 
     @Test
     void aNodesCertificateInPlaceOfTheAuthoritysIsNamedAsSuch() {
-        Secrets.write(cluster.secrets().authorityCertificate(), own(cluster, "fra-2"));
+        SecretsFolder.write(cluster.secrets().authorityCertificate(), own(cluster, "fra-2"));
 
         assertThatThrownBy(() -> cluster.open("fra-1"))
-                .isInstanceOf(Failure.class)
+                .isInstanceOf(CommandFailure.class)
                 .hasMessageContaining("ca.pem is not an authority's certificate: it names node fra-2 of site fra");
     }
 
@@ -107,7 +108,7 @@ class NodeCredentialsTest {
         Tls tls = cluster.open("fra-1").logTls();
         X509Certificate first = shownBy(tls);
 
-        Secrets.write(file, issue(cluster.authority(), FRA_1, 40));
+        SecretsFolder.write(file, issue(cluster.authority(), FRA_1, 40));
 
         assertThat(shownBy(tls)).isEqualTo(first);
     }
@@ -117,7 +118,7 @@ class NodeCredentialsTest {
         Tls tls = cluster.open("fra-1").credentials().httpsTls().orElseThrow();
         X509Certificate first = shownBy(tls);
 
-        Secrets.write(
+        SecretsFolder.write(
                 cluster.secrets().httpsCredential("fra-1"),
                 cluster.authority()
                         .issueForHosts("gru-1", List.of("localhost"), Instant.now(), A_DAY)
@@ -132,7 +133,7 @@ class NodeCredentialsTest {
     }
 
     private static String own(SmallCluster cluster, String node) {
-        return Secrets.read(cluster.secrets().credential(node));
+        return SecretsFolder.read(cluster.secrets().credential(node));
     }
 
     private static String issue(Authority authority, Identity identity, int daysFromNow) {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.SmallCluster;
 
 class ProvisioningTest {
@@ -57,7 +57,7 @@ class ProvisioningTest {
         Files.delete(cluster.secrets().credential("east"));
 
         assertThatThrownBy(() -> Provisioning.fill(cluster.topology(), cluster.id()))
-                .isInstanceOf(Failure.class)
+                .isInstanceOf(CommandFailure.class)
                 .hasMessageContaining("ca.key is missing");
     }
 

@@ -7,22 +7,22 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.security.Grant.Role;
+import skycube.app.security.TokenGrant.Role;
 
 class TokensTest {
     private final String token = Tokens.generate();
-    private final Secrets secrets;
+    private final SecretsFolder secrets;
 
     TokensTest(@TempDir Path folder) {
-        secrets = new Secrets(folder);
+        secrets = new SecretsFolder(folder);
     }
 
     @Test
     void anIngestTokenIsValidBesideTheFirstButOnlyAtItsSites() {
-        var grant = new Grant("second", Role.INGEST, Optional.empty(), List.of(), List.of("ams"));
+        var grant = new TokenGrant("second", Role.INGEST, Optional.empty(), List.of(), List.of("ams"));
         String first = Tokens.generate();
-        Secrets.write(secrets.ingestToken(), first);
-        Secrets.write(Tokens.fileOf(secrets, "second"), new TokenFile(token, grant).text());
+        SecretsFolder.write(secrets.ingestToken(), first);
+        SecretsFolder.write(Tokens.fileOf(secrets, "second"), new TokenFile(token, grant).text());
 
         assertThat(new Tokens(secrets, Optional.of("ams")).grantOf(token)).contains(grant);
         assertThat(new Tokens(secrets, Optional.of("ams")).grantOf(first)).isPresent();
@@ -32,7 +32,7 @@ class TokensTest {
 
     @Test
     void aLimitedTokensFileThatIsCutShortOrMistypedAdmitsNobody() {
-        var grant = new Grant("shop", Role.WRITE, Optional.of("domain = 'a'"), List.of("plans"), List.of());
+        var grant = new TokenGrant("shop", Role.WRITE, Optional.of("domain = 'a'"), List.of("plans"), List.of());
         String text = new TokenFile(token, grant).text().strip();
 
         assertThat(grantWith(text + "\r\n")).contains(grant);
@@ -43,8 +43,8 @@ class TokensTest {
         }
     }
 
-    private Optional<Grant> grantWith(String text) {
-        Secrets.write(Tokens.fileOf(secrets, "shop"), text);
+    private Optional<TokenGrant> grantWith(String text) {
+        SecretsFolder.write(Tokens.fileOf(secrets, "shop"), text);
         return new Tokens(secrets).grantOf(token);
     }
 }

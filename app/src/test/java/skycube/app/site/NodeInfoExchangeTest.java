@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.SmallCluster;
 import skycube.site.log.port.LogPort;
 import skycube.site.log.port.NodeInfoExchange;
@@ -20,8 +20,8 @@ class NodeInfoExchangeTest {
     @Test
     void aLeaderKnowsWhatItsFollowersRunAndWhichOfThemIsSilent(@TempDir Path folder) throws Exception {
         var cluster = SmallCluster.in(folder, true);
-        Node leader = cluster.open("fra-1");
-        Node follower = cluster.open("fra-2");
+        NodeSetup leader = cluster.open("fra-1");
+        NodeSetup follower = cluster.open("fra-2");
         try (var leadersPort = new LogPort(tlsOf(leader), "fra-1");
                 var followersPort = new LogPort(tlsOf(follower), "fra-2")) {
             int port = followersPort.open("127.0.0.1", 0);
@@ -43,7 +43,7 @@ class NodeInfoExchangeTest {
         }
     }
 
-    private static NodeTls tlsOf(Node node) {
+    private static NodeTls tlsOf(NodeSetup node) {
         return new NodeTls(node.logTls().keys(), node.logTls().trust());
     }
 }

@@ -14,58 +14,60 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Booked;
-import skycube.cube.Demand;
-import skycube.cube.Place;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Schema;
-import skycube.cube.Series;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
 import skycube.cube.aggregate.Aggregator;
-import skycube.site.ControlLog;
+import skycube.site.CatalogAndVoteLog;
 import skycube.site.Cube;
 import skycube.site.ingest.NdjsonReader;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
 import skycube.wire.FrameCodec;
-import skycube.wire.Layout;
 import skycube.wire.LinkControl;
 import skycube.wire.LogHistory;
 
 class RehearsalTest {
-    private static final Demand BY_DOMAIN = demandOf("SELECT domain, count(*) AS n FROM requests GROUP BY domain");
+    private static final ViewDemand BY_DOMAIN = demandOf("SELECT domain, count(*) AS n FROM requests GROUP BY domain");
     private static final String PERCENTILE = "percentile_disc(0.99) WITHIN GROUP (ORDER BY latency_us)";
 
     private final List<Integer> rehearsed = new ArrayList<>();
     private boolean isIdle = true;
     private int queries;
-    private final IdleRehearser rehearser = new IdleRehearser(
+    private final WarmUpScheduler rehearser = new WarmUpScheduler(
             () -> isIdle, () -> Collections.nCopies(queries, BY_DOMAIN), demands -> rehearsed.add(demands.size()));
 
     @Test
     void itReportsThousandsOfGroupsAndTouchesNeitherTheRealCubeNorALink() {
-        assertThat(new ReportRehearsal(untouchableUplink(), List.of(BY_DOMAIN)).run(() -> true))
+        assertThat(new ReportWarmUp(untouchableUplink(), List.of(BY_DOMAIN)).run(() -> true))
                 .isGreaterThan(20_000);
     }
 
     @Test
     void itsTotalsFitItsMemoryHoweverManyAndWideTheViewsAre() throws IOException {
         List<String> keys = List.of("domain, path", "path, domain, status", "path, status", "path, parent_domain");
-        List<Demand> costly = IntStream.range(0, 400)
+        List<ViewDemand> costly = IntStream.range(0, 400)
                 .mapToObj(number -> demandOf(
                         ("SELECT count(*) AS n, sum(bytes) AS b, %s AS p FROM requests WHERE bytes <> %d GROUP BY %s")
                                 .formatted(PERCENTILE, number, keys.get(number % keys.size()))))
                 .toList();
         long memoryBytes = 32 << 20;
 
-        var plan = RehearsalPlan.of(costly, memoryBytes);
+        var plan = ReportWarmUpPlan.of(costly, memoryBytes);
 
         var aggregator =
-                new Aggregator(plan.demands().stream().map(Demand::view).toList(), Span.SLICE_MILLIS);
-        var lines = new ByteArrayInputStream(new MadeUpLines(Schema.CDN).next(plan.records(), 0));
+                new Aggregator(plan.demands().stream().map(ViewDemand::view).toList(), Span.SLICE_MILLIS);
+        var lines = new ByteArrayInputStream(new WarmUpLineGenerator(Schema.CDN).next(plan.records(), 0));
         aggregator.add(
-                new Booked(1, 0, new NdjsonReader(Schema.CDN).read(lines, 0).batch()), Aggregator.ALL_TIME);
+                new PositionedBatch(
+                        1, 0, new NdjsonReader(Schema.CDN).read(lines, 0).batch()),
+                Aggregator.ALL_TIME);
         assertThat(aggregator.slices()).hasSize(1);
         assertThat(aggregator.memoryBytes()).isLessThan(memoryBytes / 3);
     }
@@ -74,8 +76,7 @@ class RehearsalTest {
     void itStopsWhenItIsToldTo() {
         var steps = new AtomicInteger();
 
-        long bytes =
-                new ReportRehearsal(untouchableUplink(), List.of(BY_DOMAIN)).run(() -> steps.incrementAndGet() < 10);
+        long bytes = new ReportWarmUp(untouchableUplink(), List.of(BY_DOMAIN)).run(() -> steps.incrementAndGet() < 10);
 
         assertThat(bytes).isLessThan(1_000);
     }
@@ -96,9 +97,9 @@ class RehearsalTest {
         assertThat(rehearsed).isEmpty();
     }
 
-    private static Demand demandOf(String sql) {
-        var windows = new Series(3_600_000, 60_000, 1_799_002_800_000L);
-        return new Demand(Plan.compileStored(Schema.CDN, sql).view(), windows, 5_000, true, 0, true);
+    private static ViewDemand demandOf(String sql) {
+        var windows = new WindowSeries(3_600_000, 60_000, 1_799_002_800_000L);
+        return new ViewDemand(Plan.compileStored(Schema.CDN, sql).view(), windows, 5_000, true, 0, true);
     }
 
     private void pollWith(int... queryCounts) {
@@ -109,12 +110,12 @@ class RehearsalTest {
     }
 
     private static Uplink.Parts untouchableUplink() {
-        var site = new Layout.Site(new Place("fra", "europe"), "east");
+        var site = new ClusterLayout.Site(new SiteLocation("fra", "europe"), "east");
         return new Uplink.Parts(
-                new Layout(Schema.CDN, List.of("east"), List.of(site)),
+                new ClusterLayout(Schema.CDN, List.of("east"), List.of(site)),
                 site,
                 untouchable(Cube.class),
-                untouchable(ControlLog.class),
+                untouchable(CatalogAndVoteLog.class),
                 List::of,
                 OptionalLong::empty,
                 () -> LogHistory.EMPTY,

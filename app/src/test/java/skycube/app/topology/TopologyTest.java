@@ -17,11 +17,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.http.Json;
-import skycube.cube.Place;
 import skycube.cube.Schema;
-import skycube.wire.Layout;
+import skycube.cube.SiteLocation;
+import skycube.wire.ClusterLayout;
 
 class TopologyTest {
     private static final String TEXT = """
@@ -56,8 +56,9 @@ class TopologyTest {
     void everyKeyIsReadAndTheRestHaveTheContractsDefaults() throws IOException {
         Topology topology = load(TEXT);
 
-        var fra = new Layout.Site(new Place("fra", "europe"), "west", 1_799_082_000_000L, 1_899_000_000_000L, 30_000);
-        assertThat(topology.layout()).isEqualTo(new Layout(Schema.CDN, List.of("east", "west"), List.of(fra)));
+        var fra = new ClusterLayout.Site(
+                new SiteLocation("fra", "europe"), "west", 1_799_082_000_000L, 1_899_000_000_000L, 30_000);
+        assertThat(topology.layout()).isEqualTo(new ClusterLayout(Schema.CDN, List.of("east", "west"), List.of(fra)));
         assertThat(topology.secrets()).isEqualTo(folder.resolve("secrets"));
         assertThat(topology.url(topology.httpOf("fra-2"))).hasToString("https://10.1.0.2:7010");
         assertThat(topology.hub("east").via()).isEqualTo(Map.of("west", new Address("::1", 9000)));
@@ -89,7 +90,7 @@ class TopologyTest {
             """)
     void aMistakeIsNamedByItsKey(String right, String wrong, String message) {
         assertThatThrownBy(() -> load(TEXT.replace(right, wrong)))
-                .isInstanceOf(Failure.class)
+                .isInstanceOf(CommandFailure.class)
                 .hasMessageContaining(message);
     }
 
@@ -109,7 +110,7 @@ class TopologyTest {
     @ParameterizedTest
     @ValueSource(strings = {"---\nhttps: false\n", "secrets: &self [*self]\n", "~: 1\n", "https: !custom 1\n"})
     void aSecondDocumentAndWhatNoSettingCanBeAreRefused(String addition) {
-        assertThatThrownBy(() -> load(TEXT + addition)).isInstanceOf(Failure.class);
+        assertThatThrownBy(() -> load(TEXT + addition)).isInstanceOf(CommandFailure.class);
     }
 
     @ParameterizedTest

@@ -10,11 +10,11 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
-import skycube.cube.Booked;
+import skycube.cube.BatchJoiner;
 import skycube.cube.Column;
 import skycube.cube.Filter;
-import skycube.cube.Gathering;
-import skycube.cube.Keys;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Span;
 import skycube.cube.View;
 
@@ -33,7 +33,7 @@ public final class Aggregator {
     public static final long MAX_GATHERED_BYTES = 3 << 20;
 
     /** @param byView by the view's place in the list; null where it has no record */
-    public record Tallies(long slice, @Nullable SliceTally[] byView) {}
+    public record Tallies(long slice, @Nullable SliceAccumulator[] byView) {}
 
     /**
      * Takes all tallies as soon as they outgrow so many bytes. That may be when only some of the views have had a batch, since
@@ -47,17 +47,17 @@ public final class Aggregator {
     private static final int MAX_FAMILY_VIEWS = 4;
 
     /** Views with one filter and the same group columns. They have the same groups, so they share the lookups. */
-    private record Family(Filter filter, CodedColumn[] keys, int[] views) {}
+    private record Family(Filter filter, DictionaryColumn[] keys, int[] views) {}
 
-    private final Gathering gathering = new Gathering();
-    private final Columns columns = new Columns();
+    private final BatchJoiner gathering = new BatchJoiner();
+    private final BatchColumnCache columns = new BatchColumnCache();
     private final Grouper grouper = new Grouper();
-    private final Selection left = new Selection();
-    private final Selection inSlice = new Selection();
-    private final Selection scratch = new Selection();
+    private final SelectionVector left = new SelectionVector();
+    private final SelectionVector inSlice = new SelectionVector();
+    private final SelectionVector scratch = new SelectionVector();
     private final TreeMap<Long, Tallies> slices = new TreeMap<>();
     private final List<Family> families;
-    private final Router router;
+    private final FilterRouter router;
     private final CompiledView[] views;
     private final long sliceMillis;
     private final long gatheredBytes;
@@ -74,7 +74,7 @@ public final class Aggregator {
     }
 
     /**
-     * @param views bound by {@link Binding}
+     * @param views bound by {@link ViewLocationSpecializer}
      * @param sliceMillis how much time shares a tally: a slice or a multiple of it
      * @param gatheredBytes how much of the batches may wait; totalling them takes about as much again
      */
@@ -82,9 +82,9 @@ public final class Aggregator {
         this.overflow = overflow;
         this.gatheredBytes = gatheredBytes;
         this.sliceMillis = sliceMillis;
-        var conditions = new Conditions(columns);
+        var conditions = new FilterCompiler(columns);
         this.families = families(views);
-        this.router = new Router(families.stream().map(Family::filter).toList(), columns, conditions);
+        this.router = new FilterRouter(families.stream().map(Family::filter).toList(), columns, conditions);
         this.views = views.stream()
                 .map(view -> new CompiledView(view, columns, conditions))
                 .toArray(CompiledView[]::new);
@@ -102,7 +102,7 @@ public final class Aggregator {
     }
 
     /** Adds those of the batch's records that are booked in the span. */
-    public void add(Booked booked, Span span) {
+    public void add(PositionedBatch booked, Span span) {
         if (!span.equals(gatheredSpan)) {
             totalGathered();
             gatheredSpan = span;
@@ -128,7 +128,7 @@ public final class Aggregator {
         List<Tallies> drained = List.copyOf(early.values());
         early.clear();
         for (Tallies tallies : drained) {
-            for (SliceTally tally : tallies.byView) {
+            for (SliceAccumulator tally : tallies.byView) {
                 memoryBytes -= tally == null ? 0 : tally.memoryBytes();
             }
         }
@@ -137,12 +137,12 @@ public final class Aggregator {
 
     private void totalGathered() {
         if (gathering.size() > 0) {
-            List<Booked> parts = gathering.batches();
+            List<PositionedBatch> parts = gathering.batches();
             total(gathering.take(), parts, gatheredSpan);
         }
     }
 
-    private void total(Batch batch, List<Booked> parts, Span span) {
+    private void total(Batch batch, List<PositionedBatch> parts, Span span) {
         long[] times = batch.times();
         long least = Long.MAX_VALUE;
         long most = Long.MIN_VALUE;
@@ -174,7 +174,7 @@ public final class Aggregator {
         }
     }
 
-    private void totalSlice(long slice, Selection records) {
+    private void totalSlice(long slice, SelectionVector records) {
         var _ = talliesOf(slice); // A slice has records even if no view takes them.
         router.route(records, (family, selection) -> {
             add(families.get(family), selection, talliesOf(slice).byView);
@@ -185,17 +185,18 @@ public final class Aggregator {
     }
 
     private Tallies talliesOf(long slice) {
-        return slices.computeIfAbsent(slice, _ -> new Tallies(slice, new SliceTally[views.length]));
+        return slices.computeIfAbsent(slice, _ -> new Tallies(slice, new SliceAccumulator[views.length]));
     }
 
-    private void add(Family family, Selection selection, @Nullable SliceTally[] tallies) {
-        SliceTally first = tallies[family.views[0]];
-        Keys groups = first == null ? new Keys() : first.partial().groups().keys();
+    private void add(Family family, SelectionVector selection, @Nullable SliceAccumulator[] tallies) {
+        SliceAccumulator first = tallies[family.views[0]];
+        NumberedKeySet groups =
+                first == null ? new NumberedKeySet() : first.partial().groups().keys();
         int[] rows = grouper.rowsOf(selection, family.keys, groups);
         for (int view : family.views) {
-            SliceTally tally = tallies[view];
+            SliceAccumulator tally = tallies[view];
             if (tally == null) {
-                tally = new SliceTally(views[view].shape(), groups);
+                tally = new SliceAccumulator(views[view].shape(), groups);
                 tallies[view] = tally;
             }
             views[view].add(selection, rows, grouper, tally, scratch);
@@ -216,7 +217,7 @@ public final class Aggregator {
                                 alike.getKey().getKey(),
                                 alike.getKey().getValue().stream()
                                         .map(columns::coded)
-                                        .toArray(CodedColumn[]::new),
+                                        .toArray(DictionaryColumn[]::new),
                                 some.stream().mapToInt(view -> view).toArray())))
                 .toList();
     }

@@ -2,21 +2,21 @@ package skycube.cube.aggregate;
 
 import java.util.ArrayList;
 import java.util.List;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
+import skycube.cube.PartialTotals;
+import skycube.cube.ViewShape;
 
 /** Merges chunks of one view into one chunk, which has each key and each distinct value once. */
 public final class ChunkMerger {
     private static final byte[] NO_RUNS = {};
 
-    private final Shape shape;
+    private final ViewShape shape;
     private final List<List<byte[]>> runs = new ArrayList<>();
-    private Partial partial;
+    private PartialTotals partial;
     private long runsBytes;
 
-    public ChunkMerger(Shape shape) {
+    public ChunkMerger(ViewShape shape) {
         this.shape = shape;
-        partial = Partial.empty(shape);
+        partial = PartialTotals.empty(shape);
         partial.histograms().forEach(_ -> runs.add(new ArrayList<>()));
     }
 
@@ -28,15 +28,15 @@ public final class ChunkMerger {
         return partial.memoryBytes() + runsBytes;
     }
 
-    public void add(Chunk chunk) {
-        Chunk.addTotals(chunk.totals(), partial);
-        Chunk.readValues(chunk.values(), this::addRuns);
+    public void add(EncodedTotals chunk) {
+        EncodedTotals.addTotals(chunk.totals(), partial);
+        EncodedTotals.readValues(chunk.values(), this::addRuns);
     }
 
     /** What was added, after which the merger is empty. */
-    public Chunk drain() {
-        Chunk chunk = Chunk.of(partial, runs);
-        partial = Partial.empty(shape);
+    public EncodedTotals drain() {
+        EncodedTotals chunk = EncodedTotals.of(partial, runs);
+        partial = PartialTotals.empty(shape);
         runs.forEach(List::clear);
         runsBytes = 0;
         return chunk;
@@ -50,7 +50,7 @@ public final class ChunkMerger {
             runsBytes += 24;
         }
         byte[] before = byCell.get(cell);
-        byCell.set(cell, before.length == 0 ? more : Runs.merge(before, more));
+        byCell.set(cell, before.length == 0 ? more : BucketValueRuns.merge(before, more));
         runsBytes += byCell.get(cell).length - before.length;
     }
 }

@@ -3,19 +3,19 @@ package skycube.cube.aggregate;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Cells;
 import skycube.cube.Column;
 import skycube.cube.Filter;
 import skycube.cube.Fold;
-import skycube.cube.Shape;
+import skycube.cube.KeyedTotals;
 import skycube.cube.View;
+import skycube.cube.ViewShape;
 
 /** One view, ready to add its records to a tally, one measure after another. */
 final class CompiledView {
     /** What a measure or distribution reads. A count has no column, and most have no filter of their own. */
-    private record Input(@Nullable IntegerColumn column, Conditions.@Nullable Condition condition) {
+    private record Input(@Nullable IntegerColumn column, FilterCompiler.@Nullable Condition condition) {
         /** The records that pass the filter, and have a value or else lack one. */
-        Selection select(Selection all, boolean wantsNulls, Selection scratch) {
+        SelectionVector select(SelectionVector all, boolean wantsNulls, SelectionVector scratch) {
             boolean hasNulls = column != null && column.hasNulls();
             if (wantsNulls && !hasNulls) {
                 scratch.size = 0;
@@ -38,11 +38,11 @@ final class CompiledView {
         }
     }
 
-    private final Shape shape;
+    private final ViewShape shape;
     private final Input[] measures;
     private final Input[] distributions;
 
-    CompiledView(View view, Columns columns, Conditions conditions) {
+    CompiledView(View view, BatchColumnCache columns, FilterCompiler conditions) {
         shape = view.shape();
         measures = view.measures().stream()
                 .map(measure -> input(
@@ -53,18 +53,18 @@ final class CompiledView {
                 .toArray(Input[]::new);
     }
 
-    Shape shape() {
+    ViewShape shape() {
         return shape;
     }
 
     /** The rows are by record. The grouper has just found them, in the tally's keys. */
-    void add(Selection selection, int[] rows, Grouper grouper, SliceTally tally, Selection scratch) {
-        Cells groups = tally.partial().groups();
+    void add(SelectionVector selection, int[] rows, Grouper grouper, SliceAccumulator tally, SelectionVector scratch) {
+        KeyedTotals groups = tally.partial().groups();
         groups.catchUp();
         grouper.countInto(groups);
         for (int measure = 1; measure < measures.length; measure++) {
             boolean countsNulls = shape.folds().get(measure) == Fold.NULLS;
-            Selection counted = measures[measure].select(selection, countsNulls, scratch);
+            SelectionVector counted = measures[measure].select(selection, countsNulls, scratch);
             IntegerColumn column = measures[measure].column;
             if (column == null || countsNulls) {
                 groups.countEach(measure, counted.records, counted.size, rows);
@@ -82,7 +82,8 @@ final class CompiledView {
         }
     }
 
-    private static Input input(@Nullable Column column, Filter filter, Columns columns, Conditions conditions) {
+    private static Input input(
+            @Nullable Column column, Filter filter, BatchColumnCache columns, FilterCompiler conditions) {
         return new Input(
                 column == null ? null : columns.integer(column),
                 filter.equals(Filter.ALL) ? null : conditions.of(filter));

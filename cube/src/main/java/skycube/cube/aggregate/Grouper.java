@@ -1,9 +1,9 @@
 package skycube.cube.aggregate;
 
 import java.util.Arrays;
-import skycube.cube.Key;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.KeyList;
-import skycube.cube.Keys;
+import skycube.cube.NumberedKeySet;
 import skycube.cube.Totals;
 
 /**
@@ -18,9 +18,9 @@ final class Grouper {
 
     private static final int MAX_PAIR_BITS = 13;
 
-    private final Key buffer = new Key();
+    private final GroupKeyBuilder buffer = new GroupKeyBuilder();
     private final KeyList keys = new KeyList();
-    private final Selection firsts = new Selection();
+    private final SelectionVector firsts = new SelectionVector();
     private int[] rows = {};
     private int[] combinations = {};
 
@@ -33,11 +33,11 @@ final class Grouper {
     private long[] pairs = {};
 
     /** Returns the rows by record, having added those that are new. The array is only lent. */
-    int[] rowsOf(Selection selection, CodedColumn[] by, Keys groups) {
+    int[] rowsOf(SelectionVector selection, DictionaryColumn[] by, NumberedKeySet groups) {
         int records = selection.records[selection.size - 1] + 1;
-        rows = CodedColumn.atLeast(rows, records);
-        combinations = CodedColumn.atLeast(combinations, records);
-        counts = CodedColumn.atLeast(counts, selection.size);
+        rows = DictionaryColumn.atLeast(rows, records);
+        combinations = DictionaryColumn.atLeast(combinations, records);
+        counts = DictionaryColumn.atLeast(counts, selection.size);
         int count = combine(selection, by);
         firsts.copyOf(selection);
         if (count == 1) {
@@ -46,7 +46,7 @@ final class Grouper {
             counts[0] = selection.size;
             shareRow(selection, rows[firsts.records[0]]);
         } else {
-            byCombination = CodedColumn.atLeast(byCombination, count);
+            byCombination = DictionaryColumn.atLeast(byCombination, count);
             findFirsts();
             lookUp(firsts, by, groups);
             shareRows(selection);
@@ -63,9 +63,9 @@ final class Grouper {
     }
 
     /** Gives records the same combination only if they have the same group, and returns a number above all of those. */
-    private int combine(Selection selection, CodedColumn[] by) {
+    private int combine(SelectionVector selection, DictionaryColumn[] by) {
         int count = 1;
-        for (CodedColumn column : by) {
+        for (DictionaryColumn column : by) {
             column.prepare();
             long scale = count == 1 ? 0 : column.entries;
             if (count * scale > MAX_COMBINATIONS) {
@@ -85,7 +85,7 @@ final class Grouper {
      * Numbers those pairs of a combination and a code that occur. A pair that another has pushed out of its slot gets a second
      * number, which costs only a second lookup of its group.
      */
-    private int numberPairs(Selection selection, long scale, int[] codes) {
+    private int numberPairs(SelectionVector selection, long scale, int[] codes) {
         int bits = Math.min(MAX_PAIR_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(selection.size));
         if (pairs.length < 2 << bits) {
             pairs = new long[2 << bits];
@@ -116,13 +116,13 @@ final class Grouper {
         firsts.size = found;
     }
 
-    private void shareRow(Selection selection, int row) {
+    private void shareRow(SelectionVector selection, int row) {
         for (int i = 0; i < selection.size; i++) {
             rows[selection.records[i]] = row;
         }
     }
 
-    private void shareRows(Selection selection) {
+    private void shareRows(SelectionVector selection) {
         for (int i = 0; i < firsts.size; i++) {
             int first = firsts.records[i];
             counts[i] = byCombination[combinations[first]];
@@ -137,7 +137,7 @@ final class Grouper {
         }
     }
 
-    private void lookUp(Selection selection, CodedColumn[] by, Keys groups) {
+    private void lookUp(SelectionVector selection, DictionaryColumn[] by, NumberedKeySet groups) {
         for (int done = 0; done < selection.size; done += keys.size()) {
             keys.clear();
             buffer.clear();
@@ -151,9 +151,9 @@ final class Grouper {
         }
     }
 
-    private void addKey(int record, CodedColumn[] by) {
+    private void addKey(int record, DictionaryColumn[] by) {
         int start = buffer.length();
-        for (CodedColumn column : by) {
+        for (DictionaryColumn column : by) {
             column.appendTo(buffer, column.codes[record]);
         }
         keys.add(start, buffer.length() - start);

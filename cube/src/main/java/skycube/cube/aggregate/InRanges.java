@@ -5,7 +5,7 @@ import java.util.List;
 import skycube.cube.Filter;
 
 /** Keeps the records whose value lies in any of a list of ranges, with one binary search for each record. */
-final class InRanges implements Conditions.Condition {
+final class InRanges implements FilterCompiler.Condition {
     private final IntegerColumn column;
     private final long[] lows;
     /** The greatest value that this range or an earlier one holds, since ranges may overlap. */
@@ -24,7 +24,7 @@ final class InRanges implements Conditions.Condition {
     }
 
     @Override
-    public void narrow(Selection selection) {
+    public void narrow(SelectionVector selection) {
         long[] values = column.values();
         int kept = 0;
         for (int i = 0; i < selection.size; i++) {

@@ -4,16 +4,16 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import skycube.cube.Batch;
-import skycube.cube.Booked;
 import skycube.cube.Column;
-import skycube.cube.Key;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.PositionedBatch;
 
 /** An integer column of any kind. Filters and measures read its values; only a group column needs its dictionary. */
-final class IntegerColumn extends CodedColumn {
+final class IntegerColumn extends DictionaryColumn {
     /** Values below this, such as every status, find their entry in an array. */
     private static final int SMALL = 1024;
 
-    private final Columns columns;
+    private final BatchColumnCache columns;
     private final Column column;
     private final int[] smallEntries = new int[SMALL];
     private final LongArrayList valueOfEntry = new LongArrayList();
@@ -22,7 +22,7 @@ final class IntegerColumn extends CodedColumn {
     private boolean hasNulls;
     private long nullsTurn;
 
-    IntegerColumn(Columns columns, Column column) {
+    IntegerColumn(BatchColumnCache columns, Column column) {
         super(columns);
         this.columns = columns;
         this.column = column;
@@ -62,7 +62,7 @@ final class IntegerColumn extends CodedColumn {
             case Column.Time time when time.isBooked() -> roundDown(time, batch.times(), batch.size(), 0);
             case Column.Time time -> {
                 int at = 0;
-                for (Booked part : columns.parts()) {
+                for (PositionedBatch part : columns.parts()) {
                     roundDown(time, part.batch().times(), part.batch().size(), at);
                     at += part.batch().size();
                 }
@@ -75,7 +75,7 @@ final class IntegerColumn extends CodedColumn {
 
     private void number(Column.Arrival arrival) {
         int at = 0;
-        for (Booked part : columns.parts()) {
+        for (PositionedBatch part : columns.parts()) {
             for (int line = 0; line < part.batch().size(); line++) {
                 computed[at++] = arrival == Column.Arrival.LINE ? line : part.position();
             }
@@ -95,12 +95,12 @@ final class IntegerColumn extends CodedColumn {
     }
 
     @Override
-    void appendRecordTo(Key key, int record) {
+    void appendRecordTo(GroupKeyBuilder key, int record) {
         key.integer(values()[record]);
     }
 
     @Override
-    void appendTo(Key key, int entry) {
+    void appendTo(GroupKeyBuilder key, int entry) {
         key.integer(valueOfEntry.getLong(entry));
     }
 

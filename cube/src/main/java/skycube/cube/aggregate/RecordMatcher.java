@@ -2,24 +2,24 @@ package skycube.cube.aggregate;
 
 import java.util.Arrays;
 import java.util.List;
-import skycube.cube.Booked;
+import skycube.cube.BatchJoiner;
 import skycube.cube.Filter;
-import skycube.cube.Gathering;
+import skycube.cube.PositionedBatch;
 
 /** Finds the records of a batch that pass a filter. Only one thread at a time may use it. */
 public final class RecordMatcher {
-    private final Columns columns = new Columns();
-    private final Gathering gathering = new Gathering();
-    private final Selection selection = new Selection();
-    private final Conditions.Condition condition;
+    private final BatchColumnCache columns = new BatchColumnCache();
+    private final BatchJoiner gathering = new BatchJoiner();
+    private final SelectionVector selection = new SelectionVector();
+    private final FilterCompiler.Condition condition;
 
-    /** @param filter that of a view which {@link Binding} has bound */
+    /** @param filter that of a view which {@link ViewLocationSpecializer} has bound */
     public RecordMatcher(Filter filter) {
-        condition = new Conditions(columns).of(filter);
+        condition = new FilterCompiler(columns).of(filter);
     }
 
     /** Their places in the batch, in order. */
-    public int[] matching(Booked booked) {
+    public int[] matching(PositionedBatch booked) {
         if (booked.batch().size() == 0) {
             return new int[0];
         }

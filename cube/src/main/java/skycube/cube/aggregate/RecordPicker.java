@@ -8,19 +8,19 @@ import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import skycube.cube.Batch;
-import skycube.cube.Booked;
+import skycube.cube.BatchJoiner;
 import skycube.cube.Column;
-import skycube.cube.FirstRecords;
-import skycube.cube.FirstRecords.ByColumn;
-import skycube.cube.FirstRecords.ByScalar;
-import skycube.cube.Gathering;
-import skycube.cube.Key;
-import skycube.cube.Partial;
-import skycube.cube.Scalar;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.PartialTotals;
+import skycube.cube.PositionedBatch;
+import skycube.cube.RecordListingSpec;
+import skycube.cube.RecordListingSpec.ByColumn;
+import skycube.cube.RecordListingSpec.ByScalar;
+import skycube.cube.ScalarExpression;
 import skycube.cube.Span;
 import skycube.cube.View;
 
-/** Keeps a view's {@link FirstRecords} among the batches that it is shown, in any order. Only one thread at a time may use it. */
+/** Keeps a view's {@link RecordListingSpec} among the batches that it is shown, in any order. Only one thread at a time may use it. */
 public final class RecordPicker {
     private static final long PICK_OVERHEAD_BYTES = 80;
 
@@ -32,38 +32,38 @@ public final class RecordPicker {
 
     /** Appends one column of a key, for the record at that place in the selection. */
     private interface KeyPart {
-        void appendTo(Key key, int place);
+        void appendTo(GroupKeyBuilder key, int place);
     }
 
-    private final Columns columns = new Columns();
-    private final Gathering gathering = new Gathering();
-    private final Selection selection = new Selection();
+    private final BatchColumnCache columns = new BatchColumnCache();
+    private final BatchJoiner gathering = new BatchJoiner();
+    private final SelectionVector selection = new SelectionVector();
     /** The last in the order is at its head. */
     private final PriorityQueue<Pick> picks =
             new PriorityQueue<>((a, b) -> Arrays.compareUnsigned(b.sortKey, a.sortKey));
 
     private final View view;
-    private final FirstRecords first;
-    private final Conditions.Condition filter;
-    private final List<FirstRecords.Sort> order;
-    private final Scalar.Evaluator evaluator;
+    private final RecordListingSpec first;
+    private final FilterCompiler.Condition filter;
+    private final List<RecordListingSpec.Sort> order;
+    private final ScalarExpression.Evaluator evaluator;
     private final BooleanSupplier isAbandoned;
     private long memoryBytes;
 
-    /** @param view bound by {@link Binding} */
-    public RecordPicker(View view, Scalar.Evaluator evaluator, BooleanSupplier isAbandoned) {
+    /** @param view bound by {@link ViewLocationSpecializer} */
+    public RecordPicker(View view, ScalarExpression.Evaluator evaluator, BooleanSupplier isAbandoned) {
         this.view = view;
         this.first = requireNonNull(view.first());
-        this.filter = new Conditions(columns).of(view.filter());
+        this.filter = new FilterCompiler(columns).of(view.filter());
         this.order = Stream.concat(
-                        first.order().stream(), FirstRecords.TIES.stream().map(tie -> new ByColumn(tie, false)))
+                        first.order().stream(), RecordListingSpec.TIES.stream().map(tie -> new ByColumn(tie, false)))
                 .toList();
         this.evaluator = evaluator;
         this.isAbandoned = isAbandoned;
     }
 
     /** The term that decides most. Without an order of its own, that is the booked time. */
-    public FirstRecords.Sort leadingSort() {
+    public RecordListingSpec.Sort leadingSort() {
         return order.stream()
                 .filter(sort -> !(sort instanceof ByColumn(var column, var _) && isConstant(column)))
                 .findFirst()
@@ -71,7 +71,7 @@ public final class RecordPicker {
     }
 
     /** Takes a batch for the next {@link #pick}, and says whether that is due. */
-    public boolean gather(Booked booked) {
+    public boolean gather(PositionedBatch booked) {
         gathering.add(booked);
         return gathering.memoryBytes() >= Aggregator.MAX_GATHERED_BYTES;
     }
@@ -81,7 +81,7 @@ public final class RecordPicker {
         if (gathering.size() == 0) {
             return;
         }
-        List<Booked> parts = gathering.batches();
+        List<PositionedBatch> parts = gathering.batches();
         Batch batch = gathering.take();
         columns.turnTo(batch, parts);
         selection.selectAll(batch.size());
@@ -102,20 +102,21 @@ public final class RecordPicker {
     }
 
     /** Each record that was picked is a group. */
-    public Partial toPartial() {
-        Partial partial = Partial.empty(view.shape());
+    public PartialTotals toPartial() {
+        PartialTotals partial = PartialTotals.empty(view.shape());
         for (Pick pick : picks) {
             partial.groups().set(partial.groups().row(pick.key, 0, pick.key.length), 0, pick.position);
         }
         return partial;
     }
 
-    private void narrow(Scalar condition) {
+    private void narrow(ScalarExpression condition) {
         if (selection.size == 0) {
             return;
         }
         var arguments = ScalarArguments.of(condition, columns, selection);
-        List<byte[]> holds = evaluator.evaluate(condition, Scalar.Use.CONDITION, arguments.rows(), isAbandoned);
+        List<byte[]> holds =
+                evaluator.evaluate(condition, ScalarExpression.Use.CONDITION, arguments.rows(), isAbandoned);
         int kept = 0;
         for (int place = 0; place < selection.size; place++) {
             selection.records[kept] = selection.records[place];
@@ -130,8 +131,8 @@ public final class RecordPicker {
                 .map(column -> column instanceof Column.SortKey(int term) ? terms.get(term) : partOf(column, false))
                 .toList();
         long[] positions = columns.integer(Column.Arrival.POSITION).values();
-        var sortKey = new Key();
-        var key = new Key();
+        var sortKey = new GroupKeyBuilder();
+        var key = new GroupKeyBuilder();
         for (int place = 0; place < selection.size; place++) {
             build(sortKey, terms, place);
             if (!isFull() || precedesLast(sortKey)) {
@@ -145,14 +146,14 @@ public final class RecordPicker {
         return column instanceof Column.Location || column == Column.Arrival.SITE;
     }
 
-    private static void build(Key key, List<KeyPart> parts, int place) {
+    private static void build(GroupKeyBuilder key, List<KeyPart> parts, int place) {
         key.clear();
         for (KeyPart part : parts) {
             part.appendTo(key, place);
         }
     }
 
-    private boolean precedesLast(Key sortKey) {
+    private boolean precedesLast(GroupKeyBuilder sortKey) {
         byte[] last = picks.element().sortKey;
         return Arrays.compareUnsigned(sortKey.bytes(), 0, sortKey.length(), last, 0, last.length) < 0;
     }
@@ -162,12 +163,12 @@ public final class RecordPicker {
         picks.add(pick);
     }
 
-    private KeyPart partOf(FirstRecords.Sort sort) {
+    private KeyPart partOf(RecordListingSpec.Sort sort) {
         return switch (sort) {
             case ByColumn(var column, boolean descending) -> partOf(column, descending);
             case ByScalar(var value, boolean descending) -> {
                 var arguments = ScalarArguments.of(value, columns, selection);
-                var use = descending ? Scalar.Use.DESCENDING : Scalar.Use.ASCENDING;
+                var use = descending ? ScalarExpression.Use.DESCENDING : ScalarExpression.Use.ASCENDING;
                 List<byte[]> sortKeys = evaluator.evaluate(value, use, arguments.rows(), isAbandoned);
                 yield (sortKey, place) -> {
                     byte[] bytes = sortKeys.get(arguments.rowOfPlace()[place]);
@@ -180,10 +181,10 @@ public final class RecordPicker {
     private KeyPart partOf(Column named, boolean descending) {
         if (isConstant(named)) {
             // As a term of the order, any constant does.
-            byte[] site = new Key().text(first.site()).toArray();
+            byte[] site = new GroupKeyBuilder().text(first.site()).toArray();
             return (key, _) -> key.encoded(site, 0, site.length);
         }
-        CodedColumn column = columns.coded(named);
+        DictionaryColumn column = columns.coded(named);
         return (sortKey, place) -> {
             int from = sortKey.length();
             column.appendRecordTo(sortKey, selection.records[place]);

@@ -1,13 +1,13 @@
 package skycube.cube.aggregate;
 
 import skycube.cube.Batch;
-import skycube.cube.Coarsening;
+import skycube.cube.CoarseningRule;
 import skycube.cube.Column;
-import skycube.cube.Key;
-import skycube.cube.Keys;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.NumberedKeySet;
 
 /** A text field, which comes with its dictionary, or a level, whose dictionary is made from that of its source. */
-final class TextColumn extends CodedColumn {
+final class TextColumn extends DictionaryColumn {
     private final Column column;
     private final Column.Field source;
     private byte[] bytes = {};
@@ -15,10 +15,10 @@ final class TextColumn extends CodedColumn {
     private int[] ends = {};
     private int[] entryOfSource = {};
 
-    TextColumn(Columns columns, Column column) {
+    TextColumn(BatchColumnCache columns, Column column) {
         super(columns);
         this.column = column;
-        this.source = Columns.source(column);
+        this.source = BatchColumnCache.source(column);
     }
 
     boolean passes(TextMatcher test, int entry) {
@@ -26,7 +26,7 @@ final class TextColumn extends CodedColumn {
     }
 
     @Override
-    void appendTo(Key key, int entry) {
+    void appendTo(GroupKeyBuilder key, int entry) {
         key.text(bytes, starts[entry], ends[entry]);
     }
 
@@ -51,10 +51,10 @@ final class TextColumn extends CodedColumn {
         }
     }
 
-    private void coarsen(Batch.Texts texts, Coarsening rule) {
+    private void coarsen(Batch.Texts texts, CoarseningRule rule) {
         starts = atLeast(starts, texts.entries());
         entryOfSource = atLeast(entryOfSource, texts.entries());
-        var distinct = new Keys();
+        var distinct = new NumberedKeySet();
         int[] offsets = texts.offsets();
         for (int fine = 0; fine < texts.entries(); fine++) {
             int start = rule.start(bytes, offsets[fine], offsets[fine + 1]);

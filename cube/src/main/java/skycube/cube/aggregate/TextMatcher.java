@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import skycube.cube.Column;
 import skycube.cube.Filter;
-import skycube.cube.Keys;
 import skycube.cube.NullText;
+import skycube.cube.NumberedKeySet;
 
 /** A filter on one text column, compiled to work on UTF-8 as it lies in a batch. */
 public sealed interface TextMatcher permits TextMatcher.Among, TextMatcher.Below, LikeMatcher {
@@ -22,7 +22,7 @@ public sealed interface TextMatcher permits TextMatcher.Among, TextMatcher.Below
     static TextMatcher of(Filter filter) {
         return switch (filter) {
             case Filter.In(var column, var values) -> {
-                var set = new Keys();
+                var set = new NumberedKeySet();
                 values.forEach(value -> set.add(value.getBytes(UTF_8)));
                 yield new Among(column, set);
             }
@@ -33,10 +33,10 @@ public sealed interface TextMatcher permits TextMatcher.Among, TextMatcher.Below
         };
     }
 
-    record Among(Column column, Keys values) implements TextMatcher {
+    record Among(Column column, NumberedKeySet values) implements TextMatcher {
         @Override
         public boolean matches(byte[] text, int from, int to) {
-            return values.find(text, from, to - from) != Keys.ABSENT;
+            return values.find(text, from, to - from) != NumberedKeySet.ABSENT;
         }
     }
 

@@ -1,9 +1,9 @@
 /**
  * Turns batches into the exact totals of many views at once, and those totals into bytes and back.
  *
- * <p>A view is first bound to its site ({@link skycube.cube.aggregate.Binding}). An {@link
- * skycube.cube.aggregate.Aggregator} then adds batches, column by column, to one {@link skycube.cube.aggregate.SliceTally}
- * for each view and slice. A finished tally is coded as a {@link skycube.cube.aggregate.Chunk}. Chunks of disjoint
+ * <p>A view is first bound to its site ({@link skycube.cube.aggregate.ViewLocationSpecializer}). An {@link
+ * skycube.cube.aggregate.Aggregator} then adds batches, column by column, to one {@link skycube.cube.aggregate.SliceAccumulator}
+ * for each view and slice. A finished tally is coded as a {@link skycube.cube.aggregate.EncodedTotals}. Chunks of disjoint
  * records merge exactly, in any order. Nothing here knows of threads, clocks or files.
  */
 package skycube.cube.aggregate;

@@ -19,7 +19,7 @@ import skycube.hub.model.StoreTable;
  *
  * <pre>
  * key    {@link StoreTable#ALERT_RULES} or {@link StoreTable#ALERT_PAGES}; the owner, as text
- * value  the version, {@value #VERSION}; the {@link RuleState}, or each {@link Page}
+ * value  the version, {@value #VERSION}; the {@link RuleState}, or each {@link FiredAlert}
  * </pre>
  */
 record AlertStore(Store store, GroupCommit commits) {

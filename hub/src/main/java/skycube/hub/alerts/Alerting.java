@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Follower;
+import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.Store;
 import skycube.wire.AlertRule;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /**
  * A hub's alerts. It keeps a {@link RuleRunner} for each query that has a rule, and raises the {@link SiteAlerts}. The hub's thread
@@ -43,18 +43,19 @@ public final class Alerting {
 
     private final AnswerFeed feed;
     private final RuleRunner.Parts parts;
-    private final Presence presence = new Presence();
+    private final HubReturnDetector presence = new HubReturnDetector();
     private final Map<String, RuleRunner> runners = new TreeMap<>();
     private final Queue<RuleRunner> toFollow = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isSaving = new AtomicBoolean();
     /** Owners that the store names, until the catalog has said which of them are left. */
     private final List<String> restoredOwners = new ArrayList<>();
 
-    private @Nullable SortedMap<String, Definition> queries;
+    private @Nullable SortedMap<String, QueryDefinition> queries;
     private volatile boolean isLoaded;
     private long statusReadAt = Now.LONG_AGO;
     /** Its time is the cluster's less the elapsed time. */
-    private volatile HubView view = new HubView(0, Long.MIN_VALUE, Long.MAX_VALUE, Map.of());
+    private volatile RuleEvaluationContext view =
+            new RuleEvaluationContext(0, Long.MIN_VALUE, Long.MAX_VALUE, Map.of());
 
     /**
      * Recovers from the store.
@@ -69,7 +70,7 @@ public final class Alerting {
         parts = new RuleRunner.Parts(
                 workers,
                 new AlertStore(store, new GroupCommit(store, workers.disk())),
-                new Outbox(receivers, clock.get()),
+                new AlertOutbox(receivers, clock.get()),
                 new AlertIndex(memoryBytes),
                 // The other hub's finals follow its word within moments, so a reading of a second ago is too old.
                 () -> view.later(clock.get().elapsed()).withTwinPresentSince(feed.twinPresentSince()),
@@ -80,7 +81,7 @@ public final class Alerting {
         restoredOwners.removeIf(SiteAlerts::isName);
     }
 
-    public Outbox outbox() {
+    public AlertOutbox outbox() {
         return parts.outbox();
     }
 
@@ -127,7 +128,7 @@ public final class Alerting {
         status.sites().stream()
                 .filter(site -> site.silentMillis() >= 0)
                 .forEach(site -> heardAt.put(site.site(), time - site.silentMillis()));
-        view = new HubView(time - now.elapsed(), presence.returnedAt(), feed.twinPresentSince(), heardAt);
+        view = new RuleEvaluationContext(time - now.elapsed(), presence.returnedAt(), feed.twinPresentSince(), heardAt);
         feed.setPresentSince(presence.presentSince());
         for (SiteAlerts kind : SiteAlerts.values()) {
             String name = kind.alertName();
@@ -139,7 +140,7 @@ public final class Alerting {
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing the entries would be a sweep in every turn.
-    private void readQueries(SortedMap<String, Definition> newest) {
+    private void readQueries(SortedMap<String, QueryDefinition> newest) {
         if (newest == queries) {
             return;
         }
@@ -158,7 +159,7 @@ public final class Alerting {
     }
 
     /** Returns the rule's owner. That has the name in it, since a query's name can change, and its alerts' labels with it. */
-    private String keepRunner(String name, Definition query, AlertRule settings) {
+    private String keepRunner(String name, QueryDefinition query, AlertRule settings) {
         String owner = query.idText() + " " + name;
         if (!runners.containsKey(owner)) {
             Supplier<Rule> rule = () -> new Rule(
@@ -189,7 +190,7 @@ public final class Alerting {
     }
 
     /** Whatever ends it, the rule is followed again unless it has been deleted by then. */
-    private final class Subscription implements Follower {
+    private final class Subscription implements AnswerFollower {
         private final RuleRunner runner;
         private volatile boolean hasEnded;
 

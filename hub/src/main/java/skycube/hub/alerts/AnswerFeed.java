@@ -3,9 +3,9 @@ package skycube.hub.alerts;
 import java.util.List;
 import java.util.SortedMap;
 import skycube.cube.Now;
-import skycube.hub.model.Follower;
+import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /** All that alerts need of a hub. Only the hub's thread calls it. */
 public interface AnswerFeed {
@@ -32,11 +32,11 @@ public interface AnswerFeed {
     long time(Now now);
 
     /** The standing queries by name. It is the same object until one of them changes. */
-    SortedMap<String, Definition> queries();
+    SortedMap<String, QueryDefinition> queries();
 
     /** Any thread may call it. */
-    Shape shapeOf(Definition query);
+    Shape shapeOf(QueryDefinition query);
 
     /** Gives the follower the newest final answer, those that are not final, and every later revision. False if it cannot yet. */
-    boolean follow(String name, Follower follower, Now now);
+    boolean follow(String name, AnswerFollower follower, Now now);
 }

@@ -5,7 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.hub.alerts.Sightings.Sighting;
+import skycube.hub.alerts.AlertRowScan.Sighting;
 
 /**
  * The alert of one group of one rule, from its first row until it is resolved. Windows are known by their ends.
@@ -55,7 +55,7 @@ final class GroupAlert {
         return sites;
     }
 
-    void onListed(Sighting row, WindowEvidence window, long time) {
+    void onListed(Sighting row, AnswerCoverageCheck window, long time) {
         if (window.end() >= listedIn) {
             listedIn = window.end();
             isInDoubt = !row.isSure();
@@ -78,7 +78,7 @@ final class GroupAlert {
     }
 
     /** The answer lists the row with a doubt, or not at all. */
-    private void onNotSure(WindowEvidence window) {
+    private void onNotSure(AnswerCoverageCheck window) {
         if (window.end() == stillTrueIn) {
             stillTrueIn = NONE;
         }
@@ -88,7 +88,7 @@ final class GroupAlert {
     }
 
     /** Takes an answer that does not list the row, and returns whether that ends the alert. One that was never true needs no proof. */
-    boolean endsWithout(WindowEvidence window) {
+    boolean endsWithout(AnswerCoverageCheck window) {
         onNotSure(window);
         if (!wasEverTrue()) {
             return window.end() == listedIn || (window.end() > listedIn && window.isSettled());

@@ -17,9 +17,9 @@ record Rule(String name, AlertRule settings, AnswerFeed.Shape shape, long slideM
     SortedMap<String, String> labelsOf(List<String> group) {
         var labels = new TreeMap<>(settings.labels());
         for (int column = 0; column < group.size(); column++) {
-            labels.put(Labels.nameOf(shape.groupColumns().get(column)), group.get(column));
+            labels.put(LabelSanitizer.nameOf(shape.groupColumns().get(column)), group.get(column));
         }
-        labels.put(Labels.ALERT_NAME, name);
+        labels.put(LabelSanitizer.ALERT_NAME, name);
         return labels;
     }
 }

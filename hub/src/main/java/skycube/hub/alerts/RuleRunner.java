@@ -23,9 +23,9 @@ final class RuleRunner {
     record Parts(
             Alerting.Workers workers,
             AlertStore store,
-            Outbox outbox,
+            AlertOutbox outbox,
             AlertIndex index,
-            Supplier<HubView> hub,
+            Supplier<RuleEvaluationContext> hub,
             Supplier<Now> clock) {}
 
     private final String owner;
@@ -125,7 +125,7 @@ final class RuleRunner {
 
     private void step(@Nullable Answer answer) {
         RuleState current = state != null ? state : load();
-        HubView hub = parts.hub().get();
+        RuleEvaluationContext hub = parts.hub().get();
         if (answer != null) {
             boolean isCopy = answer.isFinal() && copied.remove(answer.window());
             current.judge(

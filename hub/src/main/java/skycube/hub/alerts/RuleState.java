@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.hub.alerts.Sightings.Sighting;
+import skycube.hub.alerts.AlertRowScan.Sighting;
 import skycube.hub.model.Answer;
 
 /**
@@ -43,13 +43,13 @@ final class RuleState {
     }
 
     /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. It never loses one that was true for want of room. */
-    void judge(Answer answer, HubView hub, int room) {
-        var window = new WindowEvidence(answer, hub, rule.slideMillis());
+    void judge(Answer answer, RuleEvaluationContext hub, int room) {
+        var window = new AnswerCoverageCheck(answer, hub, rule.slideMillis());
         if (rule.shape().hasUpperLimit() && !window.isCompleteEverywhere()) {
             return;
         }
         boolean mayRaise = !window.isMissed() || window.end() >= newestFinal;
-        var rows = new Sightings(
+        var rows = new AlertRowScan(
                 answer,
                 rule.shape().groupColumns(),
                 alerts.keySet(),
@@ -91,7 +91,12 @@ final class RuleState {
     }
 
     /** Returns whether the alert lives on. */
-    private boolean update(List<String> group, GroupAlert alert, Sightings rows, WindowEvidence window, HubView hub) {
+    private boolean update(
+            List<String> group,
+            GroupAlert alert,
+            AlertRowScan rows,
+            AnswerCoverageCheck window,
+            RuleEvaluationContext hub) {
         if (rows.of(group) instanceof Sighting row) {
             // An undecided alert may follow a resolved one, which an older window must not revive through it.
             if (alert.wasEverTrue() || resolved.mayRaise(group, window.end())) {
@@ -119,7 +124,8 @@ final class RuleState {
     }
 
     /** Returns for how many there was no room. */
-    private int admit(Map<List<String>, Sighting> newcomers, WindowEvidence window, HubView hub, int room) {
+    private int admit(
+            Map<List<String>, Sighting> newcomers, AnswerCoverageCheck window, RuleEvaluationContext hub, int room) {
         int refused = 0;
         for (Map.Entry<List<String>, Sighting> newcomer : newcomers.entrySet()) {
             if (alerts.size() < room) {
@@ -133,7 +139,7 @@ final class RuleState {
         return refused;
     }
 
-    private void noteLeftOut(WindowEvidence window, int count) {
+    private void noteLeftOut(AnswerCoverageCheck window, int count) {
         newestSettled = window.isSettled() ? Math.max(newestSettled, window.end()) : newestSettled;
         leftOut.compute(window.end(), (_, _) -> count > 0 ? count : null);
         leftOut.headMap(newestSettled).clear();

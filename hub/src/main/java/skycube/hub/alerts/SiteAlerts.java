@@ -79,7 +79,7 @@ public enum SiteAlerts {
 
     private Alert raise(SiteStatus site, long time) {
         return new Alert(
-                new TreeMap<>(Map.of(Labels.ALERT_NAME, alertName, SITE, site.site())),
+                new TreeMap<>(Map.of(LabelSanitizer.ALERT_NAME, alertName, SITE, site.site())),
                 Alert.State.FIRING,
                 new TreeMap<>(Map.of("description", describe(site))),
                 time,

@@ -13,7 +13,7 @@ import skycube.hub.model.Answer;
 final class AnswerCache {
     private static final long KEEP_MILLIS = 30_000;
 
-    private record Item(Answer answer, Freshness freshness, long shownAt) {}
+    private record Item(Answer answer, AnswerFreshnessCheck freshness, long shownAt) {}
 
     private final Map<Long, Item> byStart = new ConcurrentHashMap<>();
     private long now;

@@ -2,21 +2,21 @@ package skycube.hub.answers;
 
 import java.util.function.LongConsumer;
 import skycube.cube.Now;
-import skycube.hub.links.SiteRoster;
+import skycube.hub.links.SiteReceiverRegistry;
 
 /** The cluster's time, as it was last read. It tells which windows have begun and ended. */
 final class AnswerClock {
     /** The time moves by less than this when it changes from one sound clock to another. */
     private static final long LEAP_MILLIS = 30_000;
 
-    private final SiteRoster sites;
+    private final SiteReceiverRegistry sites;
     private final LongConsumer onCorrected;
     private long time;
     private long readAt;
     private boolean wasInDoubt = true;
 
     /** @param onCorrected is given the new time when the one before it turns out to have been wrong */
-    AnswerClock(SiteRoster sites, LongConsumer onCorrected) {
+    AnswerClock(SiteReceiverRegistry sites, LongConsumer onCorrected) {
         this.sites = sites;
         this.onCorrected = onCorrected;
     }

@@ -11,19 +11,20 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Follower;
-import skycube.hub.model.Lookup;
-import skycube.wire.Definition;
+import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.AnswerReply;
+import skycube.wire.QueryDefinition;
 
 /** Finds one window's answer for a reader: in the stored finals, or in the window's {@link PendingAnswer}, which it opens if need be. */
 public final class AnswerReader {
     private final SharedPlans sharedPlans;
-    private final Finals finals;
+    private final FinalAnswerStore finals;
     private final WindowExpiry expiry;
     private final LinkState links;
     private final AnswerClock clock;
 
-    AnswerReader(SharedPlans sharedPlans, Finals finals, WindowExpiry expiry, LinkState links, AnswerClock clock) {
+    AnswerReader(
+            SharedPlans sharedPlans, FinalAnswerStore finals, WindowExpiry expiry, LinkState links, AnswerClock clock) {
         this.clock = clock;
         this.sharedPlans = sharedPlans;
         this.finals = finals;
@@ -31,8 +32,9 @@ public final class AnswerReader {
         this.links = links;
     }
 
-    public CompletableFuture<Lookup> read(Definition definition, long start, @Nullable String after, Now now) {
-        Revision revision = after == null ? null : Revision.parse(after);
+    public CompletableFuture<AnswerReply> read(
+            QueryDefinition definition, long start, @Nullable String after, Now now) {
+        AnswerProvenance revision = after == null ? null : AnswerProvenance.parse(after);
         if (revision != null && revision.start() != start) {
             throw new IllegalArgumentException("that is a revision of the window that starts at " + revision.start());
         }
@@ -40,22 +42,23 @@ public final class AnswerReader {
         return find(definition, start, revision, time, now);
     }
 
-    public boolean follow(Definition definition, OptionalLong from, @Nullable String after, Follower follower) {
-        Revision revision = after == null ? null : Revision.parse(after);
-        Optional<Query> query = sharedPlans.query(definition);
+    public boolean follow(
+            QueryDefinition definition, OptionalLong from, @Nullable String after, AnswerFollower follower) {
+        AnswerProvenance revision = after == null ? null : AnswerProvenance.parse(after);
+        Optional<LiveQueryState> query = sharedPlans.query(definition);
         query.ifPresent(found -> found.follow(follower, from, revision, clock.time()));
         return query.isPresent();
     }
 
     /** Any thread may call it. */
-    public Optional<Answer> peek(Definition definition, long start, Now now) {
+    public Optional<Answer> peek(QueryDefinition definition, long start, Now now) {
         return sharedPlans
                 .query(definition)
                 .flatMap(query -> query.answerCache().get(start, now));
     }
 
     /** Whether the definition's first window has its final answer, or never will. */
-    public boolean isOver(Definition definition) {
+    public boolean isOver(QueryDefinition definition) {
         Span window = definition.windows().window(definition.windows().first());
         return sharedPlans
                 .query(definition)
@@ -65,7 +68,7 @@ public final class AnswerReader {
     }
 
     /** The answer for the definition's first window, if it is up to date and not final. */
-    public Optional<Answer> openAnswer(Definition definition) {
+    public Optional<Answer> openAnswer(QueryDefinition definition) {
         Span window = definition.windows().window(definition.windows().first());
         return sharedPlans
                 .query(definition)
@@ -75,7 +78,7 @@ public final class AnswerReader {
     }
 
     /** The sites that no longer have the records of the definition's first window. */
-    public Set<String> sitesThatLack(Definition definition) {
+    public Set<String> sitesThatLack(QueryDefinition definition) {
         return sharedPlans
                 .query(definition)
                 .map(query -> query.sharedPlan().pendingAnswers().get(query.firstWindow()))
@@ -83,26 +86,27 @@ public final class AnswerReader {
                 .orElse(Set.of());
     }
 
-    private CompletableFuture<Lookup> find(
-            Definition definition, long start, @Nullable Revision revision, long time, Now now) {
-        Query query = sharedPlans.query(definition).orElse(null);
+    private CompletableFuture<AnswerReply> find(
+            QueryDefinition definition, long start, @Nullable AnswerProvenance revision, long time, Now now) {
+        LiveQueryState query = sharedPlans.query(definition).orElse(null);
         Span window = definition.windows().window(start);
         if (query == null || !definition.windows().has(window)) {
-            return CompletableFuture.completedFuture(new Lookup.NotFound(
+            return CompletableFuture.completedFuture(new AnswerReply.NotFound(
                     "the query's windows start at " + definition.windows().first() + " and then every "
                             + definition.windows().slide() + " ms"));
         }
-        if (expiry.verdictOn(query, window).orElse(null) instanceof Lookup.Expired verdict) {
+        if (expiry.verdictOn(query, window).orElse(null) instanceof AnswerReply.Expired verdict) {
             return CompletableFuture.completedFuture(verdict);
         }
         PendingAnswer pending = query.sharedPlan().pendingAnswers().get(window);
-        Optional<Lookup> known = pending != null ? Optional.empty() : lookUp(query, window, revision, time, now);
+        Optional<AnswerReply> known = pending != null ? Optional.empty() : lookUp(query, window, revision, time, now);
         return known.map(CompletableFuture::completedFuture)
                 .orElseGet(() -> requireNonNull(query.open(window)).read(revision, now));
     }
 
     /** For a window that has not expired and is not pending. It is empty if the window should be opened. */
-    private Optional<Lookup> lookUp(Query query, Span window, @Nullable Revision after, long time, Now now) {
+    private Optional<AnswerReply> lookUp(
+            LiveQueryState query, Span window, @Nullable AnswerProvenance after, long time, Now now) {
         query.holdFinal(window);
         return query.sharedPlan()
                 .finalAnswer(window, finals)
@@ -113,8 +117,8 @@ public final class AnswerReader {
                                 after == null
                                                 && window.start()
                                                         > links.sites().time().latest(now)
-                                        ? new Lookup.NotFound("that window has not begun")
-                                        : new Lookup.NotYet("that window has not begun here"));
+                                        ? new AnswerReply.NotFound("that window has not begun")
+                                        : new AnswerReply.NotYet("that window has not begun here"));
                     }
                     return Optional.empty();
                 });

@@ -7,7 +7,7 @@ import skycube.hub.answers.EvaluationSchedule.Urgency;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.LinkState;
 
-/** Keeps every pending answer moving. It visits a plan only when the {@link Agenda} says so, and each visit arranges the next. */
+/** Keeps every pending answer moving. It visits a plan only when the {@link DueQueue} says so, and each visit arranges the next. */
 final class AnswerScheduler {
     /** What happens within this time is dealt with in one round. */
     private static final long ROUND_MILLIS = 40;
@@ -27,14 +27,14 @@ final class AnswerScheduler {
     private final AnswerClock clock;
     private final WindowExpiry expiry;
     private final FinalsRecovery recovery;
-    private final AnswerGate gate;
+    private final CatchUpAnswerGate gate;
     private final FinalPublisher publisher;
     private final RefinementScheduler refinementScheduler;
     private final EvaluationBudget budget;
     private final Evaluator evaluator;
-    private final SiteChanges siteChanges;
+    private final SiteChangeDetector siteChanges;
     private final EvaluationPolicy policy;
-    private final Agenda<SharedPlan> agenda;
+    private final DueQueue<SharedPlan> agenda;
 
     private long roundAt = Now.LONG_AGO;
 
@@ -50,7 +50,7 @@ final class AnswerScheduler {
             AnswerClock clock,
             WindowExpiry expiry,
             FinalsRecovery recovery,
-            AnswerGate gate,
+            CatchUpAnswerGate gate,
             FinalPublisher publisher,
             RefinementScheduler refinementScheduler,
             EvaluationBudget budget,
@@ -66,7 +66,7 @@ final class AnswerScheduler {
         this.refinementScheduler = refinementScheduler;
         this.budget = budget;
         this.evaluator = evaluator;
-        siteChanges = new SiteChanges(links.sites(), windowStore.siteNumbers());
+        siteChanges = new SiteChangeDetector(links.sites(), windowStore.siteNumbers());
         policy = new EvaluationPolicy(windowStore, links, clock, gate, siteChanges);
         agenda = sharedPlans.agenda();
     }
@@ -122,7 +122,7 @@ final class AnswerScheduler {
             plan.onWindowsOpened();
         }
         boolean isUnfinished = plan.nextStart() <= clock.time();
-        for (Query query : plan.followedQueries()) {
+        for (LiveQueryState query : plan.followedQueries()) {
             if (clock.wasInDoubt()) {
                 query.extendReplays(clock.time());
             }

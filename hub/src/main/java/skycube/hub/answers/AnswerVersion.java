@@ -6,11 +6,11 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Keys;
 import skycube.cube.Now;
+import skycube.cube.NumberedKeySet;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
-import skycube.sql.Listing;
+import skycube.hub.model.AnswerReply;
+import skycube.sql.ListedGroups;
 
 /**
  * An answer, with what it takes to tell whether it may follow another hub's.
@@ -18,19 +18,22 @@ import skycube.sql.Listing;
  * @param rowsExact whether every listed row is exact, in a query with LIMIT or HAVING
  * @param staleSince from when on it may lack some reachable site's batches, by this hub's elapsed time
  */
-record AnswerVersion(Answer answer, Revision revision, boolean rowsExact, long staleSince, Freshness freshness) {
+record AnswerVersion(
+        Answer answer, AnswerProvenance revision, boolean rowsExact, long staleSince, AnswerFreshnessCheck freshness) {
     static AnswerVersion ofFinal(Answer answer) {
-        return new AnswerVersion(answer, Revision.ofFinal(answer.window()), true, Now.LONG_AGO, Freshness.UNLIMITED);
+        return new AnswerVersion(
+                answer, AnswerProvenance.ofFinal(answer.window()), true, Now.LONG_AGO, AnswerFreshnessCheck.UNLIMITED);
     }
 
     /** What keeping it costs, beside the {@link #keys}. */
     long memoryBytes() {
-        return answer.rows().memoryBytes() - keys().map(Keys::memoryBytes).orElse(0L);
+        return answer.rows().memoryBytes()
+                - keys().map(NumberedKeySet::memoryBytes).orElse(0L);
     }
 
     /** Those of its rows. They are usually its window's. */
-    Optional<Keys> keys() {
-        return answer.rows().listing().map(Listing::keys);
+    Optional<NumberedKeySet> keys() {
+        return answer.rows().listing().map(ListedGroups::keys);
     }
 
     AnswerVersion remembering(AnswerVersion earlier) {
@@ -50,26 +53,26 @@ record AnswerVersion(Answer answer, Revision revision, boolean rowsExact, long s
                 answer.withMissing(missing), revision, rowsExact, staleSince, freshness.withoutOverdue(now));
     }
 
-    Revision owedOf(Revision after) {
+    AnswerProvenance owedOf(AnswerProvenance after) {
         return revision.owedOf(after, answer.writtenOff());
     }
 
-    boolean follows(@Nullable Revision after) {
+    boolean follows(@Nullable AnswerProvenance after) {
         return after == null
                 || (answer.isFinal() ? covers(after) : revision.follows(owedOf(after), answer.exact(), rowsExact));
     }
 
     /** The reply to a reader of this final answer who has seen that revision. */
-    Lookup asFinalAfter(@Nullable Revision after) {
+    AnswerReply asFinalAfter(@Nullable AnswerProvenance after) {
         return follows(after)
-                ? new Lookup.Found(answer)
-                : new Lookup.NotYet(
+                ? new AnswerReply.Found(answer)
+                : new AnswerReply.NotYet(
                         "that revision was made under another fleet, or from another history of a site's log."
                                 + " The final answer falls short of it, and is given only without `after`");
     }
 
     /** Whether this final answer has all the records of that revision, or says why it does not. */
-    private boolean covers(Revision after) {
+    private boolean covers(AnswerProvenance after) {
         Map<String, Answer.Coverage> sites =
                 answer.sites().stream().collect(Collectors.toMap(Answer.Coverage::site, site -> site));
         return after.sites().entrySet().stream()

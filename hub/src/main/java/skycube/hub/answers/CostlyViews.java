@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
-import skycube.hub.model.Suspension;
+import skycube.hub.model.QuerySuspension;
 
 /** Which sites have lately found a view too costly. It only explains why answers lack them, since the hub goes on asking. */
 public final class CostlyViews {
@@ -46,16 +46,16 @@ public final class CostlyViews {
                 .collect(Collectors.toSet());
     }
 
-    public Optional<Suspension> suspensionOf(Collection<Long> views) {
+    public Optional<QuerySuspension> suspensionOf(Collection<Long> views) {
         return refusalsOf(views)
                 .findFirst()
-                .map(first -> new Suspension(
+                .map(first -> new QuerySuspension(
                         "an expression over the records needs too much time or memory at the site " + first.site,
                         refusalsOf(views)
                                 .map(refusal -> refusal.window.start())
                                 .distinct()
                                 .sorted()
-                                .limit(Suspension.MOST_WINDOWS)
+                                .limit(QuerySuspension.MOST_WINDOWS)
                                 .toList()));
     }
 

@@ -6,12 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Keys;
 import skycube.cube.Now;
-import skycube.hub.asks.Focus;
+import skycube.cube.NumberedKeySet;
+import skycube.hub.asks.DecidingGroups;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 
 /**
  * Bounds the heap that evaluations take. Each makes arrays as long as its window's totals, which unlike those cannot spill to
@@ -42,7 +42,7 @@ final class EvaluationBudget {
 
     private long trimmedAt = Now.LONG_AGO;
 
-    EvaluationBudget(Capacity capacity) {
+    EvaluationBudget(HubCapacity capacity) {
         workBytes = capacity.heapBytes() / 6;
         keptBytes = capacity.heapBytes() / 4;
         orderBytes = capacity.heapBytes() / 16;
@@ -76,8 +76,8 @@ final class EvaluationBudget {
     }
 
     /** What it takes besides for the names that it watches, asks for and lists, if those are long. */
-    private static long nameBytesOf(Keys keys) {
-        return NAME_COPIES * Math.clamp(keys.keyBytes() - ROW_BYTES * keys.size(), 0, Focus.MOST_NAME_BYTES);
+    private static long nameBytesOf(NumberedKeySet keys) {
+        return NAME_COPIES * Math.clamp(keys.keyBytes() - ROW_BYTES * keys.size(), 0, DecidingGroups.MOST_NAME_BYTES);
     }
 
     /** Whether an evaluation of that size can never be made. */
@@ -148,7 +148,7 @@ final class EvaluationBudget {
     private static long ownKeyBytes(AnswerVersion shown, PendingAnswer pending, WindowStore windowStore) {
         return shown.keys()
                 .filter(keys -> keys.keyBytes() > FEW_KEY_BYTES && !windowStore.sharesKeys(pending.windowId(), keys))
-                .map(Keys::heapBytes)
+                .map(NumberedKeySet::heapBytes)
                 .orElse(0L);
     }
 }

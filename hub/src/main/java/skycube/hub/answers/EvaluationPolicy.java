@@ -20,12 +20,16 @@ final class EvaluationPolicy {
     private final WindowStore windowStore;
     private final LinkState links;
     private final AnswerClock clock;
-    private final AnswerGate gate;
-    private final SiteChanges siteChanges;
+    private final CatchUpAnswerGate gate;
+    private final SiteChangeDetector siteChanges;
     private long frameWaitMillis;
 
     EvaluationPolicy(
-            WindowStore windowStore, LinkState links, AnswerClock clock, AnswerGate gate, SiteChanges siteChanges) {
+            WindowStore windowStore,
+            LinkState links,
+            AnswerClock clock,
+            CatchUpAnswerGate gate,
+            SiteChangeDetector siteChanges) {
         this.windowStore = windowStore;
         this.links = links;
         this.clock = clock;

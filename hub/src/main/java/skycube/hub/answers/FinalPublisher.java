@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.Function;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.answers.WaitingFinals.Need;
-import skycube.hub.answers.WaitingFinals.Offer;
+import skycube.hub.answers.FinalsAwaitingClaims.Need;
+import skycube.hub.answers.FinalsAwaitingClaims.Offer;
 import skycube.hub.claims.ClaimSender;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.links.LinkState;
@@ -23,10 +23,10 @@ final class FinalPublisher {
     private static final int STORED_AT_ONCE = 1_024;
 
     private final LinkState links;
-    private final Finals finals;
+    private final FinalAnswerStore finals;
     private final ClaimSender claims;
-    private final ChangedWindows changed;
-    private final WaitingFinals waiting = new WaitingFinals();
+    private final ChangedWindowPolicy changed;
+    private final FinalsAwaitingClaims waiting = new FinalsAwaitingClaims();
     private Fleet fleet;
     private boolean isSureOfFleet;
     /** Later windows stay open, even if a site whose clocks are ahead has sealed them. */
@@ -34,7 +34,8 @@ final class FinalPublisher {
     /** The windows that end by this time have surely ended. The hub's own clock decides only if it has no site to ask. */
     private long endedBy = Long.MIN_VALUE;
 
-    FinalPublisher(Fleet fleet, LinkState links, Finals finals, ClaimSender claims, ChangedWindows changed) {
+    FinalPublisher(
+            Fleet fleet, LinkState links, FinalAnswerStore finals, ClaimSender claims, ChangedWindowPolicy changed) {
         this.fleet = fleet;
         this.links = links;
         this.finals = finals;
@@ -75,7 +76,7 @@ final class FinalPublisher {
      * Whether an evaluation with that roll may give the final answer. The workers may call it while the hub's thread waits for
      * them. A site's seal shows that a window has ended, and a window without sites has only the time to go by.
      */
-    boolean mayBeFinal(PendingAnswer pending, Roll roll) {
+    boolean mayBeFinal(PendingAnswer pending, WindowSites roll) {
         long end = pending.window().end();
         boolean isComplete = roll.isComplete();
         pending.setFinalDeferred(isComplete
@@ -94,8 +95,8 @@ final class FinalPublisher {
         }
     }
 
-    /** Takes a finished answer, in the form of {@link Finals#encode}. A later {@link #poll} shows it, or has it made again. */
-    void offer(PendingAnswer pending, Roll roll, List<Store.Change> encoded, Now now) {
+    /** Takes a finished answer, in the form of {@link FinalAnswerStore#encode}. A later {@link #poll} shows it, or has it made again. */
+    void offer(PendingAnswer pending, WindowSites roll, List<Store.Change> encoded, Now now) {
         if (roll.fleetVersion() == fleet.version()) {
             waiting.add(needOf(roll, pending), new Offer(pending, encoded), now);
         } else {
@@ -107,7 +108,7 @@ final class FinalPublisher {
      * For an answer that is too large to offer whole: whether its parts may be written now. If not, the window is evaluated
      * again when they may. The writer syncs the last part, and calls {@link #show}.
      */
-    boolean mayStore(PendingAnswer pending, Roll roll, Now now) {
+    boolean mayStore(PendingAnswer pending, WindowSites roll, Now now) {
         boolean mayStore =
                 roll.fleetVersion() == fleet.version() && !isBlocked(pending) && isClaimed(needOf(roll, pending));
         if (!mayStore) {
@@ -143,7 +144,7 @@ final class FinalPublisher {
         waiting.dropClosed();
     }
 
-    /** Hands out the window's final answer, which must be synced in {@link Finals}, and forgets the window. */
+    /** Hands out the window's final answer, which must be synced in {@link FinalAnswerStore}, and forgets the window. */
     void show(PendingAnswer pending) {
         show(pending, plan -> plan.finalAnswer(pending.window(), finals).orElseThrow());
     }
@@ -185,7 +186,7 @@ final class FinalPublisher {
                         > links.membership().finalsHeldAfter(site).orElse(Long.MAX_VALUE));
     }
 
-    private static Need needOf(Roll roll, PendingAnswer pending) {
+    private static Need needOf(WindowSites roll, PendingAnswer pending) {
         return new Need(
                 roll.contributions().stream().map(SiteContribution::site).toList(),
                 pending.window().end());

@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.links.Peer;
+import skycube.hub.links.PeerHub;
 import skycube.wire.CopyMessage.FinalPart;
 import skycube.wire.CopyMessage.FinalWanted;
 import skycube.wire.Fleet;
@@ -28,7 +28,7 @@ import skycube.wire.LogThrottle;
 final class FinalsCopier {
     private static final Logger LOG = LoggerFactory.getLogger(FinalsCopier.class);
 
-    /** The part that has an answer's {@link DerivedFinals}. It comes unasked before the heading, so that another DuckDB never computes them again. */
+    /** The part that has an answer's {@link DerivedResultStore}. It comes unasked before the heading, so that another DuckDB never computes them again. */
     private static final int DERIVED_PART = Integer.MAX_VALUE - 1;
 
     private static final int LEAST_AT_ONCE = 16;
@@ -50,7 +50,7 @@ final class FinalsCopier {
         READER
     }
 
-    /** @param isCopied whether the answer is now in {@link Finals}. If not, the other hub has none that counts. */
+    /** @param isCopied whether the answer is now in {@link FinalAnswerStore}. If not, the other hub has none that counts. */
     record Outcome(SharedPlan sharedPlan, Span window, boolean isCopied) {}
 
     private record Key(long plan, Span window) {}
@@ -72,8 +72,8 @@ final class FinalsCopier {
         }
     }
 
-    private final Finals finals;
-    private final Peer peer;
+    private final FinalAnswerStore finals;
+    private final PeerHub peer;
     private final Map<Key, Copy> copies = new HashMap<>();
     /** Those of the copies that have had their last reply. One without a heading was denied. */
     private final List<Copy> ended = new ArrayList<>();
@@ -81,7 +81,7 @@ final class FinalsCopier {
     private final Deque<Long> replyTimes = new ArrayDeque<>();
     private final Deque<FinalWanted> wanted = new ArrayDeque<>();
     private final Deque<FinalPart> unsent = new ArrayDeque<>();
-    private final FinalPieces pieces = new FinalPieces();
+    private final FinalMessageSplitter pieces = new FinalMessageSplitter();
     private final LogThrottle refusals = new LogThrottle();
 
     private long fleetVersion;
@@ -89,7 +89,7 @@ final class FinalsCopier {
     /** When the request was sent that was answered last. Replies come in the order of their requests. */
     private long answeredUpTo = Now.LONG_AGO;
 
-    FinalsCopier(Finals finals, Peer peer) {
+    FinalsCopier(FinalAnswerStore finals, PeerHub peer) {
         this.finals = finals;
         this.peer = peer;
     }
@@ -152,7 +152,7 @@ final class FinalsCopier {
             return;
         }
         boolean isHeading = copy.part == 0 && bytes.length > 0;
-        if (isHeading && Finals.fleetVersionOf(bytes) > fleetVersion) {
+        if (isHeading && FinalAnswerStore.fleetVersionOf(bytes) > fleetVersion) {
             return; // The copy times out, and is tried again when this hub has that version too.
         }
         if (bytes.length == 0 || (isHeading && !fitsFleet(copy, bytes, now))) {
@@ -165,9 +165,12 @@ final class FinalsCopier {
         } else {
             finals.putPart(copy.key.plan, copy.key.window, copy.part, bytes);
         }
-        if (copy.part++ < Finals.partsAfter(copy.heading)) {
+        if (copy.part++ < FinalAnswerStore.partsAfter(copy.heading)) {
             int ahead = Math.min(MOST_PARTS_AHEAD, BYTES_AHEAD / bytes.length) / copies.size();
-            askThrough(Math.min(copy.part + (isHeading ? 0 : ahead), Finals.partsAfter(copy.heading)), copy, now);
+            askThrough(
+                    Math.min(copy.part + (isHeading ? 0 : ahead), FinalAnswerStore.partsAfter(copy.heading)),
+                    copy,
+                    now);
         } else {
             end(copy);
         }
@@ -204,9 +207,10 @@ final class FinalsCopier {
                 && part != null
                 && finals.derived().export(request.plan(), request.window()) instanceof byte[] derived
                 && derived.length > 0) {
-            unsent.addAll(FinalPieces.split(new FinalWanted(request.plan(), request.window(), DERIVED_PART), derived));
+            unsent.addAll(FinalMessageSplitter.split(
+                    new FinalWanted(request.plan(), request.window(), DERIVED_PART), derived));
         }
-        unsent.addAll(FinalPieces.split(request, Objects.requireNonNullElse(part, new byte[0])));
+        unsent.addAll(FinalMessageSplitter.split(request, Objects.requireNonNullElse(part, new byte[0])));
     }
 
     /** The headings are written last, and synced together before anything can read them. */
@@ -228,7 +232,7 @@ final class FinalsCopier {
     }
 
     private boolean fitsFleet(Copy copy, byte[] heading, Now now) {
-        List<String> sites = Finals.sitesOf(heading);
+        List<String> sites = FinalAnswerStore.sitesOf(heading);
         boolean fits = copy.sharedPlan.mayBeFinalWith(sites, copy.key.window);
         if (!fits && refusals.admits("another fleet", now)) {
             LOG.error(

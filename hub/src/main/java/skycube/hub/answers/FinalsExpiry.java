@@ -125,7 +125,7 @@ final class FinalsExpiry {
         for (int done = 0; done < DELETIONS_AT_ONCE && !hours.isEmpty() && hours.first() < firstKeptHour; done++) {
             long hour = hours.removeFirst();
             if (!holdsByHourAndPlan.containsKey(hour)) {
-                changes.add(new Store.Delete(Finals.prefixOf(hour).toArray()));
+                changes.add(new Store.Delete(FinalAnswerStore.prefixOf(hour).toArray()));
                 changes.add(new Store.Delete(hourKey(hour)));
             }
         }
@@ -144,8 +144,8 @@ final class FinalsExpiry {
         if (isLast && store.get(hourKey(hold.hour)) != null) {
             hours.add(hold.hour);
         } else if (hold.hour < firstKeptHour) {
-            changes.add(
-                    new Store.Delete(Finals.prefixOf(hold.hour).fixed(hold.plan).toArray()));
+            changes.add(new Store.Delete(
+                    FinalAnswerStore.prefixOf(hold.hour).fixed(hold.plan).toArray()));
         }
     }
 

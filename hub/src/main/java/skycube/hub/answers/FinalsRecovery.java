@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
-import skycube.cube.Series;
 import skycube.cube.Span;
+import skycube.cube.WindowSeries;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
@@ -23,7 +23,7 @@ import skycube.wire.Session;
 /**
  * Copies the final answers that only the other hub has. Whenever the hubs meet, this one goes through each query's windows that
  * it does not know to be final, newest first, and has the {@link FinalsCopier} ask for them. It opens no window, so it needs no site,
- * and little memory. It also copies the finals in the hours that the {@link HeldHoursExchange} names.
+ * and little memory. It also copies the finals in the hours that the {@link OldFinalsExchange} names.
  *
  * <p>A hub that has a reason to suspect such finals goes on without the other, until it has made or copied them all.
  *
@@ -44,11 +44,11 @@ final class FinalsRecovery {
 
     /** The windows of one query that have yet to be looked at: from the first of the series, up to {@code newest}. */
     private static final class Walk {
-        final Query query;
-        final Series windows;
+        final LiveQueryState query;
+        final WindowSeries windows;
         long newest;
 
-        Walk(Query query, Series windows, long time) {
+        Walk(LiveQueryState query, WindowSeries windows, long time) {
             this.query = query;
             this.windows = windows;
             newest = windows.endingAfter(time).first() - windows.slide();
@@ -60,12 +60,12 @@ final class FinalsRecovery {
     }
 
     private final Store store;
-    private final Finals finals;
+    private final FinalAnswerStore finals;
     private final FinalsCopier copier;
     private final LinkState links;
     private final Deque<Walk> walks = new ArrayDeque<>();
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
-    private final HeldHoursExchange heldHours;
+    private final OldFinalsExchange heldHours;
 
     /** The disk may be old, the hub was long away, or the other has had a final that this one lacked when they met. */
     private boolean hasReason;
@@ -81,12 +81,12 @@ final class FinalsRecovery {
     /** The meeting that the present or last walks are for; null if they began without the other hub. */
     private @Nullable Session begunOn;
 
-    FinalsRecovery(Store store, Finals finals, FinalsCopier copier, LinkState links) {
+    FinalsRecovery(Store store, FinalAnswerStore finals, FinalsCopier copier, LinkState links) {
         this.store = store;
         this.finals = finals;
         this.copier = copier;
         this.links = links;
-        heldHours = new HeldHoursExchange(finals, links.peer());
+        heldHours = new OldFinalsExchange(finals, links.peer());
         byte[] note = store.get(KEY);
         isKnownToLack = note != null && note.length == 0;
         isRefilling = isKnownToLack || !store.isKnownCurrent();
@@ -149,7 +149,7 @@ final class FinalsRecovery {
         heldHours.onHeard(hours);
     }
 
-    void poll(Collection<Query> queries, long time, Now now) {
+    void poll(Collection<LiveQueryState> queries, long time, Now now) {
         heldHours.poll(now);
         if (links.membership().timeAway().wasLong()) {
             hasBegun = false;
@@ -180,30 +180,30 @@ final class FinalsRecovery {
         return Math.min(heldHours.newestEnd(), links.sites().time().latest(now));
     }
 
-    private void begin(@Nullable Session meeting, Collection<Query> queries, long time) {
+    private void begin(@Nullable Session meeting, Collection<LiveQueryState> queries, long time) {
         dropWalks();
         begunOn = meeting;
         hasBegun = true;
         isUnfinished = true;
         heldHours.checkAllAgain();
-        for (Query query : queries) {
+        for (LiveQueryState query : queries) {
             if (!query.definition().isLookBack()) {
-                Series kept = query.keptWindows(sealedFor(query));
+                WindowSeries kept = query.keptWindows(sealedFor(query));
                 walks.add(new Walk(query, isKnownToLack ? kept : kept.startingFrom(query.neededFrom()), time));
             }
         }
     }
 
-    private void walkHour(long start, Collection<Query> queries) {
-        for (Query query : queries) {
+    private void walkHour(long start, Collection<LiveQueryState> queries) {
+        for (LiveQueryState query : queries) {
             if (keepsOlderWindows(query)) {
-                long last = Math.min(start + Finals.HOUR_MILLIS - 1, pastRetentionBy(query));
+                long last = Math.min(start + FinalAnswerStore.HOUR_MILLIS - 1, pastRetentionBy(query));
                 walks.add(new Walk(query, query.windows().endingAfter(start - 1), last));
             }
         }
     }
 
-    private boolean hasNothingLeft(Collection<Query> queries, Now now) {
+    private boolean hasNothingLeft(Collection<LiveQueryState> queries, Now now) {
         return walks.isEmpty()
                 && unanswered.isEmpty()
                 && (!heldHours.hasUnchecked() || queries.stream().noneMatch(this::keepsOlderWindows))
@@ -211,24 +211,24 @@ final class FinalsRecovery {
     }
 
     /** Without the other hub. After a mere reboot nothing shows that it has other queries, or finals that were made on a read. */
-    private boolean knowsWhatItLacks(Collection<Query> queries, Now now) {
+    private boolean knowsWhatItLacks(Collection<LiveQueryState> queries, Now now) {
         return !isKnownToLack || (links.hasAllQueries(now) && queries.stream().noneMatch(this::keepsOlderWindows));
     }
 
     /** Whether the query has windows that are past the retention, and is itself so new that their finals are kept. */
-    private boolean keepsOlderWindows(Query query) {
+    private boolean keepsOlderWindows(LiveQueryState query) {
         return !query.definition().isLookBack()
                 && query.keepsAllAt(sealedFor(query))
                 && query.firstWindow().end() <= pastRetentionBy(query);
     }
 
-    private long pastRetentionBy(Query query) {
+    private long pastRetentionBy(LiveQueryState query) {
         return Math.max(sealedFor(query), query.definition().createdAt())
                 - query.sharedPlan().finalsMillis();
     }
 
     /** A hub that hears no site has no seal, but the other hub tells it how far finals have expired. */
-    private long sealedFor(Query query) {
+    private long sealedFor(LiveQueryState query) {
         return Math.max(
                 links.sites().time().sealed(),
                 links.sites().time().expiredBy() + query.sharedPlan().finalsMillis());

@@ -19,8 +19,8 @@ import skycube.cube.Now;
 import skycube.hub.ledger.WindowTotals;
 import skycube.hub.model.WorkerPool;
 import skycube.hub.tails.BrokenRunException;
+import skycube.hub.tails.TailFetcher;
 import skycube.hub.tails.TailId;
-import skycube.hub.tails.Tails;
 import skycube.sql.Rows;
 
 /**
@@ -42,23 +42,23 @@ final class LargeFinalBuilder {
     /** What the tasks get through together on a busy machine, with the sort for ORDER BY. */
     private static final long GROUPS_PER_MILLISECOND = 2_000;
 
-    private final Tails tails;
+    private final TailFetcher tails;
     private final WorkerPool workerPool;
-    private final Finals finals;
+    private final FinalAnswerStore finals;
     private final int tasksAtOnce;
     private final long outputBytes;
     private final Predicate<PendingAnswer> isBlocked;
     private final Consumer<PendingAnswer> onFinal;
-    private final Map<PendingAnswer, FinalJob> jobs = new LinkedHashMap<>();
+    private final Map<PendingAnswer, LargeFinalJob> jobs = new LinkedHashMap<>();
     private final Map<PendingAnswer, MergeInput> inputs = new HashMap<>();
     private final Set<PendingAnswer> waitingToMerge = new LinkedHashSet<>();
     private final Set<PendingAnswer> waitingToStore = new LinkedHashSet<>();
 
     /** @param isBlocked whether the window must not become final for now, which can begin during a merge */
     LargeFinalBuilder(
-            Tails tails,
+            TailFetcher tails,
             WorkerPool workerPool,
-            Finals finals,
+            FinalAnswerStore finals,
             long heapBytes,
             Predicate<PendingAnswer> isBlocked,
             Consumer<PendingAnswer> onFinal) {
@@ -75,13 +75,13 @@ final class LargeFinalBuilder {
      * Merges the answer if all that it takes has come. If there is no room for another merge, the answer comes back by
      * {@link #nextToMerge}.
      */
-    void merge(PendingAnswer pending, WindowTotals totals, Roll roll) {
+    void merge(PendingAnswer pending, WindowTotals totals, WindowSites roll) {
         if (!roll.contributions().stream().allMatch(site -> MergeInput.hasAllOf(pending, site, tails.store()))) {
             return;
         }
         if (mayBegin(pending) && hasRoomToMerge()) {
             MergeInput input = MergeInput.of(pending, totals, roll.contributions(), tails.store());
-            var rows = new MergedRows(pending.sharedPlan(), input, outputBytes);
+            var rows = new MergeTaskPlanner(pending.sharedPlan(), input, outputBytes);
             begin(pending, roll, rows.firstPass(), Optional.of(rows));
             inputs.put(pending, input);
         } else if (mayBegin(pending)) {
@@ -93,9 +93,9 @@ final class LargeFinalBuilder {
      * Stores exact rows over complete sites as the final answer. That is quick, and so waits for no merge. If it must wait for
      * another such answer, the window is evaluated again later.
      */
-    void store(PendingAnswer pending, Rows rows, Roll roll) {
+    void store(PendingAnswer pending, Rows rows, WindowSites roll) {
         if (mayBegin(pending) && jobs.size() == inputs.size()) {
-            begin(pending, roll, WritingTask.of(rows, outputBytes), Optional.empty());
+            begin(pending, roll, FinalPartsWritingTask.of(rows, outputBytes), Optional.empty());
         } else if (mayBegin(pending)) {
             waitingToStore.add(pending);
         }
@@ -116,7 +116,7 @@ final class LargeFinalBuilder {
     /** Stores what the tasks have made, and gives the workers more. */
     void poll() {
         for (PendingAnswer pending : jobs.isEmpty() ? List.<PendingAnswer>of() : List.copyOf(jobs.keySet())) {
-            FinalJob job = requireNonNull(jobs.get(pending));
+            LargeFinalJob job = requireNonNull(jobs.get(pending));
             if (!pending.isOpen() || isBlocked.test(pending)) {
                 abandon(pending);
             } else if (job.store(BYTES_IN_TURN / jobs.size())) {
@@ -153,13 +153,14 @@ final class LargeFinalBuilder {
         return inputs.size() < Math.min(MOST_JOBS, tasksAtOnce);
     }
 
-    private void begin(PendingAnswer pending, Roll roll, FinalTask firstPass, Optional<MergedRows> secondPass) {
-        jobs.put(pending, new FinalJob(pending, roll, firstPass, secondPass, finals, tails.store()));
+    private void begin(
+            PendingAnswer pending, WindowSites roll, LargeFinalTask firstPass, Optional<MergeTaskPlanner> secondPass) {
+        jobs.put(pending, new LargeFinalJob(pending, roll, firstPass, secondPass, finals, tails.store()));
         pending.merge().setUnderWay(true);
     }
 
     /** A tail that has been deleted meanwhile is no failure. One with a bad page is fetched again. */
-    private void onFailure(PendingAnswer pending, FinalJob job, RuntimeException failure, Now now) {
+    private void onFailure(PendingAnswer pending, LargeFinalJob job, RuntimeException failure, Now now) {
         if (jobs.get(pending) != job) {
             return;
         }

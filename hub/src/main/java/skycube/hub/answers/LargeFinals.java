@@ -6,14 +6,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import skycube.cube.Now;
-import skycube.hub.asks.Steering;
+import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
-import skycube.hub.links.TailLinks;
+import skycube.hub.links.TailRoutes;
+import skycube.hub.tails.TailFetcher;
 import skycube.hub.tails.TailId;
-import skycube.hub.tails.Tails;
 import skycube.sql.Rows;
 import skycube.wire.FleetSite;
 import skycube.wire.OrderMessage.Ask;
@@ -24,19 +24,19 @@ import skycube.wire.TailMessage.Declined;
 final class LargeFinals {
     private final WindowStore windowStore;
     private final SharedPlans plans;
-    private final RollCall rollCall;
+    private final WindowSitesFinder rollCall;
     private final FinalPublisher publisher;
-    private final ChangedWindows changed;
-    private final Tails tails;
+    private final ChangedWindowPolicy changed;
+    private final TailFetcher tails;
     private final LargeFinalBuilder builder;
 
     LargeFinals(
             WindowStore windowStore,
             SharedPlans plans,
-            RollCall rollCall,
+            WindowSitesFinder rollCall,
             FinalPublisher publisher,
-            ChangedWindows changed,
-            Tails tails,
+            ChangedWindowPolicy changed,
+            TailFetcher tails,
             LargeFinalBuilder builder) {
         this.windowStore = windowStore;
         this.plans = plans;
@@ -47,7 +47,7 @@ final class LargeFinals {
         this.builder = builder;
     }
 
-    void onMessage(TailLinks.Way way, TailMessage message) {
+    void onMessage(TailRoutes.Way way, TailMessage message) {
         if (message instanceof Declined declined) {
             plans.ofView(declined.view()).forEach(plan -> plan.onPaneUnattainable(declined.window()));
             pendingOf(new WindowId(declined.view(), declined.window()))
@@ -86,7 +86,7 @@ final class LargeFinals {
     }
 
     /** Calls on the builder if the answer needs it. Returns, by site, the asks for a merge if it needs one. */
-    Optional<Map<String, Ask>> pursueFinal(Evaluated one, Now now) {
+    Optional<Map<String, Ask>> pursueFinal(EvaluationResult one, Now now) {
         PendingAnswer pending = one.pending();
         boolean isFull = windowStore.full().contains(pending.windowId());
         if (!one.conclusion().result().exact()
@@ -103,7 +103,7 @@ final class LargeFinals {
     }
 
     /** Stores exact rows over complete sites as the final answer, once that is allowed. */
-    void store(PendingAnswer pending, Rows rows, Roll roll, Now now) {
+    void store(PendingAnswer pending, Rows rows, WindowSites roll, Now now) {
         if (publisher.mayStore(pending, roll, now)) {
             builder.store(pending, rows, roll);
         }
@@ -114,7 +114,7 @@ final class LargeFinals {
         List<FleetSite> leftOut = changed.sitesToLeaveOut(pending);
         changed.syncNotes();
         WindowTotals totals = rollCall.totalsOf(pending);
-        Roll roll = rollCall.call(pending, pending.windowId(), totals, leftOut, now);
+        WindowSites roll = rollCall.call(pending, pending.windowId(), totals, leftOut, now);
         var asks = new TreeMap<String, Ask>();
         roll.unheard().forEach(site -> asks.put(site, askFor(pending, true)));
         for (SiteContribution site : roll.contributions()) {
@@ -149,7 +149,7 @@ final class LargeFinals {
         }
         boolean isLacking = !MergeInput.hasAllOf(pending, site, tails.store());
         if (isLacking) {
-            tails.want(id, Steering.totalOf(site, 0));
+            tails.want(id, OpenWindowSteering.totalOf(site, 0));
         }
         return isLacking;
     }

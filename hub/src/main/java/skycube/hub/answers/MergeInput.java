@@ -8,20 +8,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import skycube.cube.Cells;
-import skycube.cube.Keys;
-import skycube.cube.Numbering;
-import skycube.cube.Place;
-import skycube.cube.Shape;
+import skycube.cube.KeyedTotals;
+import skycube.cube.LongNumbering;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.SiteLocation;
 import skycube.cube.Totals;
-import skycube.hub.asks.Steering;
+import skycube.cube.ViewShape;
+import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.ledger.SiteContribution;
-import skycube.hub.ledger.Tally;
+import skycube.hub.ledger.SiteTotalsByRow;
 import skycube.hub.ledger.WindowTotals;
 import skycube.hub.tails.GroupReader;
 import skycube.hub.tails.PageRun;
-import skycube.hub.tails.StoredRun;
+import skycube.hub.tails.StoredPageRun;
 import skycube.hub.tails.TailId;
 import skycube.hub.tails.TailStore;
 import skycube.wire.pages.GroupSorter;
@@ -32,17 +32,18 @@ import skycube.wire.pages.GroupSorter;
  *
  * @param tails says whose tail each stored run is
  */
-record MergeInput(List<Panel> panels, Map<StoredRun, TailId> tails) {
+record MergeInput(List<Panel> panels, Map<StoredPageRun, TailId> tails) {
     /**
      * The sites that GROUP BY does not tell apart.
      *
      * @param runs sorts the totals from memory, and so is for a worker to call
      */
-    record Panel(Place place, Supplier<List<PageRun>> runs) {}
+    record Panel(SiteLocation place, Supplier<List<PageRun>> runs) {}
 
     /** A site's histograms do not give exact percentiles, so those need the tail of its exact values. */
     static boolean needsTail(PendingAnswer pending, SiteContribution site) {
-        return site.caps() != null || (pending.sharedPlan().hasPercentiles() && Steering.totalOf(site, 0) > 0);
+        return site.caps() != null
+                || (pending.sharedPlan().hasPercentiles() && OpenWindowSteering.totalOf(site, 0) > 0);
     }
 
     static boolean hasAllOf(PendingAnswer pending, SiteContribution site, TailStore store) {
@@ -60,7 +61,7 @@ record MergeInput(List<Panel> panels, Map<StoredRun, TailId> tails) {
             for (SiteContribution site : panel) {
                 if (needsTail(pending, site)) {
                     var id = new TailId(site.site(), pending.mergedWindowId());
-                    StoredRun run = store.find(id).orElseThrow().run();
+                    StoredPageRun run = store.find(id).orElseThrow().run();
                     input.tails.put(run, id);
                     stored.add(run);
                 } else {
@@ -76,16 +77,16 @@ record MergeInput(List<Panel> panels, Map<StoredRun, TailId> tails) {
     }
 
     long pages() {
-        return tails.keySet().stream().mapToLong(StoredRun::pages).sum();
+        return tails.keySet().stream().mapToLong(StoredPageRun::pages).sum();
     }
 
     /** A copy of some sites' merged totals. */
     private static final class ExactGroups {
-        private final Shape shape;
-        private final Keys keys;
+        private final ViewShape shape;
+        private final NumberedKeySet keys;
 
         /** Numbers the window's rows that these sites have, which may be few of them. */
-        private final Numbering windowRows = new Numbering();
+        private final LongNumbering windowRows = new LongNumbering();
 
         private final Totals totals;
 
@@ -95,7 +96,7 @@ record MergeInput(List<Panel> panels, Map<StoredRun, TailId> tails) {
             totals = new Totals(shape.folds());
         }
 
-        void add(Tally groups) {
+        void add(SiteTotalsByRow groups) {
             Totals known = groups.known();
             for (int row = 0; row < groups.size(); row++) {
                 totals.merge(totals.ensure(windowRows.add(groups.number(row))), known, row);
@@ -105,7 +106,7 @@ record MergeInput(List<Panel> panels, Map<StoredRun, TailId> tails) {
         PageRun sorted() {
             var sorter = new GroupSorter(shape);
             for (int row = 0; row < totals.size(); ) {
-                var lot = new Cells(shape.folds(), Keys.unindexed());
+                var lot = new KeyedTotals(shape.folds(), NumberedKeySet.unindexed());
                 for (; row < totals.size() && !GroupReader.isFull(lot); row++) {
                     byte[] key = keys.get((int) windowRows.get(row));
                     lot.append(key, key.length, totals, row);

@@ -4,21 +4,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import skycube.cube.Now;
-import skycube.hub.ledger.Source;
+import skycube.hub.ledger.SourceFrames;
 
 /** The frames of one window that a reader from the other hub has seen, and that this hub may never get by itself. */
 final class MissedFrames {
     /** The hub makes up for them until this long after the reader last asked. */
     private static final long PURSUIT_MILLIS = 20_000;
 
-    private final Map<String, List<Source>> bySite = new TreeMap<>();
+    private final Map<String, List<SourceFrames>> bySite = new TreeMap<>();
     private long awaitedAt = Now.LONG_AGO;
     private long sharpensUntil = Now.LONG_AGO;
 
     /** A reader waits for an answer that follows that revision. Notes the frames that it needs, once it is covered. */
-    void await(AnswerVersion shown, Revision after, Now now) {
+    void await(AnswerVersion shown, AnswerProvenance after, Now now) {
         if (!shown.follows(after)) {
-            Revision owed = shown.owedOf(after);
+            AnswerProvenance owed = shown.owedOf(after);
             if (shown.revision().covers(owed)) {
                 shown.revision().lacking(owed).forEach(bySite::putIfAbsent);
                 awaitedAt = now.elapsed();
@@ -27,7 +27,7 @@ final class MissedFrames {
     }
 
     /** Those that readers have lately waited for. The caller removes the ones that are no longer missed. */
-    Map<String, List<Source>> bySite(Now now) {
+    Map<String, List<SourceFrames>> bySite(Now now) {
         if (now.since(awaitedAt) > PURSUIT_MILLIS) {
             bySite.clear();
         }

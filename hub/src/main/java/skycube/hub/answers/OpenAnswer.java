@@ -10,8 +10,8 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.hub.asks.Focus.Blur;
-import skycube.hub.model.Lookup;
+import skycube.hub.asks.DecidingGroups.Blur;
+import skycube.hub.model.AnswerReply;
 import skycube.wire.FreshnessBudget;
 
 /** What the readers of one window are given until its answer is final, and those of them who wait. */
@@ -30,7 +30,7 @@ final class OpenAnswer {
 
     private static final long NAMING_MILLIS_PER_SITE = 100;
 
-    private record Reader(@Nullable Revision after, long since, CompletableFuture<Lookup> reply) {}
+    private record Reader(@Nullable AnswerProvenance after, long since, CompletableFuture<AnswerReply> reply) {}
 
     /** What has become of the newest evaluation. Each new one can lead from any of these states to any other. */
     private sealed interface State {}
@@ -41,7 +41,7 @@ final class OpenAnswer {
     /** It waits for the sites' replies to sharpen it, and readers have the answer before it. */
     private record Held(AnswerVersion next, PublishDelay delay) implements State {}
 
-    /** The {@link AnswerGate} forbids showing it, and readers have nothing. */
+    /** The {@link CatchUpAnswerGate} forbids showing it, and readers have nothing. */
     private record KeptBack(String reason) implements State {}
 
     private final PendingAnswer pending;
@@ -113,7 +113,7 @@ final class OpenAnswer {
     }
 
     /** A followed answer is kept fresh, so a reader need not wait for a new one. */
-    CompletableFuture<Lookup> read(@Nullable Revision after, Now now) {
+    CompletableFuture<AnswerReply> read(@Nullable AnswerProvenance after, Now now) {
         nameOverdueSites(now);
         readAt = now.elapsed();
         var reader = new Reader(after, now.elapsed(), new CompletableFuture<>());
@@ -129,7 +129,7 @@ final class OpenAnswer {
     }
 
     /** A reader waits for an answer that follows that revision. */
-    void await(Revision after, Now now) {
+    void await(AnswerProvenance after, Now now) {
         if (shown != null) {
             pending.missedFrames().await(shown, after, now);
         }
@@ -142,7 +142,7 @@ final class OpenAnswer {
     }
 
     /** Shows the result, or holds it for as long as its blur is worth. */
-    void offer(AnswerVersion result, Roll roll, Blur blur, boolean isBehindBacklog, Now now) {
+    void offer(AnswerVersion result, WindowSites roll, Blur blur, boolean isBehindBacklog, Now now) {
         Held earlier = state instanceof Held held ? held : null;
         if (isInArrears() && roll.hasOpenReportAfter(arrearsAt)) {
             arrearsAt = Now.LONG_AGO;
@@ -197,7 +197,7 @@ final class OpenAnswer {
         switch (state) {
             case KeptBack(String reason) -> {
                 while (hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {
-                    readers.removeFirst().reply.complete(new Lookup.NotYet(reason));
+                    readers.removeFirst().reply.complete(new AnswerReply.NotYet(reason));
                 }
             }
             case Held held -> {
@@ -216,7 +216,7 @@ final class OpenAnswer {
     }
 
     /** Gives each reader who waits the outcome for the revision that it has seen. */
-    void dismissReaders(Function<Optional<Revision>, Lookup> outcome) {
+    void dismissReaders(Function<Optional<AnswerProvenance>, AnswerReply> outcome) {
         readers.forEach(reader -> reader.reply.complete(outcome.apply(Optional.ofNullable(reader.after))));
         readers.clear();
     }
@@ -258,10 +258,10 @@ final class OpenAnswer {
 
     private void reply(Reader reader, AnswerVersion result, Now now) {
         if (result.follows(reader.after)) {
-            reader.reply.complete(new Lookup.Found(result.answer()));
+            reader.reply.complete(new AnswerReply.Found(result.answer()));
         } else {
             await(requireNonNull(reader.after), now);
-            reader.reply.complete(new Lookup.NotYet("this hub has not yet caught up with that revision"));
+            reader.reply.complete(new AnswerReply.NotYet("this hub has not yet caught up with that revision"));
         }
     }
 }

@@ -9,22 +9,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import skycube.cube.Keys;
 import skycube.cube.Now;
-import skycube.cube.Place;
-import skycube.cube.Series;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
+import skycube.cube.WindowSeries;
 import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.evidence.PaneGroups;
 import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.SiteContributionReader;
 import skycube.hub.ledger.WindowId;
-import skycube.hub.ledger.WindowReader;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
-import skycube.sql.Groups;
+import skycube.sql.BoundedGroups;
 import skycube.sql.Plan;
 
-/** The {@link Pane}s of one plan. Each is merged over its sites once for each change, whatever number of windows has it. */
+/** The {@link PaneSnapshot}s of one plan. Each is merged over its sites once for each change, whatever number of windows has it. */
 final class PaneCache {
     /** A group that is read from the disk counts once for each site. */
     private static final long GROUPS_PER_TURN = 500_000;
@@ -32,7 +32,7 @@ final class PaneCache {
     private static final int MOST_SITE_LISTS = 4;
     private static final long OVERFLOW_MILLIS = 120_000;
 
-    private record Key(Span pane, List<Place> sites) {
+    private record Key(Span pane, List<SiteLocation> sites) {
         /** The sites are nearly always the same, and many. */
         @Override
         public int hashCode() {
@@ -48,13 +48,13 @@ final class PaneCache {
     private final Plan plan;
     private final long view;
     private final long paneMillis;
-    private final List<List<Place>> siteLists = new ArrayList<>();
-    private final Map<Key, Pane> panes = new LinkedHashMap<>();
+    private final List<List<SiteLocation>> siteLists = new ArrayList<>();
+    private final Map<Key, PaneSnapshot> panes = new LinkedHashMap<>();
 
     /** The panes that cannot become exact, since a site has let them go or has too many groups to report. */
     private final Set<Span> unattainable = new HashSet<>();
 
-    private Keys keys = new Keys();
+    private NumberedKeySet keys = new NumberedKeySet();
     private int droppedPanes;
     private long turnAt;
     private long groupsInTurn;
@@ -71,7 +71,7 @@ final class PaneCache {
     }
 
     /** Those of all panes so far. */
-    Keys keys() {
+    NumberedKeySet keys() {
         return keys;
     }
 
@@ -83,7 +83,7 @@ final class PaneCache {
     }
 
     private List<WindowId> idsIn(Span window) {
-        return new Series(paneMillis, paneMillis, window.start())
+        return new WindowSeries(paneMillis, paneMillis, window.start())
                 .begunBy(window.end() - 1)
                 .map(pane -> new WindowId(view, pane))
                 .toList();
@@ -93,11 +93,11 @@ final class PaneCache {
      * The window's panes over just those sites. Two windows can differ in their sites, as after a write-off. It is empty while some
      * are still to be merged, since a turn has time for only a few.
      */
-    Optional<List<Pane>> panesIn(Span window, List<Place> wanted, WindowStore store, Now now) {
-        List<Place> sites = use(wanted);
+    Optional<List<PaneSnapshot>> panesIn(Span window, List<SiteLocation> wanted, WindowStore store, Now now) {
+        List<SiteLocation> sites = use(wanted);
         groupsInTurn = now.elapsed() == turnAt ? groupsInTurn : 0;
         turnAt = now.elapsed();
-        var found = new ArrayList<Pane>();
+        var found = new ArrayList<PaneSnapshot>();
         for (WindowId id : idsIn(window)) {
             var key = new Key(id.window(), sites);
             if (groupsInTurn > GROUPS_PER_TURN && !panes.containsKey(key)) {
@@ -140,9 +140,9 @@ final class PaneCache {
         unattainable.removeIf(isNeeded.negate());
         droppedPanes += before - panes.size();
         if (droppedPanes > panes.size() / 8) {
-            var next = new Keys();
-            panes.replaceAll(
-                    (_, pane) -> new Pane(pane.id(), pane.parts(), pane.groups().movedTo(next, keys)));
+            var next = new NumberedKeySet();
+            panes.replaceAll((_, pane) ->
+                    new PaneSnapshot(pane.id(), pane.parts(), pane.groups().movedTo(next, keys)));
             keys = next;
             droppedPanes = 0;
         }
@@ -150,37 +150,41 @@ final class PaneCache {
 
     void clear() {
         panes.clear();
-        keys = new Keys();
+        keys = new NumberedKeySet();
     }
 
-    private static boolean isComplete(Key key, Pane pane) {
-        return pane.parts().values().stream().filter(Pane.Part::isComplete).count() == key.sites.size();
+    private static boolean isComplete(Key key, PaneSnapshot pane) {
+        return pane.parts().values().stream()
+                        .filter(PaneSnapshot.Part::isComplete)
+                        .count()
+                == key.sites.size();
     }
 
-    private Pane read(WindowId id, List<Place> sites, WindowStore store) {
+    private PaneSnapshot read(WindowId id, List<SiteLocation> sites, WindowStore store) {
         boolean wasInMemory = store.isInMemory(id);
         WindowTotals totals = store.totalsOf(id) instanceof WindowTotals found
                         && found.shape().equals(plan.view().shape())
                 ? found
                 : null;
         groupsInTurn += totals == null ? 0 : wasInMemory ? totals.keys().size() : totals.groupsOfAllSites();
-        WindowReader reader = store.reader(id, totals);
+        SiteContributionReader reader = store.reader(id, totals);
         List<SiteContribution> parts = sites.stream()
                 .flatMap(site -> reader.contribution(site).stream())
                 .toList();
-        Groups groups = new BoundsMerger(plan, totals == null ? new Keys() : totals.keys(), parts).groups();
-        return new Pane(
+        BoundedGroups groups =
+                new BoundsMerger(plan, totals == null ? new NumberedKeySet() : totals.keys(), parts).groups();
+        return new PaneSnapshot(
                 id,
-                parts.stream().collect(Collectors.toMap(SiteContribution::site, Pane.Part::of)),
+                parts.stream().collect(Collectors.toMap(SiteContribution::site, PaneSnapshot.Part::of)),
                 PaneGroups.of(groups, keys));
     }
 
     /** Returns the equal list that the keys have, and forgets the panes of the list that was used longest ago. */
-    private List<Place> use(List<Place> sites) {
+    private List<SiteLocation> use(List<SiteLocation> sites) {
         int known = siteLists.indexOf(sites);
         siteLists.addFirst(known < 0 ? sites : siteLists.remove(known));
         if (siteLists.size() > MOST_SITE_LISTS) {
-            List<Place> oldest = siteLists.removeLast();
+            List<SiteLocation> oldest = siteLists.removeLast();
             panes.keySet().removeIf(key -> key.sites.equals(oldest));
         }
         return siteLists.getFirst();

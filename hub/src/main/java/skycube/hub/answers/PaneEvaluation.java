@@ -1,12 +1,12 @@
 package skycube.hub.answers;
 
 import java.util.List;
-import skycube.cube.Keys;
+import skycube.cube.NumberedKeySet;
 import skycube.cube.Span;
 import skycube.hub.evidence.PaneMerger;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Store;
-import skycube.sql.Groups;
+import skycube.sql.BoundedGroups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 
@@ -14,22 +14,27 @@ import skycube.sql.Result;
 final class PaneEvaluation {
     private final Plan plan;
     private final Span window;
-    private final Roll roll;
-    private final List<Pane> panes;
+    private final WindowSites roll;
+    private final List<PaneSnapshot> panes;
     private final PaneMerger merger;
-    private final CoverageList coverage;
-    private final Revision revision;
+    private final AnswerCoverageList coverage;
+    private final AnswerProvenance revision;
 
-    PaneEvaluation(PendingAnswer pending, Roll roll, List<PanedSite> sites, List<Pane> panes, Keys keys) {
+    PaneEvaluation(
+            PendingAnswer pending,
+            WindowSites roll,
+            List<SitePaneCoverage> sites,
+            List<PaneSnapshot> panes,
+            NumberedKeySet keys) {
         SharedPlan shared = pending.sharedPlan();
         this.roll = roll;
         this.panes = panes;
         plan = shared.plan();
         window = pending.window();
         merger = new PaneMerger(
-                plan, keys.snapshot(), panes.stream().map(Pane::groups).toList());
-        coverage = new CoverageList(pending, roll, false);
-        revision = new Revision(window.start(), false, new KnowledgeTable(sites.size()));
+                plan, keys.snapshot(), panes.stream().map(PaneSnapshot::groups).toList());
+        coverage = new AnswerCoverageList(pending, roll, false);
+        revision = new AnswerProvenance(window.start(), false, new SiteProvenanceTable(sites.size()));
         sites.forEach(site -> revision.sites().append(site.site(), site.knowledge(shared.newestLossAt(site.site()))));
     }
 
@@ -38,7 +43,7 @@ final class PaneEvaluation {
 
     /** Any thread may call it. */
     Outcome conclude(boolean mayBeFinal) {
-        Groups groups = merger.merge();
+        BoundedGroups groups = merger.merge();
         Result result = plan.evaluate(groups);
         var answer = new Answer(
                 window,
@@ -64,7 +69,7 @@ final class PaneEvaluation {
                         roll.open().staleSince(plan),
                         roll.open().freshness()),
                 isLast,
-                isEncoded ? Finals.encode(plan, answer, roll.fleetVersion()) : List.of(),
+                isEncoded ? FinalAnswerStore.encode(plan, answer, roll.fleetVersion()) : List.of(),
                 new PaneSteering(plan, groups, result, panes));
     }
 }

@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Now;
-import skycube.cube.Place;
-import skycube.hub.asks.Steering;
+import skycube.cube.SiteLocation;
+import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.LinkState;
@@ -32,24 +32,24 @@ final class PaneEvaluator {
             "that window's panes have more groups than this hub's heap can hold, or a failure has cost"
                     + " it one of them, so it has no answer before the final one";
 
-    private final RollCall rollCall;
+    private final WindowSitesFinder rollCall;
     private final WindowStore windowStore;
     private final LinkState links;
     private final WorkerPool workerPool;
     private final FinalPublisher publisher;
     private final LargeFinals largeFinals;
-    private final AnswerGate gate;
+    private final CatchUpAnswerGate gate;
     private final EvaluationBudget budget;
     private final List<Runnable> concluded = new ArrayList<>();
 
     PaneEvaluator(
-            RollCall rollCall,
+            WindowSitesFinder rollCall,
             WindowStore windowStore,
             LinkState links,
             WorkerPool workerPool,
             FinalPublisher publisher,
             LargeFinals largeFinals,
-            AnswerGate gate,
+            CatchUpAnswerGate gate,
             EvaluationBudget budget) {
         this.rollCall = rollCall;
         this.windowStore = windowStore;
@@ -61,7 +61,7 @@ final class PaneEvaluator {
         this.budget = budget;
     }
 
-    /** @param leftOut see {@link ChangedWindows#sitesToLeaveOut} */
+    /** @param leftOut see {@link ChangedWindowPolicy#sitesToLeaveOut} */
     void begin(PendingAnswer pending, List<FleetSite> leftOut, Now now) {
         PaneCache cache = pending.sharedPlan().panes().orElseThrow();
         pending.schedule().onBegun();
@@ -76,30 +76,31 @@ final class PaneEvaluator {
                 .ifPresentOrElse(panes -> begin(pending, leftOut, panes, cache, now), pending::postpone);
     }
 
-    private void begin(PendingAnswer pending, List<FleetSite> leftOut, List<Pane> panes, PaneCache cache, Now now) {
-        var sites = new ArrayList<PanedSite>();
-        Roll roll = rollCall.callPanes(pending, panes, leftOut, sites::add, now);
-        pending.want(asksFor(roll, panes, cache), Steering.Haste.NONE, now);
+    private void begin(
+            PendingAnswer pending, List<FleetSite> leftOut, List<PaneSnapshot> panes, PaneCache cache, Now now) {
+        var sites = new ArrayList<SitePaneCoverage>();
+        WindowSites roll = rollCall.callPanes(pending, panes, leftOut, sites::add, now);
+        pending.want(asksFor(roll, panes, cache), OpenWindowSteering.Haste.NONE, now);
         pending.expectSitesOf(roll);
         if (budget.isNearlyTooLarge(bytesOf(pending, cache))) {
-            panes.stream().filter(Pane::isGrowing).map(Pane::id).forEach(windowStore::markFull);
+            panes.stream().filter(PaneSnapshot::isGrowing).map(PaneSnapshot::id).forEach(windowStore::markFull);
         }
         if (publisher.hasEnded(pending.window()) && panes.stream().anyMatch(pane -> isUnattainable(pane, cache))) {
             pending.evaluateWholeNext();
         }
         if (panes.stream().anyMatch(pane -> windowStore.hasLostTotals(pane.id()))) {
             withhold(pending, now);
-        } else if (sites.stream().anyMatch(PanedSite::hasGap)) {
+        } else if (sites.stream().anyMatch(SitePaneCoverage::hasGap)) {
             pending.onAwaitingPanes(now);
-        } else if (!isNeeded(pending, now) && sites.stream().allMatch(PanedSite::isWhole)) {
+        } else if (!isNeeded(pending, now) && sites.stream().allMatch(SitePaneCoverage::isWhole)) {
             pending.onLeftUnmade(now);
         } else {
             // A site that lacks some pane is not in the answer, so its other panes must not be either.
             Set<String> names = sites.stream()
-                    .filter(PanedSite::isHeard)
-                    .map(PanedSite::site)
+                    .filter(SitePaneCoverage::isHeard)
+                    .map(SitePaneCoverage::site)
                     .collect(Collectors.toSet());
-            List<Place> heard = rollCall.placesIn(pending, leftOut).stream()
+            List<SiteLocation> heard = rollCall.placesIn(pending, leftOut).stream()
                     .filter(place -> names.contains(place.site()))
                     .toList();
             cache.panesIn(pending.window(), heard, windowStore, now)
@@ -126,7 +127,12 @@ final class PaneEvaluator {
         pending.onAnswerWithheld(NO_OPEN_ANSWER, now);
     }
 
-    private void conclude(PendingAnswer pending, Roll roll, List<PanedSite> sites, List<Pane> panes, PaneCache cache) {
+    private void conclude(
+            PendingAnswer pending,
+            WindowSites roll,
+            List<SitePaneCoverage> sites,
+            List<PaneSnapshot> panes,
+            PaneCache cache) {
         var evaluation = new PaneEvaluation(pending, roll, sites, panes, cache.keys());
         boolean mayBeFinal = publisher.mayBeFinal(pending, roll);
         long workMillis =
@@ -147,7 +153,8 @@ final class PaneEvaluator {
         concluded.clear();
     }
 
-    private void act(PendingAnswer pending, Roll roll, PaneEvaluation.Outcome outcome, long workMillis, Now now) {
+    private void act(
+            PendingAnswer pending, WindowSites roll, PaneEvaluation.Outcome outcome, long workMillis, Now now) {
 
         if (!pending.isOpen()
                 || pending.schedule().isOutdated()
@@ -177,7 +184,7 @@ final class PaneEvaluator {
     }
 
     /** Each window asks each site for its oldest pane that is not settled. So together they ask for all, the newest first. */
-    private Map<String, Ask> asksFor(Roll roll, List<Pane> panes, PaneCache cache) {
+    private Map<String, Ask> asksFor(WindowSites roll, List<PaneSnapshot> panes, PaneCache cache) {
         var asks = new TreeMap<String, Ask>();
         Stream.concat(roll.unheard().stream(), roll.contributions().stream().map(SiteContribution::site))
                 .map(links.sites()::get)
@@ -190,8 +197,8 @@ final class PaneEvaluator {
         return asks;
     }
 
-    private Optional<Ask> askFor(SiteReceiver site, Pane pane, PaneCache cache) {
-        Pane.Part part = pane.parts().get(site.site().name());
+    private Optional<Ask> askFor(SiteReceiver site, PaneSnapshot pane, PaneCache cache) {
+        PaneSnapshot.Part part = pane.parts().get(site.site().name());
         boolean isLacking = part == null || !part.isComplete();
         boolean isWanted = isLacking
                 ? !windowStore.isFollowed(site.site().name(), site.chain(), pane.id())
@@ -207,7 +214,7 @@ final class PaneEvaluator {
                 : Optional.empty();
     }
 
-    private boolean isUnattainable(Pane pane, PaneCache cache) {
+    private boolean isUnattainable(PaneSnapshot pane, PaneCache cache) {
         return cache.isUnattainable(pane.id().window()) || windowStore.full().contains(pane.id());
     }
 }

@@ -7,23 +7,23 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.asks.Focus.Blur;
-import skycube.hub.asks.Steering.Haste;
-import skycube.hub.asks.SteeringGate;
+import skycube.hub.asks.DecidingGroups.Blur;
+import skycube.hub.asks.OpenWindowSteering.Haste;
+import skycube.hub.asks.SteeringChangeFilter;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Ask;
 
 /**
  * One window of one plan, until its answer is final. Its parts each have their own states: {@link EvaluationSchedule} for the
- * work on it, {@link OpenAnswer} for its readers, {@link PeerInquiry} for the other hub, and {@link MergeProgress} for a merge on
+ * work on it, {@link OpenAnswer} for its readers, {@link PeerFinalInquiry} for the other hub, and {@link MergeProgress} for a merge on
  * disk. This class has the events that concern several of them.
  */
 final class PendingAnswer {
-    private static final Lookup.NotYet EVALUATION_FAILED =
-            new Lookup.NotYet("this hub failed to evaluate that window, as its log tells; ask the other hub");
+    private static final AnswerReply.NotYet EVALUATION_FAILED =
+            new AnswerReply.NotYet("this hub failed to evaluate that window, as its log tells; ask the other hub");
 
     private final SharedPlan sharedPlan;
     private final Span window;
@@ -31,9 +31,9 @@ final class PendingAnswer {
     private final OpenAnswer answer = new OpenAnswer(this);
     private final MissedFrames missedFrames = new MissedFrames();
     private final MergeProgress merge = new MergeProgress();
-    private final PeerInquiry inquiry;
+    private final PeerFinalInquiry inquiry;
     private SiteAsks asks = SiteAsks.NONE;
-    private final SteeringGate steering = new SteeringGate();
+    private final SteeringChangeFilter steering = new SteeringChangeFilter();
     private Haste haste = Haste.NONE;
 
     /** Whether its last evaluation came too early to be final. */
@@ -54,7 +54,7 @@ final class PendingAnswer {
     PendingAnswer(SharedPlan sharedPlan, Span window) {
         this.sharedPlan = sharedPlan;
         this.window = window;
-        inquiry = new PeerInquiry(sharedPlan.wasChangedAfter(window));
+        inquiry = new PeerFinalInquiry(sharedPlan.wasChangedAfter(window));
     }
 
     SharedPlan sharedPlan() {
@@ -89,7 +89,7 @@ final class PendingAnswer {
         return merge;
     }
 
-    PeerInquiry inquiry() {
+    PeerFinalInquiry inquiry() {
         return inquiry;
     }
 
@@ -101,7 +101,7 @@ final class PendingAnswer {
         return haste;
     }
 
-    SteeringGate steering() {
+    SteeringChangeFilter steering() {
         return steering;
     }
 
@@ -152,7 +152,7 @@ final class PendingAnswer {
         return schedule.failures().lastingCause().or(merge.failures()::lastingCause);
     }
 
-    CompletableFuture<Lookup> read(@Nullable Revision after, Now now) {
+    CompletableFuture<AnswerReply> read(@Nullable AnswerProvenance after, Now now) {
         sharedPlan.wake();
         return schedule.failures().lastingCause().isPresent()
                 ? CompletableFuture.completedFuture(EVALUATION_FAILED)
@@ -181,7 +181,7 @@ final class PendingAnswer {
         }
     }
 
-    /** See {@link SiteChanges}. A site that owes the window nothing more makes no difference to it. */
+    /** See {@link SiteChangeDetector}. A site that owes the window nothing more makes no difference to it. */
     void onChangeOf(BitSet sites) {
         if (schedule.isEvaluating() || asks.sites().intersects(sites)) {
             touch();
@@ -204,7 +204,7 @@ final class PendingAnswer {
     }
 
     /** The next evaluation waits for the sites that still owe the window something, if they are in reach. */
-    void expectSitesOf(Roll roll) {
+    void expectSitesOf(WindowSites roll) {
         asks = asks.alsoOwedBy(roll.open().numbers());
         var expected = (BitSet) asks.sites().clone();
         expected.andNot(sharedPlan.siteNumbers().setOf(roll.unreachable().stream()));
@@ -239,7 +239,7 @@ final class PendingAnswer {
     /** A site is back from an outage, and has yet to send some of the window's panes. Readers keep the last answer, if there is one. */
     void onAwaitingPanes(Now now) {
         onAwaitingStore(0, now);
-        close(new Lookup.NotYet("a site that was away has yet to send some of that window"));
+        close(new AnswerReply.NotYet("a site that was away has yet to send some of that window"));
     }
 
     /** That evaluation has used up any news of its panes, so they are looked at again in a while, or at once for a reader. */
@@ -273,7 +273,8 @@ final class PendingAnswer {
     }
 
     /** @param workMillis about how long it took */
-    void onEvaluated(AnswerVersion result, Roll roll, Blur blur, boolean isBehindBacklog, long workMillis, Now now) {
+    void onEvaluated(
+            AnswerVersion result, WindowSites roll, Blur blur, boolean isBehindBacklog, long workMillis, Now now) {
         endEvaluation(workMillis, now);
         answer.offer(result, roll, blur, isBehindBacklog, now);
     }
@@ -299,7 +300,7 @@ final class PendingAnswer {
     void onAnswerWithheld(String reason, Now now) {
         endEvaluation(schedule.workMillis(), now);
         answer.evict(now);
-        close(new Lookup.NotYet(reason));
+        close(new AnswerReply.NotYet(reason));
     }
 
     /** The window stays open. It is evaluated again after a pause, and the other hub may supply its final answer. */
@@ -340,7 +341,7 @@ final class PendingAnswer {
         answer.dismissReaders(after -> finalAnswer.asFinalAfter(after.orElse(null)));
     }
 
-    void close(Lookup outcome) {
+    void close(AnswerReply outcome) {
         sharedPlan.wake();
         answer.dismissReaders(_ -> outcome);
     }

@@ -1,7 +1,7 @@
 package skycube.hub.answers;
 
 import skycube.cube.Now;
-import skycube.hub.asks.Focus.Blur;
+import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.wire.FreshnessBudget;
 
 /**

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.hub.asks.OrderBook;
+import skycube.hub.asks.SiteOrderBatcher;
 import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
@@ -22,7 +22,7 @@ final class RefinementScheduler {
      */
     private static final long PATIENCE_MILLIS = 4_000;
 
-    private static final long REPEAT_MILLIS = OrderBook.MEMORY_MILLIS + 1_000;
+    private static final long REPEAT_MILLIS = SiteOrderBatcher.MEMORY_MILLIS + 1_000;
     /** Of one plan's windows, how many a site is asked about at a time. The newest go first. */
     private static final int WINDOWS_AT_ONCE = 12;
     /** A window that is not final this long after its end has met a fault, which the other hub may have been spared. */
@@ -32,7 +32,7 @@ final class RefinementScheduler {
     private final WindowStore windowStore;
     private final FinalsCopier copier;
     private final SiteTotalsCopier totalsCopier;
-    private final AnswerGate gate;
+    private final CatchUpAnswerGate gate;
     private final WorkerPool workerPool;
 
     RefinementScheduler(
@@ -40,7 +40,7 @@ final class RefinementScheduler {
             WindowStore windowStore,
             FinalsCopier copier,
             SiteTotalsCopier totalsCopier,
-            AnswerGate gate,
+            CatchUpAnswerGate gate,
             WorkerPool workerPool) {
         this.workerPool = workerPool;
         this.links = links;

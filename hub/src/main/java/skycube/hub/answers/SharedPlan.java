@@ -12,16 +12,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import skycube.cube.Now;
-import skycube.cube.Series;
-import skycube.cube.Shape;
 import skycube.cube.Span;
-import skycube.cube.aggregate.ExactValues;
-import skycube.hub.asks.BandPlanner;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
+import skycube.cube.aggregate.ExactPercentileView;
+import skycube.hub.asks.PercentileBandPlanner;
 import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.SiteNumbers;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
@@ -35,7 +35,7 @@ final class SharedPlan {
     private static final int RECENT_FINALS = 4;
 
     private final Plan plan;
-    private final BandPlanner bands = new BandPlanner();
+    private final PercentileBandPlanner bands = new PercentileBandPlanner();
     private final Plan rolledUp;
 
     /** By the start of each {@link RegionPeriod} that matters to the plan, the id under which sites report its view. */
@@ -44,14 +44,14 @@ final class SharedPlan {
     private final long ownView;
     private final String viewText;
     private final Set<String> fieldNames;
-    private final Shape shape;
+    private final ViewShape shape;
     private final boolean groupsByLocation;
     private final Optional<PaneCache> panes;
-    private final Agenda<SharedPlan> agenda;
+    private final DueQueue<SharedPlan> agenda;
     private final SiteSelection.Pool selections;
 
-    private final List<Query> queries = new ArrayList<>();
-    private final Set<Query> followed = new LinkedHashSet<>();
+    private final List<LiveQueryState> queries = new ArrayList<>();
+    private final Set<LiveQueryState> followed = new LinkedHashSet<>();
     private final NavigableMap<Span, PendingAnswer> pendingAnswers = new TreeMap<>();
     /** Readers come for the newest, and share the pages that were rendered from one object. */
     private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
@@ -70,15 +70,15 @@ final class SharedPlan {
 
     /** For a plan that is used by itself. */
     SharedPlan(Plan plan, Fleet fleet) {
-        this(plan, Optional.empty(), fleet, new SiteSelection.Pool(new SiteNumbers()), new Agenda<>());
+        this(plan, Optional.empty(), fleet, new SiteSelection.Pool(new SiteNumbers()), new DueQueue<>());
     }
 
     SharedPlan(
             Plan plan,
-            Optional<Series> byPanes,
+            Optional<WindowSeries> byPanes,
             Fleet fleet,
             SiteSelection.Pool selections,
-            Agenda<SharedPlan> agenda) {
+            DueQueue<SharedPlan> agenda) {
         this.agenda = agenda;
         panes = byPanes.map(series -> new PaneCache(plan, series.length()));
         ownView = plan.view().id();
@@ -144,7 +144,7 @@ final class SharedPlan {
         return finalsMillis;
     }
 
-    BandPlanner bands() {
+    PercentileBandPlanner bands() {
         return bands;
     }
 
@@ -162,17 +162,17 @@ final class SharedPlan {
         var ids = new TreeSet<>(views.values());
         ids.add(ownView);
         if (hasPercentiles()) {
-            views.values().forEach(view -> ids.add(ExactValues.idOf(view)));
+            views.values().forEach(view -> ids.add(ExactPercentileView.idOf(view)));
         }
         return ids;
     }
 
-    Shape shape() {
+    ViewShape shape() {
         return shape;
     }
 
     /** @param view one of its {@link #views} */
-    Shape shapeOf(long view) {
+    ViewShape shapeOf(long view) {
         return view == ownView || views.containsValue(view) ? shape : mergedShape();
     }
 
@@ -182,11 +182,11 @@ final class SharedPlan {
 
     /** The totals from which a window's final answer is merged on disk. Tails hold no histograms, so percentiles have their own. */
     WindowId mergedWindowId(Span window) {
-        return new WindowId(hasPercentiles() ? ExactValues.idOf(view(window)) : view(window), window);
+        return new WindowId(hasPercentiles() ? ExactPercentileView.idOf(view(window)) : view(window), window);
     }
 
-    Shape mergedShape() {
-        return hasPercentiles() ? ExactValues.viewOf(plan.view()).shape() : shape;
+    ViewShape mergedShape() {
+        return hasPercentiles() ? ExactPercentileView.viewOf(plan.view()).shape() : shape;
     }
 
     boolean restsOn(WindowId windowId) {
@@ -297,11 +297,11 @@ final class SharedPlan {
         return selections.numbers();
     }
 
-    List<Query> queries() {
+    List<LiveQueryState> queries() {
         return queries;
     }
 
-    List<Query> followedQueries() {
+    List<LiveQueryState> followedQueries() {
         return List.copyOf(followed);
     }
 
@@ -310,18 +310,18 @@ final class SharedPlan {
         return hasOldWindowsToOpen ? Long.MIN_VALUE : nextStart;
     }
 
-    /** The earliest {@link Query#nextStart}. */
+    /** The earliest {@link LiveQueryState#nextStart}. */
     long nextStart() {
         return nextStart;
     }
 
     /** Call it when all its queries have opened their windows. */
     void onWindowsOpened() {
-        nextStart = queries.stream().mapToLong(Query::nextStart).min().orElse(Long.MIN_VALUE);
-        hasOldWindowsToOpen = queries.stream().anyMatch(Query::hasOldWindowsToOpen);
+        nextStart = queries.stream().mapToLong(LiveQueryState::nextStart).min().orElse(Long.MIN_VALUE);
+        hasOldWindowsToOpen = queries.stream().anyMatch(LiveQueryState::hasOldWindowsToOpen);
     }
 
-    void add(Query query) {
+    void add(LiveQueryState query) {
         nextStart = Long.MIN_VALUE;
         queries.add(query);
         stragglerMillis = Math.min(stragglerMillis, query.definition().refreshMillis() / 2);
@@ -332,7 +332,7 @@ final class SharedPlan {
         return pendingAnswers;
     }
 
-    Optional<Answer> finalAnswer(Span window, Finals finals) {
+    Optional<Answer> finalAnswer(Span window, FinalAnswerStore finals) {
         Optional<Answer> answer = Optional.ofNullable(recentFinals.get(window))
                 .or(() -> Optional.ofNullable(finals.part(plan.fingerprint(), window, 0))
                         .map(heading -> answerOf(window, heading, finals)));
@@ -344,7 +344,7 @@ final class SharedPlan {
     }
 
     /** The final answer that is stored under that heading. */
-    Answer answerOf(Span window, byte[] heading, Finals finals) {
+    Answer answerOf(Span window, byte[] heading, FinalAnswerStore finals) {
         return finals.answerOf(plan, window, heading, writtenOffIn(window), selection::share);
     }
 
@@ -420,12 +420,12 @@ final class SharedPlan {
     /** Closes the windows that a wrong time had opened too soon, and lets the queries begin anew from that time. */
     void onTimeCorrected(long time) {
         // This time may be the wrong one, so the queries note which windows are unfinished before any is closed.
-        queries.forEach(Query::onTimeCorrected);
+        queries.forEach(LiveQueryState::onTimeCorrected);
         nextStart = Long.MIN_VALUE;
         for (PendingAnswer pending : List.copyOf(pendingAnswers.values())) {
             if (pending.window().start() > time) {
                 pendingAnswers.remove(pending.window());
-                pending.close(new Lookup.NotYet("that window has not begun here"));
+                pending.close(new AnswerReply.NotYet("that window has not begun here"));
             }
         }
     }
@@ -459,7 +459,7 @@ final class SharedPlan {
     }
 
     boolean isFollowed(Span window) {
-        for (Query query : followed) {
+        for (LiveQueryState query : followed) {
             if (query.windows().has(window)) {
                 return true;
             }
@@ -468,7 +468,7 @@ final class SharedPlan {
     }
 
     /** Thousands of queries may share a plan, and showing an answer concerns only those that are followed. */
-    void onFollowersChanged(Query query) {
+    void onFollowersChanged(LiveQueryState query) {
         followed.remove(query);
         if (query.hasFollowers()) {
             followed.add(query);
@@ -483,7 +483,7 @@ final class SharedPlan {
     }
 
     void publish(AnswerVersion shown) {
-        List<Query> concerned = followed.stream()
+        List<LiveQueryState> concerned = followed.stream()
                 .filter(query -> query.windows().has(shown.answer().window()))
                 .toList();
         concerned.stream()

@@ -23,20 +23,20 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
-import skycube.cube.Series;
-import skycube.cube.Shape;
 import skycube.cube.View;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.KnownViews;
-import skycube.hub.model.Lookup;
-import skycube.hub.model.Panes;
+import skycube.hub.model.AnswerReply;
+import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.SiteNumbers;
+import skycube.hub.model.SlidingPanePolicy;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
-import skycube.hub.model.Suspension;
 import skycube.sql.Plan;
-import skycube.wire.Definition;
 import skycube.wire.Fleet;
+import skycube.wire.QueryDefinition;
 
 /** The catalog's queries, compiled and sorted by plan and view. It notes on disk how far each has become final. */
 public final class SharedPlans implements KnownViews {
@@ -47,26 +47,26 @@ public final class SharedPlans implements KnownViews {
     public record PartView(Plan plan, long id, Set<Long> reportedAs) {}
 
     private final Store store;
-    private final Finals finals;
+    private final FinalAnswerStore finals;
     /** Other threads read it too, to find a query's {@link AnswerCache}. */
-    private final SortedMap<Long, Query> queries = new ConcurrentSkipListMap<>();
+    private final SortedMap<Long, LiveQueryState> queries = new ConcurrentSkipListMap<>();
 
     private final SortedMap<Long, SharedPlan> byPlan = new TreeMap<>();
     private final Long2ObjectOpenHashMap<List<SharedPlan>> byView = new Long2ObjectOpenHashMap<>();
     private final Map<Long, Long> savedProgress = new HashMap<>();
     private final Set<SharedPlan> progressed = new LinkedHashSet<>();
     /** A query can arrive before the fleet that has its columns, so these are tried again with each new schema. */
-    private final SortedMap<Long, Definition> unfit = new TreeMap<>();
+    private final SortedMap<Long, QueryDefinition> unfit = new TreeMap<>();
 
     private final Set<Long> shrunkViews = new HashSet<>();
     private final SiteNumbers siteNumbers;
     private final SiteSelection.Pool selections;
-    private final Agenda<SharedPlan> agenda = new Agenda<>();
+    private final DueQueue<SharedPlan> agenda = new DueQueue<>();
     private Fleet fleet;
     private long expiredBy;
-    private Consumer<Query> onNewFingerprint = _ -> {};
+    private Consumer<LiveQueryState> onNewFingerprint = _ -> {};
 
-    SharedPlans(Fleet fleet, Store store, Finals finals, SiteNumbers siteNumbers) {
+    SharedPlans(Fleet fleet, Store store, FinalAnswerStore finals, SiteNumbers siteNumbers) {
         this.siteNumbers = siteNumbers;
         selections = new SiteSelection.Pool(siteNumbers);
         this.fleet = fleet;
@@ -74,8 +74,8 @@ public final class SharedPlans implements KnownViews {
         this.finals = finals;
     }
 
-    /** The listener hears once of each query that {@link FinalsBeforeNulls} migrates. */
-    void onNewFingerprint(Consumer<Query> listener) {
+    /** The listener hears once of each query that {@link LegacyFinalsMigration} migrates. */
+    void onNewFingerprint(Consumer<LiveQueryState> listener) {
         onNewFingerprint = listener;
     }
 
@@ -83,11 +83,11 @@ public final class SharedPlans implements KnownViews {
         return byPlan.values();
     }
 
-    Collection<Query> queries() {
+    Collection<LiveQueryState> queries() {
         return queries.values();
     }
 
-    Agenda<SharedPlan> agenda() {
+    DueQueue<SharedPlan> agenda() {
         return agenda;
     }
 
@@ -95,7 +95,7 @@ public final class SharedPlans implements KnownViews {
         all().forEach(agenda::wake);
     }
 
-    /** See {@link Query#onFinalsExpired}. */
+    /** See {@link LiveQueryState#onFinalsExpired}. */
     void onFinalsExpired(long time) {
         if (time != expiredBy) {
             expiredBy = time;
@@ -120,7 +120,7 @@ public final class SharedPlans implements KnownViews {
     }
 
     @Override
-    public Optional<Shape> shapeOf(long view) {
+    public Optional<ViewShape> shapeOf(long view) {
         List<SharedPlan> plans = ofView(view);
         return plans.isEmpty() ? Optional.empty() : Optional.of(plans.getFirst().shapeOf(view));
     }
@@ -136,19 +136,19 @@ public final class SharedPlans implements KnownViews {
         return (int) all().stream().map(SharedPlan::ownView).distinct().count();
     }
 
-    Optional<Query> query(Definition definition) {
+    Optional<LiveQueryState> query(QueryDefinition definition) {
         return Optional.ofNullable(queries.get(definition.id()));
     }
 
     /** Empty if this hub cannot compile that query. */
-    public Optional<PartView> viewOf(Definition definition) {
+    public Optional<PartView> viewOf(QueryDefinition definition) {
         return query(definition)
-                .map(Query::sharedPlan)
+                .map(LiveQueryState::sharedPlan)
                 .map(shared -> new PartView(shared.plan(), shared.ownView(), shared.views()));
     }
 
     /** The views of all that query's parts. Any thread may ask. */
-    public String viewTextOf(Definition whole) {
+    public String viewTextOf(QueryDefinition whole) {
         return whole.parts().stream()
                 .flatMap(part -> query(part).stream())
                 .map(query -> query.sharedPlan().viewText())
@@ -156,23 +156,23 @@ public final class SharedPlans implements KnownViews {
                 .collect(Collectors.joining("; "));
     }
 
-    public Stream<View> viewsOfQueries(Predicate<Definition> kind) {
+    public Stream<View> viewsOfQueries(Predicate<QueryDefinition> kind) {
         return queries().stream()
                 .filter(query -> kind.test(query.definition()))
                 .map(query -> query.sharedPlan().plan().view());
     }
 
-    public List<Definition> usersOf(long view) {
+    public List<QueryDefinition> usersOf(long view) {
         return ofView(view).stream()
                 .flatMap(sharedPlan -> sharedPlan.queries().stream())
-                .map(Query::definition)
+                .map(LiveQueryState::definition)
                 .toList();
     }
 
-    public Optional<Suspension> suspensionOf(Definition definition) {
+    public Optional<QuerySuspension> suspensionOf(QueryDefinition definition) {
         return unfit.containsKey(definition.id())
-                ? Optional.of(new Suspension("this hub cannot compile it, as its log tells", List.of()))
-                : query(definition).flatMap(Query::suspension);
+                ? Optional.of(new QuerySuspension("this hub cannot compile it, as its log tells", List.of()))
+                : query(definition).flatMap(LiveQueryState::suspension);
     }
 
     void onFleet(Fleet next) {
@@ -194,21 +194,22 @@ public final class SharedPlans implements KnownViews {
         if (wasGuessed) {
             startOver();
         }
-        List<Definition> waiting = List.copyOf(unfit.values());
+        List<QueryDefinition> waiting = List.copyOf(unfit.values());
         unfit.clear();
         update(List.of(), waiting);
     }
 
     /** Forgets how far the queries have become final, so that all their windows are opened again. */
     void startOver() {
-        List<Definition> live = queries.values().stream().map(Query::definition).toList();
+        List<QueryDefinition> live =
+                queries.values().stream().map(LiveQueryState::definition).toList();
         update(live, List.of());
         update(List.of(), live);
     }
 
     /** A query that is in both lists has only been signed anew, and goes on as it is. */
-    public void update(List<Definition> removed, List<Definition> added) {
-        Set<Long> staying = added.stream().map(Definition::id).collect(Collectors.toSet());
+    public void update(List<QueryDefinition> removed, List<QueryDefinition> added) {
+        Set<Long> staying = added.stream().map(QueryDefinition::id).collect(Collectors.toSet());
         removed.stream()
                 .filter(definition -> !staying.contains(definition.id()))
                 .forEach(definition -> {
@@ -229,13 +230,13 @@ public final class SharedPlans implements KnownViews {
     }
 
     /** For each query with that view, its windows from the oldest that is not final on. */
-    List<Series> unfinished(long view) {
+    List<WindowSeries> unfinished(long view) {
         return ofView(view).stream()
                 .flatMap(sharedPlan -> sharedPlan.queries().stream())
-                .<Series>mapMulti((query, series) -> {
-                    Series windows = query.windows().startingFrom(query.neededFrom());
+                .<WindowSeries>mapMulti((query, series) -> {
+                    WindowSeries windows = query.windows().startingFrom(query.neededFrom());
                     series.accept(windows);
-                    query.sharedPlan().panes().ifPresent(_ -> series.accept(Panes.under(windows)));
+                    query.sharedPlan().panes().ifPresent(_ -> series.accept(SlidingPanePolicy.under(windows)));
                 })
                 .toList();
     }
@@ -259,8 +260,8 @@ public final class SharedPlans implements KnownViews {
     }
 
     /** It holds only until a query, a window or the fleet changes. */
-    UnfinishedWindows unfinishedWindows() {
-        return new UnfinishedWindows(queries(), siteNumbers, fleet.sites());
+    AwaitedSitesIndex unfinishedWindows() {
+        return new AwaitedSitesIndex(queries(), siteNumbers, fleet.sites());
     }
 
     /** Call it for each plan whose windows may have become final. */
@@ -270,7 +271,7 @@ public final class SharedPlans implements KnownViews {
 
     void saveProgress() {
         var changes = new ArrayList<Store.Change>();
-        for (Query query :
+        for (LiveQueryState query :
                 progressed.stream().flatMap(plan -> plan.queries().stream()).toList()) {
             long from = query.neededFrom();
             if (!Objects.equals(savedProgress.put(query.definition().id(), from), from)) {
@@ -283,10 +284,10 @@ public final class SharedPlans implements KnownViews {
         }
     }
 
-    private void add(Definition definition) {
+    private void add(QueryDefinition definition) {
         Plan plan;
         try {
-            plan = Panes.planFor(definition, Plan.compileStored(fleet.schema(), definition.sql()));
+            plan = SlidingPanePolicy.planFor(definition, Plan.compileStored(fleet.schema(), definition.sql()));
         } catch (RuntimeException | StackOverflowError e) {
             // Compiling changes nothing, so even a bug in it need cost only this query, and not every start of the hub.
             LOG.warn(
@@ -296,33 +297,33 @@ public final class SharedPlans implements KnownViews {
             unfit.put(definition.id(), definition);
             return;
         }
-        Optional<Series> panes = Panes.of(definition, plan);
+        Optional<WindowSeries> panes = SlidingPanePolicy.of(definition, plan);
         SharedPlan sharedPlan =
                 byPlan.computeIfAbsent(plan.fingerprint(), _ -> new SharedPlan(plan, panes, fleet, selections, agenda));
         if (sharedPlan.queries().isEmpty()) {
             index(sharedPlan);
         }
         byte[] progress = store.get(key(definition));
-        Query query = progress == null
-                ? new Query(definition, sharedPlan, finals, Long.MIN_VALUE)
+        LiveQueryState query = progress == null
+                ? new LiveQueryState(definition, sharedPlan, finals, Long.MIN_VALUE)
                 : resume(definition, sharedPlan, new ByteReader(progress));
         sharedPlan.add(query);
         query.onFinalsExpired(expiredBy);
         queries.put(definition.id(), query);
     }
 
-    private Query resume(Definition definition, SharedPlan sharedPlan, ByteReader progress) {
+    private LiveQueryState resume(QueryDefinition definition, SharedPlan sharedPlan, ByteReader progress) {
         long finalBefore = progress.signed();
-        var query = new Query(definition, sharedPlan, finals, finalBefore);
+        var query = new LiveQueryState(definition, sharedPlan, finals, finalBefore);
         if (progress.remaining() == 0) {
-            new FinalsBeforeNulls(store, finals, onNewFingerprint).copyTo(query, fleet.schema());
+            new LegacyFinalsMigration(store, finals, onNewFingerprint).copyTo(query, fleet.schema());
             store.write(List.of(progressOf(definition, finalBefore)));
         }
         return query;
     }
 
     /** The entries of a release without nulls lack the flag. */
-    private static Store.Change progressOf(Definition definition, long finalBefore) {
+    private static Store.Change progressOf(QueryDefinition definition, long finalBefore) {
         return new Store.Put(
                 key(definition), new ByteWriter().signed(finalBefore).flag(true).toArray());
     }
@@ -334,7 +335,7 @@ public final class SharedPlans implements KnownViews {
                         byView.computeIfAbsent(view, _ -> new ArrayList<>()).add(sharedPlan));
     }
 
-    private void remove(Query query) {
+    private void remove(LiveQueryState query) {
         SharedPlan sharedPlan = query.sharedPlan();
         queries.remove(query.definition().id());
         savedProgress.remove(query.definition().id());
@@ -345,7 +346,7 @@ public final class SharedPlans implements KnownViews {
         for (PendingAnswer pending : List.copyOf(sharedPlan.pendingAnswers().values())) {
             if (sharedPlan.queries().stream().noneMatch(other -> other.windows().has(pending.window()))) {
                 sharedPlan.pendingAnswers().remove(pending.window());
-                pending.close(new Lookup.NotFound("the query has been deleted"));
+                pending.close(new AnswerReply.NotFound("the query has been deleted"));
             }
         }
         if (sharedPlan.queries().isEmpty()) {
@@ -359,7 +360,7 @@ public final class SharedPlans implements KnownViews {
         }
     }
 
-    private static byte[] key(Definition definition) {
+    private static byte[] key(QueryDefinition definition) {
         return PROGRESS.key().fixed(definition.id()).toArray();
     }
 }

@@ -10,10 +10,10 @@ import skycube.cube.Now;
 import skycube.hub.ledger.IncomingSiteTotals;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.links.Peer;
+import skycube.hub.links.PeerHub;
 import skycube.wire.CopyMessage.SiteTotalsPart;
 import skycube.wire.CopyMessage.SiteTotalsWanted;
-import skycube.wire.Plain;
+import skycube.wire.StatelessValueCodec;
 
 /**
  * Copies sites' totals from the other hub, when a reader has seen what that one learned from frames that this one missed. A
@@ -51,11 +51,11 @@ final class SiteTotalsCopier {
     }
 
     private final WindowStore windowStore;
-    private final Peer peer;
+    private final PeerHub peer;
     private final Map<Key, Copy> copies = new LinkedHashMap<>();
     private final SiteTotalsSender sender;
 
-    SiteTotalsCopier(WindowStore windowStore, Peer peer, long heapBytes) {
+    SiteTotalsCopier(WindowStore windowStore, PeerHub peer, long heapBytes) {
         sender = new SiteTotalsSender(windowStore, heapBytes);
         this.windowStore = windowStore;
         this.peer = peer;
@@ -93,7 +93,7 @@ final class SiteTotalsCopier {
             return;
         }
         // A failure here closes the connection. In a later poll it would stop the hub.
-        requireNonNull(copy.siteTotals).add(Plain.decompress(part.bytes()), part.isLast());
+        requireNonNull(copy.siteTotals).add(StatelessValueCodec.decompress(part.bytes()), part.isLast());
         copy.nextPart++;
         // Those that have begun take turns with it, and those that were asked for later may be waiting behind it.
         boolean isLater = false;

@@ -7,7 +7,7 @@ import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.wire.CopyMessage.SiteTotalsPart;
 import skycube.wire.CopyMessage.SiteTotalsWanted;
-import skycube.wire.Plain;
+import skycube.wire.StatelessValueCodec;
 
 /** Cuts the sites' totals that the other hub wants into parts. They take turns, so that a small copy does not wait for a flood's. */
 final class SiteTotalsSender {
@@ -58,7 +58,7 @@ final class SiteTotalsSender {
 
     SiteTotalsPart nextPart() {
         Transfer next = transfers.remove();
-        byte[] bytes = Plain.compress(next.siteTotals.nextPart(PART_BYTES));
+        byte[] bytes = StatelessValueCodec.compress(next.siteTotals.nextPart(PART_BYTES));
         if (!next.siteTotals.isSent()) {
             transfers.add(new Transfer(next.request, next.siteTotals, next.nextPart + 1));
         }

@@ -6,37 +6,42 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.cube.Series;
 import skycube.cube.Span;
-import skycube.hub.model.Follower;
+import skycube.cube.WindowSeries;
+import skycube.hub.model.AnswerFollower;
 
 /** One follower of one query: which windows it has yet to be shown, and from where it would have to resume. */
 final class Subscription {
     /** It bounds the windows that one visit replays to a follower, or passes over. */
     private static final int WINDOWS_AT_ONCE = 16;
 
-    private final Query query;
+    private final LiveQueryState query;
     private final SharedPlan sharedPlan;
-    private final Finals finals;
-    private final Follower follower;
+    private final FinalAnswerStore finals;
+    private final AnswerFollower follower;
     /** It is shown no window that starts earlier. */
     private final long from;
     /** Of the windows that start by this time, it is not owed those that were final when it came. */
     private final long joinedAt;
 
     /** The windows that it has yet to be shown the present answer of, as far as they start by {@link #replayUpTo}. */
-    private Series replay;
+    private WindowSeries replay;
 
     private long replayUpTo;
     /** The windows from the oldest whose final answer it may lack. */
-    private Series unsettled;
+    private WindowSeries unsettled;
     /** The starts of those among them whose final answers it has been shown. */
     private final SortedSet<Long> shownFinals = new TreeSet<>();
 
-    private @Nullable Revision after;
+    private @Nullable AnswerProvenance after;
 
     Subscription(
-            Query query, Finals finals, Follower follower, OptionalLong from, @Nullable Revision after, long time) {
+            LiveQueryState query,
+            FinalAnswerStore finals,
+            AnswerFollower follower,
+            OptionalLong from,
+            @Nullable AnswerProvenance after,
+            long time) {
         this.query = query;
         this.finals = finals;
         this.follower = follower;
@@ -50,7 +55,7 @@ final class Subscription {
         follower.onSettled(unsettled.first());
     }
 
-    Follower follower() {
+    AnswerFollower follower() {
         return follower;
     }
 
@@ -147,7 +152,7 @@ final class Subscription {
     }
 
     /** Skips the windows that are neither open nor in an hour with stored finals. One that is opened later is published then. */
-    private Series pastEmptyHours(Series windows) {
+    private WindowSeries pastEmptyHours(WindowSeries windows) {
         Span first = windows.window(windows.first());
         Span open = sharedPlan.pendingAnswers().ceilingKey(first);
         long stored = finals.firstEndFrom(first.end()).orElse(Long.MAX_VALUE) - windows.length();

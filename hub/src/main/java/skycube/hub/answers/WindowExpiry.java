@@ -5,7 +5,7 @@ import java.util.Optional;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.links.LinkState;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 
 /**
  * The one place where a hub decides that a window has expired. A window that is open does so only if it can never be final:
@@ -14,19 +14,19 @@ import skycube.hub.model.Lookup;
  * answer from the other hub does.
  */
 final class WindowExpiry {
-    private static final Lookup.Expired GONE =
-            new Lookup.Expired("the sites no longer keep that window's records, or its final answer"
+    private static final AnswerReply.Expired GONE =
+            new AnswerReply.Expired("the sites no longer keep that window's records, or its final answer"
                     + " may have been lost with a hub's disk and cannot be made the same again");
 
-    private static final Lookup.Expired DELETED =
-            new Lookup.Expired("that window has expired, and a longer retention does not bring it back");
+    private static final AnswerReply.Expired DELETED =
+            new AnswerReply.Expired("that window has expired, and a longer retention does not bring it back");
 
     private final SharedPlans sharedPlans;
-    private final Finals finals;
+    private final FinalAnswerStore finals;
     private final LinkState links;
-    private final ChangedWindows changed;
+    private final ChangedWindowPolicy changed;
 
-    WindowExpiry(SharedPlans sharedPlans, Finals finals, LinkState links, ChangedWindows changed) {
+    WindowExpiry(SharedPlans sharedPlans, FinalAnswerStore finals, LinkState links, ChangedWindowPolicy changed) {
         this.changed = changed;
         this.sharedPlans = sharedPlans;
         this.finals = finals;
@@ -34,7 +34,7 @@ final class WindowExpiry {
     }
 
     /** Empty if the query has that window, or still owes it. */
-    Optional<Lookup.Expired> verdictOn(Query query, Span window) {
+    Optional<AnswerReply.Expired> verdictOn(LiveQueryState query, Span window) {
         if (!query.sharedPlan().pendingAnswers().containsKey(window) && query.expiresAt(window) <= sealed()) {
             return Optional.of(tooOld(query.sharedPlan()));
         }
@@ -45,7 +45,7 @@ final class WindowExpiry {
     }
 
     /** The query's windows that ended by this time are past the retention of finals, or past an earlier one. */
-    long keptFrom(Query query) {
+    long keptFrom(LiveQueryState query) {
         return Math.max(sealed() - query.sharedPlan().finalsMillis(), query.expiredBy());
     }
 
@@ -144,7 +144,7 @@ final class WindowExpiry {
                 .anyMatch(site -> !links.sites().get(site.name()).isReachable(now));
     }
 
-    private void giveUp(List<PendingAnswer> pendingAnswers, Lookup.Expired verdict) {
+    private void giveUp(List<PendingAnswer> pendingAnswers, AnswerReply.Expired verdict) {
         if (!pendingAnswers.isEmpty()) {
             pendingAnswers.forEach(pending -> pending.sharedPlan().giveUp(pending.window()));
             finals.sync();
@@ -156,7 +156,7 @@ final class WindowExpiry {
         return links.sites().time().sealed();
     }
 
-    private static Lookup.Expired tooOld(SharedPlan sharedPlan) {
-        return new Lookup.Expired("final answers are kept for " + sharedPlan.finalsMillis() + " ms");
+    private static AnswerReply.Expired tooOld(SharedPlan sharedPlan) {
+        return new AnswerReply.Expired("final answers are kept for " + sharedPlan.finalsMillis() + " ms");
     }
 }

@@ -8,7 +8,7 @@ import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
 import skycube.hub.links.LinkState;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /** Keeps the window store's totals within bounds. It marks as full the windows whose answers would be too large, and discards those that no query needs. */
 final class WindowTotalsUpkeep {
@@ -87,7 +87,7 @@ final class WindowTotalsUpkeep {
     private boolean isWorthKeeping(WindowId windowId, long time, long horizon) {
         Span window = windowId.window();
         boolean isCurrent = window.end() > time - WindowStore.LINGER_MILLIS
-                && window.end() <= horizon + Definition.MAX_WINDOW_MILLIS;
+                && window.end() <= horizon + QueryDefinition.MAX_WINDOW_MILLIS;
         return window.start() <= horizon && (isCurrent || sharedPlans.needs(windowId));
     }
 

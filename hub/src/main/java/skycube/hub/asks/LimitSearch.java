@@ -6,16 +6,16 @@ import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import skycube.cube.Buckets;
 import skycube.cube.Fold;
-import skycube.cube.Shape;
-import skycube.hub.evidence.Exclusion;
-import skycube.sql.Groups;
+import skycube.cube.HistogramBuckets;
+import skycube.cube.ViewShape;
+import skycube.hub.evidence.GroupExclusionCheck;
+import skycube.sql.BoundedGroups;
 import skycube.sql.Plan;
-import skycube.wire.Proportion;
-import skycube.wire.ValuesAbove;
+import skycube.wire.CountAboveBucket;
+import skycube.wire.ProportionalLimit;
 
-/** Finds the {@link Limit} that lets the sites withhold the most, by trying made-up groups on a result. It never reads the SQL. */
+/** Finds the {@link WithholdingLimit} that lets the sites withhold the most, by trying made-up groups on a result. It never reads the SQL. */
 final class LimitSearch {
     /** At this size, no floor on a count hides a threshold on a ratio. */
     private static final long LARGE_SIZE = 1L << 32;
@@ -33,14 +33,14 @@ final class LimitSearch {
     }
 
     private final Plan plan;
-    private final Shape shape;
-    private final Exclusion exclusion;
+    private final ViewShape shape;
+    private final GroupExclusionCheck exclusion;
     private final long[] totals;
     /** By measure, the greatest total that keeps a group out whatever its other totals are; -1 if there is none. */
     private final long[] mostExcluded;
 
     /** @param totals of the window, by measure */
-    LimitSearch(Plan plan, Exclusion exclusion, long[] totals) {
+    LimitSearch(Plan plan, GroupExclusionCheck exclusion, long[] totals) {
         this.plan = plan;
         this.exclusion = exclusion;
         this.totals = totals;
@@ -53,8 +53,8 @@ final class LimitSearch {
     }
 
     /** A ratio that is near its threshold in all the traffic rules out fewer groups than a floor does. */
-    Optional<Limit> best(Groups groups, int[] leaders) {
-        Optional<Limit> plain = plainLimit(groups, leaders);
+    Optional<WithholdingLimit> best(BoundedGroups groups, int[] leaders) {
+        Optional<WithholdingLimit> plain = plainLimit(groups, leaders);
         return Stream.concat(ratiosOfMeasures(), ratiosOfPercentiles())
                 .min(Comparator.comparingDouble(RatioThreshold::nearness))
                 .filter(ratio -> !plan.groupBy().isEmpty() && ratio.nearness() < (plain.isPresent() ? 0.6 : 0.95))
@@ -65,11 +65,11 @@ final class LimitSearch {
     /**
      * Of the measures that can rule a group out by themselves, takes the one that the fewest groups exceed. Caps right at the limit
      * would make every known group a candidate. So they are kept to the gap between the last row shown and the one
-     * {@link Focus#DEPTH} times as far down, which leaves no more candidates than are watched.
+     * {@link DecidingGroups#DEPTH} times as far down, which leaves no more candidates than are watched.
      */
-    private Optional<Limit> plainLimit(Groups groups, int[] leaders) {
+    private Optional<WithholdingLimit> plainLimit(BoundedGroups groups, int[] leaders) {
         boolean hasRunnerUp = leaders.length > 0
-                && leaders.length == (long) Focus.DEPTH * plan.limit().orElse(0);
+                && leaders.length == (long) DecidingGroups.DEPTH * plan.limit().orElse(0);
         return IntStream.range(0, shape.width())
                 .filter(measure -> mostExcluded[measure] >= 0)
                 .boxed()
@@ -80,22 +80,22 @@ final class LimitSearch {
                     long most = mostExcluded[measure];
                     long runnerUp = hasRunnerUp ? groups.low()[measure][leaders[leaders.length - 1]] : 0;
                     long total = Math.clamp(most - runnerUp, most / 16, most / 2);
-                    return Limit.plain(measure, total, most, (long) (Focus.PROMISED_WIDTH * most));
+                    return WithholdingLimit.plain(measure, total, most, (long) (DecidingGroups.PROMISED_WIDTH * most));
                 });
     }
 
     /** A group at the threshold is ahead of the factor by a part of its measure, and the query's floors say how much that is at least. */
-    private Limit relativeLimit(RatioThreshold ratio) {
+    private WithholdingLimit relativeLimit(RatioThreshold ratio) {
         // The part is rounded down to a few bits, so that the orders do not change with each report.
         float exactLead = (float) ((1 - FACTOR_PLACE) * (1 - ratio.usual / ratio.threshold));
         float lead = Float.intBitsToFloat(Float.floatToIntBits(exactLead) & -1 << 20);
         long floor = ratio.measure < shape.width() ? mostExcluded[ratio.measure] + 1 : 0;
         double leastMeasure = Math.max(ratio.threshold * (mostExcluded[ratio.per] + 1), floor);
         long most = (long) (lead * leastMeasure);
-        return Limit.relative(
+        return WithholdingLimit.relative(
                 ratio.measure,
                 most,
-                new Proportion(ratio.per, (float) (ratio.threshold * (1 - lead)), 0),
+                new ProportionalLimit(ratio.per, (float) (ratio.threshold * (1 - lead)), 0),
                 ratio.threshold);
     }
 
@@ -115,11 +115,13 @@ final class LimitSearch {
         return IntStream.range(0, plan.percentiles().size()).boxed().flatMap(index -> {
             Plan.Percentile percentile = plan.percentiles().get(index);
             long bucket = greatest(
-                    0, top -> top < Buckets.COUNT && exclusion.isOut(shape.width() + index, Buckets.high((int) top)));
+                    0,
+                    top -> top < HistogramBuckets.COUNT
+                            && exclusion.isOut(shape.width() + index, HistogramBuckets.high((int) top)));
             if (bucket < 0) {
                 return Stream.empty();
             }
-            int measure = new ValuesAbove(percentile.distribution(), (int) bucket).measure(shape);
+            int measure = new CountAboveBucket(percentile.distribution(), (int) bucket).measure(shape);
             double threshold = thresholdOf(measure, percentile.counter());
             return Stream.of(new RatioThreshold(measure, percentile.counter(), threshold, threshold / 4));
         });

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import skycube.wire.Proportion;
+import skycube.wire.ProportionalLimit;
 import skycube.wire.SendThreshold;
 
 /** Merges and compares the thresholds that several plans want of one view. */
@@ -31,7 +31,8 @@ final class SendThresholds {
     }
 
     private static SendThreshold finer(SendThreshold a, SendThreshold b) {
-        Proportion flatter = a.proportion().factor() <= b.proportion().factor() ? a.proportion() : b.proportion();
+        ProportionalLimit flatter =
+                a.proportion().factor() <= b.proportion().factor() ? a.proportion() : b.proportion();
         double start = Math.min(a.proportion().of(0), b.proportion().of(0));
         return new SendThreshold(
                 a.measure(),

@@ -1,6 +1,6 @@
 /**
- * Asks the sites for what decides an answer, and for nothing else. {@code Focus} finds what that is. In an open window
- * {@code Steering} turns it into standing orders; in a sealed one {@code Refinement} asks round by round until the
+ * Asks the sites for what decides an answer, and for nothing else. {@code DecidingGroups} finds what that is. In an open window
+ * {@code OpenWindowSteering} turns it into standing orders; in a sealed one {@code RefinementRound} asks round by round until the
  * answer is exact. This is TPUT (Cao and Wang, 2004), made continuous and applied to any HAVING and ORDER BY.
  */
 package skycube.hub.asks;

@@ -7,14 +7,14 @@ import java.util.function.Supplier;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
-import skycube.hub.links.DiskLosses;
-import skycube.hub.links.Links;
+import skycube.hub.links.HubDiskLossTimes;
+import skycube.hub.links.LinkComponents;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
 import skycube.wire.FleetSite;
+import skycube.wire.QueryDefinition;
 import skycube.wire.Session;
 
 /**
@@ -40,16 +40,16 @@ final class CatalogQuorum {
     private static final byte[] KEY = StoreTable.CATALOG_REPLIES.prefix();
 
     private final Store store;
-    private final Links links;
+    private final LinkComponents links;
     private final Supplier<Now> polledAt;
-    /** These two are times from {@link DiskLosses}: the loss that the sites were asked after, and the last that is made up. */
+    /** These two are times from {@link HubDiskLossTimes}: the loss that the sites were asked after, and the last that is made up. */
     private long askedAfterLoss = Long.MIN_VALUE;
 
     private long madeUpLoss;
     private long requestAfterLoss;
     private long checkedAt = Now.LONG_AGO;
 
-    CatalogQuorum(Store store, Links links, Supplier<Now> polledAt) {
+    CatalogQuorum(Store store, LinkComponents links, Supplier<Now> polledAt) {
         this.store = store;
         madeUpLoss = store.get(KEY) instanceof byte[] stored ? new ByteReader(stored).signed() : Long.MIN_VALUE;
         this.links = links;
@@ -74,7 +74,7 @@ final class CatalogQuorum {
     }
 
     /** Whether that query is on a second machine, from which it would not be given up. */
-    boolean isStoredElsewhere(Definition query) {
+    boolean isStoredElsewhere(QueryDefinition query) {
         return peer().filter(session -> session.peerHasStored(query)).isPresent()
                 || links.catalogs().sitesThatStored(query).anyMatch(this::keepsNewEntries);
     }
@@ -84,13 +84,13 @@ final class CatalogQuorum {
      * site, and may since have told clients that the query is unknown, or that it stands.
      */
     boolean isGivenUp(String site, Catalog.Entry entry) {
-        return entry instanceof Definition change
+        return entry instanceof QueryDefinition change
                 && (change.deleted() ? change.deletedAt() : change.createdAt()) < madeUpLoss
                 && isPassedOver(site);
     }
 
     /** Whether that deletion is stored where the other hub's {@link #inquire} would find it. */
-    boolean isConfirmed(Definition tombstone) {
+    boolean isConfirmed(QueryDefinition tombstone) {
         if (isOnlyHub()) {
             return links.catalogs().isStoredElsewhere(tombstone);
         }
@@ -114,7 +114,7 @@ final class CatalogQuorum {
     }
 
     /** As {@link #inquire}, and the condition also rules out a deletion of that query which a hub lost with its disk. */
-    BooleanSupplier inquireAbout(Definition query, Now began) {
+    BooleanSupplier inquireAbout(QueryDefinition query, Now began) {
         BooleanSupplier hasChanges = inquire(began);
         return () -> hasChanges.getAsBoolean() && !mayHaveLostChangeAfter(query.createdAt());
     }

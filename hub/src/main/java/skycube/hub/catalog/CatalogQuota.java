@@ -3,7 +3,7 @@ package skycube.hub.catalog;
 import java.util.List;
 import java.util.Optional;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /**
  * Counts what the catalog holds, and says whether this hub may add a definition. It never refuses what another node sends,
@@ -50,14 +50,14 @@ final class CatalogQuota {
     }
 
     /** Says why there is no room for the definition, if there is none. */
-    Optional<String> refusal(Definition wanted) {
+    Optional<String> refusal(QueryDefinition wanted) {
         return refusal(List.of(wanted));
     }
 
     /** @param wanted entries of one kind */
-    Optional<String> refusal(List<Definition> wanted) {
+    Optional<String> refusal(List<QueryDefinition> wanted) {
         Usage usage = usageOf(wanted.getFirst());
-        long bytes = wanted.stream().mapToLong(Definition::bytes).sum();
+        long bytes = wanted.stream().mapToLong(QueryDefinition::bytes).sum();
         if (usage.count + wanted.size() <= usage.maxCount && usage.bytes + bytes <= usage.maxBytes) {
             return Optional.empty();
         }
@@ -67,14 +67,15 @@ final class CatalogQuota {
 
     private void count(Catalog.Entry entry, int sign) {
         Usage usage = usageOf(entry);
-        usage.count += entry instanceof Definition definition && !definition.deleted() ? sign : 0;
+        usage.count += entry instanceof QueryDefinition definition && !definition.deleted() ? sign : 0;
         usage.bytes += (long) sign * entry.bytes();
     }
 
     private Usage usageOf(Catalog.Entry entry) {
-        if (entry instanceof Definition definition && definition.lookupPiece().isPresent()) {
+        if (entry instanceof QueryDefinition definition
+                && definition.lookupPiece().isPresent()) {
             return lookups;
         }
-        return entry instanceof Definition definition && definition.isLookBack() ? lookBacks : standing;
+        return entry instanceof QueryDefinition definition && definition.isLookBack() ? lookBacks : standing;
     }
 }

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /**
  * Says which standing query has which name, from a catalog alone, so that hubs with equal catalogs agree.
@@ -20,27 +20,27 @@ import skycube.wire.Definition;
 final class NameIndex {
     static final NameIndex EMPTY = new NameIndex(TreePMap.empty(), TreePMap.empty());
 
-    private final TreePMap<String, Definition> live;
+    private final TreePMap<String, QueryDefinition> live;
 
     /** Every definition that was given a name or deleted under it, oldest first. */
-    private final TreePMap<String, List<Definition>> claims;
+    private final TreePMap<String, List<QueryDefinition>> claims;
 
-    private NameIndex(TreePMap<String, Definition> live, TreePMap<String, List<Definition>> claims) {
+    private NameIndex(TreePMap<String, QueryDefinition> live, TreePMap<String, List<QueryDefinition>> claims) {
         this.live = live;
         this.claims = claims;
     }
 
     /** The index once the catalog has gained that definition, or has lost it. */
-    NameIndex after(Definition changed, boolean isGained) {
+    NameIndex after(QueryDefinition changed, boolean isGained) {
         String name = changed.name();
         if (name.startsWith("~")) {
             return this;
         }
-        List<Definition> before = claims.getOrDefault(name, List.of());
-        List<Definition> oldestFirst = Stream.concat(
+        List<QueryDefinition> before = claims.getOrDefault(name, List.of());
+        List<QueryDefinition> oldestFirst = Stream.concat(
                         before.stream().filter(claim -> claim.id() != changed.id()),
                         Stream.of(changed).filter(_ -> isGained))
-                .sorted(Comparator.comparingLong(Definition::createdAt).thenComparingLong(Definition::id))
+                .sorted(Comparator.comparingLong(QueryDefinition::createdAt).thenComparingLong(QueryDefinition::id))
                 .toList();
         return new NameIndex(
                 live.minusAll(holdersAmong(before).keySet()).plusAll(holdersAmong(oldestFirst)),
@@ -48,10 +48,10 @@ final class NameIndex {
     }
 
     /** The live ones of one name's claims, by the names that they get. */
-    private static Map<String, Definition> holdersAmong(List<Definition> oldestFirst) {
-        var holders = new HashMap<String, Definition>();
+    private static Map<String, QueryDefinition> holdersAmong(List<QueryDefinition> oldestFirst) {
+        var holders = new HashMap<String, QueryDefinition>();
         long heldUntil = Long.MIN_VALUE;
-        for (Definition definition : oldestFirst) {
+        for (QueryDefinition definition : oldestFirst) {
             boolean isFree = heldUntil <= definition.createdAt();
             heldUntil = isFree ? definition.deletedAt() : heldUntil;
             if (!definition.deleted()) {
@@ -61,30 +61,30 @@ final class NameIndex {
         return holders;
     }
 
-    SortedMap<String, Definition> live() {
+    SortedMap<String, QueryDefinition> live() {
         return live;
     }
 
     /** Empty if the definition has been deleted. */
-    Optional<String> nameOf(Definition definition) {
+    Optional<String> nameOf(QueryDefinition definition) {
         return Optional.of(definition.name())
                 .filter(name -> definition.equals(live.get(name)))
                 .or(() -> Optional.of(displacedName(definition)).filter(live::containsKey));
     }
 
     /** The tombstones of the queries that were deleted under that name. */
-    List<Definition> deletedAs(String name) {
+    List<QueryDefinition> deletedAs(String name) {
         return claims.getOrDefault(name, List.of()).stream()
-                .filter(Definition::deleted)
+                .filter(QueryDefinition::deleted)
                 .toList();
     }
 
     /** How many queries have been deleted under that name. The oldest tombstone knows of those that no longer have one. */
     long deletionsOf(String name) {
-        List<Definition> tombstones = deletedAs(name);
+        List<QueryDefinition> tombstones = deletedAs(name);
         return tombstones.size()
                 + tombstones.stream()
-                        .mapToLong(Definition::priorDeletions)
+                        .mapToLong(QueryDefinition::priorDeletions)
                         .min()
                         .orElse(0);
     }
@@ -93,9 +93,9 @@ final class NameIndex {
      * When a query was last deleted under the name that the holder has, or the least long if none was. If the tombstone is
      * gone, it gives the latest time that is possible.
      */
-    long newestDeletion(String name, Definition holder) {
+    long newestDeletion(String name, QueryDefinition holder) {
         return deletedAs(name).stream()
-                .mapToLong(Definition::deletedAt)
+                .mapToLong(QueryDefinition::deletedAt)
                 .max()
                 .orElse(
                         holder.priorDeletions() > 0 && holder.name().equals(name)
@@ -104,12 +104,12 @@ final class NameIndex {
     }
 
     /** The tombstones on which no live query's name depends, the most recently deleted first. */
-    List<Definition> dispensableTombstones() {
-        var dispensable = new ArrayList<Definition>();
-        for (List<Definition> oldestFirst : claims.values()) {
+    List<QueryDefinition> dispensableTombstones() {
+        var dispensable = new ArrayList<QueryDefinition>();
+        for (List<QueryDefinition> oldestFirst : claims.values()) {
             // A claim matters if it is live, or if it still stood when a later one that matters was made.
             long mattersFrom = Long.MAX_VALUE;
-            for (Definition claim : oldestFirst.reversed()) {
+            for (QueryDefinition claim : oldestFirst.reversed()) {
                 if (claim.deleted() && claim.deletedAt() <= mattersFrom) {
                     dispensable.add(claim);
                 } else {
@@ -117,8 +117,8 @@ final class NameIndex {
                 }
             }
         }
-        dispensable.sort(Comparator.comparingLong(Definition::deletedAt)
-                .thenComparingLong(Definition::id)
+        dispensable.sort(Comparator.comparingLong(QueryDefinition::deletedAt)
+                .thenComparingLong(QueryDefinition::id)
                 .reversed());
         return dispensable;
     }
@@ -130,7 +130,7 @@ final class NameIndex {
                 .reduce(time, Math::max);
     }
 
-    private static String displacedName(Definition definition) {
+    private static String displacedName(QueryDefinition definition) {
         return definition.name() + "~" + definition.idText();
     }
 }

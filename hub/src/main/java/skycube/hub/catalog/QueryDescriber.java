@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.answers.CostlyViews;
 import skycube.hub.answers.SharedPlans;
-import skycube.hub.links.SiteRoster;
+import skycube.hub.links.SiteReceiverRegistry;
 import skycube.hub.model.StandingQuery;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /** Describes standing queries at one moment. It remembers what it has worked out for a view, so it is used at once and dropped. */
 public final class QueryDescriber {
@@ -25,24 +25,24 @@ public final class QueryDescriber {
 
     private final SharedPlans plans;
     private final CostlyViews costlyViews;
-    private final SiteRoster sites;
+    private final SiteReceiverRegistry sites;
     private final Now now;
 
     private final Map<Long, Integer> usersByView = new HashMap<>();
     private @Nullable LongUnaryOperator bytesByView;
 
-    public QueryDescriber(SharedPlans plans, CostlyViews costlyViews, SiteRoster sites, Now now) {
+    public QueryDescriber(SharedPlans plans, CostlyViews costlyViews, SiteReceiverRegistry sites, Now now) {
         this.costlyViews = costlyViews;
         this.plans = plans;
         this.sites = sites;
         this.now = now;
     }
 
-    public StandingQuery describe(String name, Definition definition) {
+    public StandingQuery describe(String name, QueryDefinition definition) {
         return describe(name, definition, true);
     }
 
-    public List<StandingQuery> describeAll(SortedMap<String, Definition> byName) {
+    public List<StandingQuery> describeAll(SortedMap<String, QueryDefinition> byName) {
         boolean isBySite = (long) byName.size() * sites.all().size() <= MOST_PAIRS;
         return byName.entrySet().stream()
                 .map(query -> describe(query.getKey(), query.getValue(), isBySite))
@@ -50,7 +50,7 @@ public final class QueryDescriber {
     }
 
     /** What those queries and those other views have lately cost on all links. Each view counts once. */
-    public long bytesPerMinute(Stream<Definition> queries, Set<Long> otherViews) {
+    public long bytesPerMinute(Stream<QueryDefinition> queries, Set<Long> otherViews) {
         var ids = new HashSet<>(otherViews);
         queries.flatMap(query -> query.parts().stream())
                 .forEach(part -> plans.viewOf(part).ifPresent(view -> ids.addAll(view.reportedAs())));
@@ -63,8 +63,8 @@ public final class QueryDescriber {
     }
 
     /** The view and its cost are those of all the query's parts together. */
-    private StandingQuery describe(String name, Definition definition, boolean isBySite) {
-        List<Definition> parts = definition.parts();
+    private StandingQuery describe(String name, QueryDefinition definition, boolean isBySite) {
+        List<QueryDefinition> parts = definition.parts();
         List<SharedPlans.PartView> views =
                 parts.stream().flatMap(part -> plans.viewOf(part).stream()).toList();
         int users = views.stream()

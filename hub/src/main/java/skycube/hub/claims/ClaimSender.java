@@ -11,12 +11,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import skycube.cube.Now;
 import skycube.hub.links.VoterLinks;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.wire.Fleet;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.vote.Claims;
-import skycube.wire.vote.Frontier;
+import skycube.wire.vote.FinalWindowClaims;
+import skycube.wire.vote.FinalsFrontier;
 import skycube.wire.vote.Quorum;
 
 /**
@@ -33,8 +33,8 @@ public final class ClaimSender {
 
     private static final long WARNING_MILLIS = 10_000;
 
-    private record Claim(long id, Frontier frontier) {
-        static final Claim NONE = new Claim(0, Frontier.NONE);
+    private record Claim(long id, FinalsFrontier frontier) {
+        static final Claim NONE = new Claim(0, FinalsFrontier.NONE);
     }
 
     private final VoterLinks links;
@@ -47,7 +47,7 @@ public final class ClaimSender {
     private Fleet fleet;
     private long fleetDigest;
     private Set<String> voters = Set.of();
-    private WantedClaims wanted = new WantedClaims();
+    private ClaimFrontierBuilder wanted = new ClaimFrontierBuilder();
     private boolean hasNews;
     private Claim newest = Claim.NONE;
     /** What a quorum has granted. */
@@ -58,7 +58,7 @@ public final class ClaimSender {
     private long repeatedAt = Now.LONG_AGO;
     private long unblockedAt;
 
-    public ClaimSender(HubParts parts, VoterLinks links) {
+    public ClaimSender(HubDependencies parts, VoterLinks links) {
         this.links = links;
         sent = new SentClaims(parts.store(), parts.random());
         fleet = parts.draft();
@@ -167,14 +167,15 @@ public final class ClaimSender {
 
     private void send(Now now) {
         repeatedAt = now.elapsed();
-        var request = new VoteRequest.Claim(newest.id, fleetDigest, Claims.of(sent.claimant(), newest.frontier));
+        var request =
+                new VoteRequest.Claim(newest.id, fleetDigest, FinalWindowClaims.of(sent.claimant(), newest.frontier));
         fleet.voters().stream()
                 .filter(voter -> grantOf(voter).id < newest.id && links.isInReach(voter, now))
                 .forEach(voter -> links.send(voter, request, now));
     }
 
     private void startOver() {
-        wanted = new WantedClaims();
+        wanted = new ClaimFrontierBuilder();
         hasNews = false;
         newest = Claim.NONE;
         granted = Claim.NONE;

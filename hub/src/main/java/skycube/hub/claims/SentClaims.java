@@ -6,11 +6,11 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
-import skycube.wire.vote.Claims;
-import skycube.wire.vote.Frontier;
+import skycube.wire.vote.FinalWindowClaims;
+import skycube.wire.vote.FinalsFrontier;
 
 /**
- * The number under which this hub {@linkplain Claims claims}, and all that it has ever sent to a voter. If the voters that have
+ * The number under which this hub {@linkplain FinalWindowClaims claims}, and all that it has ever sent to a voter. If the voters that have
  * its claims are written off, this stands in for them.
  *
  * <pre>
@@ -22,8 +22,8 @@ public final class SentClaims {
 
     private final Store store;
     private final RandomGenerator random;
-    private long claimant = Claims.UNKNOWN_CLAIMANT;
-    private Claims claims = Claims.NONE;
+    private long claimant = FinalWindowClaims.UNKNOWN_CLAIMANT;
+    private FinalWindowClaims claims = FinalWindowClaims.NONE;
 
     SentClaims(Store store, RandomGenerator random) {
         this.store = store;
@@ -31,9 +31,9 @@ public final class SentClaims {
         if (store.get(KEY) instanceof byte[] stored) {
             var in = new ByteReader(stored);
             claimant = in.fixed();
-            claims = Claims.read(in);
+            claims = FinalWindowClaims.read(in);
         }
-        if (claimant == Claims.UNKNOWN_CLAIMANT || !store.isKnownCurrent()) {
+        if (claimant == FinalWindowClaims.UNKNOWN_CLAIMANT || !store.isKnownCurrent()) {
             renewClaimant();
         }
     }
@@ -42,13 +42,13 @@ public final class SentClaims {
         return claimant;
     }
 
-    public Claims all() {
+    public FinalWindowClaims all() {
         return claims;
     }
 
     /** Call it before the claim is sent. */
-    void add(Frontier frontier) {
-        claims = claims.with(Claims.of(claimant, frontier));
+    void add(FinalsFrontier frontier) {
+        claims = claims.with(FinalWindowClaims.of(claimant, frontier));
         save();
     }
 

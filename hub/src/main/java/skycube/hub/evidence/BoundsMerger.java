@@ -11,16 +11,16 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.cube.Fold;
-import skycube.cube.Keys;
-import skycube.cube.Name;
-import skycube.cube.Place;
-import skycube.cube.Shape;
+import skycube.cube.GroupKey;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.SiteLocation;
 import skycube.cube.View;
+import skycube.cube.ViewShape;
 import skycube.hub.ledger.MergedTotals;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SiteTotals;
-import skycube.sql.Groups;
-import skycube.sql.LargeSums;
+import skycube.sql.BoundedGroups;
+import skycube.sql.LargeSumBounds;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 
@@ -29,24 +29,24 @@ import skycube.sql.Result;
  * <em>panels</em>, one for each such location, and only then are the locations put into the keys.
  */
 public final class BoundsMerger {
-    private static final Place NOWHERE = new Place("", "");
+    private static final SiteLocation NOWHERE = new SiteLocation("", "");
 
     /** Thousands of sites' totals below this add up without overflow. */
     private static final long SAFE_TOTAL = 1L << 50;
 
     private final Plan plan;
-    private final Keys windowKeys;
+    private final NumberedKeySet windowKeys;
     private final List<List<SiteContribution>> panels;
-    private final Joined joined;
+    private final JoinedBounds joined;
     private final RatioPruning pruning;
-    private Groups groups;
+    private BoundedGroups groups;
 
     /** Reads the window's totals, which must not change meanwhile. Afterwards {@link #groups} no longer depends on it. */
-    public BoundsMerger(Plan plan, Keys windowKeys, List<SiteContribution> contributions) {
+    public BoundsMerger(Plan plan, NumberedKeySet windowKeys, List<SiteContribution> contributions) {
         this.plan = plan;
         this.windowKeys = windowKeys.snapshot();
         panels = panels(plan, contributions);
-        joined = Joined.of(
+        joined = JoinedBounds.of(
                 plan.groupBy(),
                 plan.view().keys(),
                 this.windowKeys,
@@ -70,7 +70,7 @@ public final class BoundsMerger {
         return plan.evaluate(groups);
     }
 
-    public Groups groups() {
+    public BoundedGroups groups() {
         return groups;
     }
 
@@ -80,8 +80,8 @@ public final class BoundsMerger {
     }
 
     /** A row of the groups, as the sites name it. */
-    public Name name(int row) {
-        return new Name(windowKeys.get(windowRow(row)));
+    public GroupKey name(int row) {
+        return new GroupKey(windowKeys.get(windowRow(row)));
     }
 
     /** The sites whose records make up that row. */
@@ -97,7 +97,7 @@ public final class BoundsMerger {
         if (plan.groupBy().stream().noneMatch(Column.Location.class::isInstance)) {
             return contributions.isEmpty() ? List.of() : List.of(contributions);
         }
-        Function<Place, String> locationOf = locatorOf(plan);
+        Function<SiteLocation, String> locationOf = locatorOf(plan);
         var panels = new LinkedHashMap<String, List<SiteContribution>>();
         for (SiteContribution site : contributions) {
             panels.computeIfAbsent(locationOf.apply(site.place()), _ -> new ArrayList<>(1))
@@ -107,20 +107,20 @@ public final class BoundsMerger {
     }
 
     /** Gives the finest that GROUP BY says of where a site is. Sites with equal locations make one panel. */
-    public static Function<Place, String> locatorOf(Plan plan) {
+    public static Function<SiteLocation, String> locatorOf(Plan plan) {
         if (plan.groupBy().contains(Column.Location.site)) {
-            return Place::site;
+            return SiteLocation::site;
         }
-        return plan.groupBy().contains(Column.Location.region) ? Place::region : _ -> "";
+        return plan.groupBy().contains(Column.Location.region) ? SiteLocation::region : _ -> "";
     }
 
     /** A group's key as GROUP BY has it, from its key in the view and a site of its panel. */
-    public static byte[] keyOf(Plan plan, byte[] viewKey, Place place) {
-        return Joined.keyOf(plan.groupBy(), plan.view().keys(), viewKey, place);
+    public static byte[] keyOf(Plan plan, byte[] viewKey, SiteLocation place) {
+        return JoinedBounds.keyOf(plan.groupBy(), plan.view().keys(), viewKey, place);
     }
 
     /** The bounds of a group that nobody has named, if no panel withholds more of any one group than those caps. */
-    public static Groups.Bounds within(Plan plan, long[] caps) {
+    public static BoundedGroups.Bounds within(Plan plan, long[] caps) {
         List<View.Measure> measures = plan.view().measures();
         long[] low = new long[measures.size() + plan.percentiles().size()];
         long[] high = new long[low.length];
@@ -131,11 +131,11 @@ public final class BoundsMerger {
             high[measure] = fold == Fold.MIN ? fold.identity() : caps[measure];
         }
         low[0] = 1;
-        return new Groups.Bounds(low, high);
+        return new BoundedGroups.Bounds(low, high);
     }
 
-    private Groups.@Nullable Bounds unseen() {
-        Shape shape = plan.view().shape();
+    private BoundedGroups.@Nullable Bounds unseen() {
+        ViewShape shape = plan.view().shape();
         long[] furthest = shape.identities();
         for (List<SiteContribution> panel : panels) {
             long[] caps = shape.identities();
@@ -144,7 +144,7 @@ public final class BoundsMerger {
                     Arrays.setAll(caps, measure -> shape.folds().get(measure).merge(caps[measure], more[measure]));
                 }
             }
-            FilteredCaps.of(shape, panel).ifPresent(filtered -> filtered.narrowUnseen(caps));
+            BloomFilteredCaps.of(shape, panel).ifPresent(filtered -> filtered.narrowUnseen(caps));
             Arrays.setAll(furthest, measure -> shape.folds().get(measure).furthest(furthest[measure], caps[measure]));
         }
         return furthest[0] == 0 ? null : within(plan, furthest);
@@ -157,25 +157,25 @@ public final class BoundsMerger {
                 .toList();
     }
 
-    private Intervals merge(Place place, List<SiteContribution> panel) {
-        Shape shape = plan.view().shape();
+    private GroupBounds merge(SiteLocation place, List<SiteContribution> panel) {
+        ViewShape shape = plan.view().shape();
         List<SiteTotals> allSiteTotals = totalsOf(panel);
         long[][] known =
-                Intervals.empty(shape, shape.width() + plan.percentiles().size(), windowKeys.size());
+                GroupBounds.empty(shape, shape.width() + plan.percentiles().size(), windowKeys.size());
         MergedTotals.addUp(allSiteTotals, known);
         long[][] furthest = allSiteTotals.stream().allMatch(siteTotals -> siteTotals.caps() == null)
                 ? known
                 : furthest(allSiteTotals, shape, known);
-        FilteredCaps.of(shape, panel).ifPresent(filtered -> filtered.narrow(windowKeys, furthest));
-        Intervals intervals =
-                Intervals.between(place, shape, known, furthest, largeSums(allSiteTotals, shape, furthest));
-        Percentiles.bound(plan, allSiteTotals, windowKeys, intervals);
+        BloomFilteredCaps.of(shape, panel).ifPresent(filtered -> filtered.narrow(windowKeys, furthest));
+        GroupBounds intervals =
+                GroupBounds.between(place, shape, known, furthest, largeSums(allSiteTotals, shape, furthest));
+        PercentileBounds.bound(plan, allSiteTotals, windowKeys, intervals);
         return intervals;
     }
 
     /** Adds up again, in full, each sum whose high end has stopped at the greatest long. */
-    private static LargeSums largeSums(List<SiteTotals> allSiteTotals, Shape shape, long[][] furthest) {
-        var large = new LargeSums();
+    private static LargeSumBounds largeSums(List<SiteTotals> allSiteTotals, ViewShape shape, long[][] furthest) {
+        var large = new LargeSumBounds();
         for (int measure = 0; measure < shape.width(); measure++) {
             long[] column = furthest[measure];
             for (int group = 0; shape.folds().get(measure) == Fold.SUM && group < column.length; group++) {
@@ -193,8 +193,8 @@ public final class BoundsMerger {
         return large;
     }
 
-    private long[][] furthest(List<SiteTotals> allSiteTotals, Shape shape, long[][] known) {
-        long[][] furthest = Intervals.empty(shape, known.length, windowKeys.size());
+    private long[][] furthest(List<SiteTotals> allSiteTotals, ViewShape shape, long[][] known) {
+        long[][] furthest = GroupBounds.empty(shape, known.length, windowKeys.size());
         for (int measure = 0; measure < shape.width(); measure++) {
             int which = measure;
             Fold fold = shape.folds().get(measure);
@@ -234,7 +234,7 @@ public final class BoundsMerger {
             named.set(group);
         }
         if (siteTotals.caps() instanceof long[] caps) {
-            Intervals.widen(column, fold, caps[measure], named);
+            GroupBounds.widen(column, fold, caps[measure], named);
         }
     }
 }

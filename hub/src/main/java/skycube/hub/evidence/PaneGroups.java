@@ -3,8 +3,8 @@ package skycube.hub.evidence;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import skycube.cube.Keys;
-import skycube.sql.Groups;
+import skycube.cube.NumberedKeySet;
+import skycube.sql.BoundedGroups;
 
 /**
  * The groups of one pane, over all its sites. Immutable.
@@ -12,18 +12,19 @@ import skycube.sql.Groups;
  * @param groups without their keys
  * @param rows for each of them, its row in the keys that all of a plan's panes share
  */
-public record PaneGroups(Groups groups, int[] rows) {
+public record PaneGroups(BoundedGroups groups, int[] rows) {
     /** Adds the groups' keys to the shared ones. */
-    public static PaneGroups of(Groups groups, Keys shared) {
+    public static PaneGroups of(BoundedGroups groups, NumberedKeySet shared) {
         int[] rows = IntStream.range(0, groups.keys().size())
                 .map(row -> shared.add(groups.keys(), row))
                 .toArray();
         return new PaneGroups(
-                new Groups(new Keys(), groups.low(), groups.high(), groups.large(), groups.unseen()), rows);
+                new BoundedGroups(new NumberedKeySet(), groups.low(), groups.high(), groups.large(), groups.unseen()),
+                rows);
     }
 
     /** The same groups in other shared keys. */
-    public PaneGroups movedTo(Keys next, Keys present) {
+    public PaneGroups movedTo(NumberedKeySet next, NumberedKeySet present) {
         return new PaneGroups(
                 groups, IntStream.of(rows).map(row -> next.add(present, row)).toArray());
     }

@@ -8,22 +8,22 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import skycube.cube.Fold;
-import skycube.cube.Keys;
-import skycube.cube.Place;
-import skycube.cube.Shape;
-import skycube.cube.Sums;
-import skycube.sql.Groups;
-import skycube.sql.LargeSums;
+import skycube.cube.LargeSumConverter;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.SiteLocation;
+import skycube.cube.ViewShape;
+import skycube.sql.BoundedGroups;
+import skycube.sql.LargeSumBounds;
 import skycube.sql.Plan;
 
 /** Adds up the panes of one sliding window. A pane that does not list a group may have up to its cap of it. */
 public final class PaneMerger {
     private final Plan plan;
-    private final Shape shape;
-    private final Keys keys;
+    private final ViewShape shape;
+    private final NumberedKeySet keys;
     private final List<PaneGroups> panes;
 
-    public PaneMerger(Plan plan, Keys keys, List<PaneGroups> panes) {
+    public PaneMerger(Plan plan, NumberedKeySet keys, List<PaneGroups> panes) {
         this.plan = plan;
         this.keys = keys;
         this.panes = panes;
@@ -32,8 +32,8 @@ public final class PaneMerger {
     }
 
     /** Any thread may call it. */
-    public Groups merge() {
-        long[][] known = Intervals.empty(shape, shape.width(), keys.size());
+    public BoundedGroups merge() {
+        long[][] known = GroupBounds.empty(shape, shape.width(), keys.size());
         long[][] furthest = known.clone();
         long[] caps = shape.identities();
         for (int measure = 0; measure < shape.width(); measure++) {
@@ -48,8 +48,8 @@ public final class PaneMerger {
             }
             furthest[measure] = isExact(measure) ? known[measure] : furthest(measure);
         }
-        Intervals bounds = Intervals.between(new Place("", ""), shape, known, furthest, largeSums(furthest));
-        return new Groups(
+        GroupBounds bounds = GroupBounds.between(new SiteLocation("", ""), shape, known, furthest, largeSums(furthest));
+        return new BoundedGroups(
                 keys,
                 bounds.low(),
                 bounds.high(),
@@ -76,21 +76,21 @@ public final class PaneMerger {
             if (pane.groups().unseen() != null) {
                 var listed = new BitSet();
                 listedRows(pane).forEach(row -> listed.set(pane.rows()[row]));
-                Intervals.widen(column, fold, capOf(pane, measure), listed);
+                GroupBounds.widen(column, fold, capOf(pane, measure), listed);
             }
         }
         return column;
     }
 
     /** Adds up again, in full, each sum that has stopped at the greatest long in those columns. */
-    private LargeSums largeSums(long[][] columns) {
-        var large = new LargeSums();
+    private LargeSumBounds largeSums(long[][] columns) {
+        var large = new LargeSumBounds();
         IntStream.range(0, shape.width())
                 .filter(measure -> shape.folds().get(measure) == Fold.SUM)
                 .forEach(measure -> {
                     var sums = new TreeMap<Integer, BigInteger[]>();
                     BigInteger allCaps = panes.stream()
-                            .map(pane -> Sums.of(capOf(pane, measure)))
+                            .map(pane -> LargeSumConverter.of(capOf(pane, measure)))
                             .reduce(BigInteger.ZERO, BigInteger::add);
                     IntStream.range(0, keys.size())
                             .filter(row -> columns[measure][row] == Fold.UNBOUNDED)
@@ -105,14 +105,15 @@ public final class PaneMerger {
         listedRows(pane).forEach(row -> {
             if (sums.get(pane.rows()[row]) instanceof BigInteger[] ends) {
                 ends[0] = ends[0].add(pane.groups().leastSum(measure, row));
-                ends[1] = ends[1].add(pane.groups().greatestSum(measure, row)).subtract(Sums.of(capOf(pane, measure)));
+                ends[1] = ends[1].add(pane.groups().greatestSum(measure, row))
+                        .subtract(LargeSumConverter.of(capOf(pane, measure)));
             }
         });
     }
 
     private long capOf(PaneGroups pane, int measure) {
         Fold fold = shape.folds().get(measure);
-        return pane.groups().unseen() instanceof Groups.Bounds unseen
+        return pane.groups().unseen() instanceof BoundedGroups.Bounds unseen
                 ? (fold == Fold.MIN ? unseen.low() : unseen.high())[measure]
                 : fold.identity();
     }

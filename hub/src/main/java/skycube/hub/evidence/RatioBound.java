@@ -2,9 +2,9 @@ package skycube.hub.evidence;
 
 import java.util.List;
 import skycube.cube.Fold;
-import skycube.cube.Shape;
-import skycube.hub.ledger.Ratio;
-import skycube.hub.ledger.RatioCeilings.Excesses;
+import skycube.cube.ViewShape;
+import skycube.hub.ledger.MeasureRatio;
+import skycube.hub.ledger.RatioExcessBounds.Excesses;
 import skycube.hub.ledger.SiteTotals;
 import skycube.wire.RelativeCap;
 
@@ -22,7 +22,7 @@ final class RatioBound {
 
     private long mostSize;
 
-    RatioBound(Ratio ratio, Shape shape, List<SiteTotals> panel, int windowRows) {
+    RatioBound(MeasureRatio ratio, ViewShape shape, List<SiteTotals> panel, int windowRows) {
         differences = new double[windowRows];
         panel.forEach(site -> add(site, ratio, shape));
     }
@@ -40,7 +40,7 @@ final class RatioBound {
         return mostSize;
     }
 
-    private void add(SiteTotals site, Ratio ratio, Shape shape) {
+    private void add(SiteTotals site, MeasureRatio ratio, ViewShape shape) {
         Excesses excesses = site.ratioCeilings().over(ratio);
         long total = site.total(ratio.measure() < shape.width() ? ratio.measure() : 0);
         unnamed += excesses.unnamed();

@@ -2,7 +2,7 @@ package skycube.hub.evidence;
 
 import java.util.HashMap;
 import java.util.Map;
-import skycube.hub.ledger.Ratio;
+import skycube.hub.ledger.MeasureRatio;
 
 /**
  * Decides whether a {@link RatioBound} keeps a group out of a result. A result judges only intervals, so this cuts the group's
@@ -18,12 +18,12 @@ final class RatioExclusion {
         double inFrom = Double.POSITIVE_INFINITY;
     }
 
-    private final Ratio ratio;
-    private final Exclusion exclusion;
+    private final MeasureRatio ratio;
+    private final GroupExclusionCheck exclusion;
     private final long mostSize;
     private final Map<Long, Verdicts> byLeastSize = new HashMap<>();
 
-    RatioExclusion(Ratio ratio, Exclusion exclusion, long mostSize) {
+    RatioExclusion(MeasureRatio ratio, GroupExclusionCheck exclusion, long mostSize) {
         this.ratio = ratio;
         this.exclusion = exclusion;
         this.mostSize = mostSize;

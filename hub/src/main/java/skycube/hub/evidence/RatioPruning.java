@@ -3,11 +3,11 @@ package skycube.hub.evidence;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import skycube.hub.ledger.Ratio;
-import skycube.hub.ledger.RatioCeilings;
+import skycube.hub.ledger.MeasureRatio;
+import skycube.hub.ledger.RatioExcessBounds;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SiteTotals;
-import skycube.sql.Groups;
+import skycube.sql.BoundedGroups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 
@@ -18,7 +18,7 @@ final class RatioPruning {
 
     private final Plan plan;
     /** For each ratio that some site has a cap on, a bound for each panel. */
-    private final Map<Ratio, List<RatioBound>> bounds = new LinkedHashMap<>();
+    private final Map<MeasureRatio, List<RatioBound>> bounds = new LinkedHashMap<>();
 
     /** Reads the sites' totals, on which it then no longer depends. */
     RatioPruning(Plan plan, List<List<SiteContribution>> panels, int windowRows) {
@@ -28,7 +28,7 @@ final class RatioPruning {
         }
         List<List<SiteTotals>> totals =
                 panels.stream().map(BoundsMerger::totalsOf).toList();
-        for (Ratio ratio : ratiosIn(totals)) {
+        for (MeasureRatio ratio : ratiosIn(totals)) {
             bounds.put(
                     ratio,
                     totals.stream()
@@ -42,17 +42,17 @@ final class RatioPruning {
     }
 
     /** Returns the groups without those that are out of that result of theirs. Their rows stay, but count no records. */
-    Groups prune(Joined joined, Result result, long[] totals) {
-        Groups groups = joined.groups();
+    BoundedGroups prune(JoinedBounds joined, Result result, long[] totals) {
+        BoundedGroups groups = joined.groups();
         long[][] low = groups.low().clone();
         low[0] = low[0].clone();
-        Groups.Bounds unseen = groups.unseen();
+        BoundedGroups.Bounds unseen = groups.unseen();
         int[] undecided = result.undecided();
-        for (Map.Entry<Ratio, List<RatioBound>> entry : bounds.entrySet()) {
+        for (Map.Entry<MeasureRatio, List<RatioBound>> entry : bounds.entrySet()) {
             List<RatioBound> byPanel = entry.getValue();
             long mostSize =
                     byPanel.stream().mapToLong(RatioBound::mostSize).max().orElseThrow();
-            var exclusion = new RatioExclusion(entry.getKey(), new Exclusion(plan, result, totals), mostSize);
+            var exclusion = new RatioExclusion(entry.getKey(), new GroupExclusionCheck(plan, result, totals), mostSize);
             long[] sizes = groups.low()[entry.getKey().per()];
             for (int row : undecided) {
                 double excess = byPanel.get(joined.panel(row)).excessOf(joined.sourceRow(row));
@@ -60,15 +60,15 @@ final class RatioPruning {
             }
             unseen = byPanel.stream().allMatch(bound -> exclusion.isOut(bound.excessOfUnnamed(), 0)) ? null : unseen;
         }
-        return new Groups(groups.keys(), low, groups.high(), groups.large(), unseen);
+        return new BoundedGroups(groups.keys(), low, groups.high(), groups.large(), unseen);
     }
 
-    private static List<Ratio> ratiosIn(List<List<SiteTotals>> totals) {
+    private static List<MeasureRatio> ratiosIn(List<List<SiteTotals>> totals) {
         return totals.stream()
                 .flatMap(List::stream)
                 .map(SiteTotals::ratioCeilings)
                 .filter(ceilings -> !ceilings.isEmpty())
-                .flatMap(RatioCeilings::ratios)
+                .flatMap(RatioExcessBounds::ratios)
                 .distinct()
                 .limit(MAX_RATIOS)
                 .toList();

@@ -8,10 +8,10 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.cube.SchemaGrowth;
-import skycube.hub.answers.Answers;
+import skycube.hub.answers.AnswerComponents;
 import skycube.hub.claims.ClaimSender;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.links.Links;
+import skycube.hub.links.LinkComponents;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
@@ -31,8 +31,8 @@ public final class ActiveFleet {
     private final Fleet file;
     private final Store store;
     private final WindowStore windowStore;
-    private final Links links;
-    private final Answers answers;
+    private final LinkComponents links;
+    private final AnswerComponents answers;
     private final ClaimSender claims;
     /** Any thread may read it. */
     private volatile Fleet fleet;
@@ -49,8 +49,8 @@ public final class ActiveFleet {
             Fleet file,
             Store store,
             WindowStore windowStore,
-            Links links,
-            Answers answers,
+            LinkComponents links,
+            AnswerComponents answers,
             ClaimSender claims,
             Now now) {
         this.claims = claims;
@@ -133,9 +133,10 @@ public final class ActiveFleet {
 
     /** The write of the fleet that follows makes the note last. */
     private void noteDoubtfulFinals(Fleet next, Now now) {
-        Optional<DoubtfulFinals> before = hasSelf()
-                ? Optional.of(new DoubtfulFinals(Long.MAX_VALUE, links.sites().latestTime(now)))
-                : DoubtfulFinals.read(store);
+        Optional<RemovedHubWindows> before = hasSelf()
+                ? Optional.of(
+                        new RemovedHubWindows(Long.MAX_VALUE, links.sites().latestTime(now)))
+                : RemovedHubWindows.read(store);
         before.map(known -> known.withChangeAfter(next.firstDifferenceFrom(fleet)))
                 .ifPresent(doubtful -> {
                     doubtful.write(store);
@@ -145,7 +146,7 @@ public final class ActiveFleet {
 
     private String explainAbsence() {
         return NO_MEMBER
-                + DoubtfulFinals.read(store)
+                + RemovedHubWindows.read(store)
                         .map(doubtful -> ". It was removed"
                                 + doubtful.describe().map(". "::concat).orElse(""))
                         .orElse("");

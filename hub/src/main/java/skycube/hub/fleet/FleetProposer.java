@@ -8,13 +8,13 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.fleet.OpenProposals.State;
-import skycube.hub.links.Links;
-import skycube.hub.model.HubParts;
+import skycube.hub.links.LinkComponents;
+import skycube.hub.model.HubDependencies;
 import skycube.wire.Fleet;
-import skycube.wire.Motion;
+import skycube.wire.FleetMotion;
 import skycube.wire.VoteReply;
 import skycube.wire.vote.Ballot;
-import skycube.wire.vote.Claims;
+import skycube.wire.vote.FinalWindowClaims;
 
 /**
  * Has the sites vote on what the hubs have agreed. It also ends a vote that either hub has left unfinished, since no final can
@@ -29,15 +29,15 @@ final class FleetProposer {
     /** An attempt is for the newest proposal in that state, and ends when either changes. */
     private record Purpose(long fleetDigest, State state, List<Fleet> versions) {}
 
-    private final HubParts parts;
+    private final HubDependencies parts;
     private final ActiveFleet active;
-    private final Links links;
+    private final LinkComponents links;
     private final OpenProposals open;
     private final HubConsent consent;
-    private final CarriedClaims claims;
+    private final ClaimCarryOver claims;
     private final MissedChangeCheck check;
     private Purpose purpose = new Purpose(0, State.NONE, List.of());
-    private @Nullable VoteAttempt attempt;
+    private @Nullable PaxosRound attempt;
     /** The highest ballot that a voter is known to have promised under the present version. */
     private Optional<Ballot> fence = Optional.empty();
 
@@ -46,12 +46,12 @@ final class FleetProposer {
     private long pausedUntil = Now.LONG_AGO;
 
     FleetProposer(
-            HubParts parts,
+            HubDependencies parts,
             ActiveFleet active,
-            Links links,
+            LinkComponents links,
             OpenProposals open,
             HubConsent consent,
-            CarriedClaims claims,
+            ClaimCarryOver claims,
             MissedChangeCheck check) {
         this.parts = parts;
         this.active = active;
@@ -85,7 +85,7 @@ final class FleetProposer {
         vote.promised()
                 .filter(motion -> motion.fleetDigest() == purpose.fleetDigest && isNewFence(motion.ballot()))
                 .filter(parts.keys()::verifies)
-                .map(Motion::ballot)
+                .map(FleetMotion::ballot)
                 .ifPresent(ballot -> onOutbid(ballot, now));
     }
 
@@ -101,7 +101,7 @@ final class FleetProposer {
             var ballot = new Ballot(round, parts.random().nextLong());
             fence = Optional.of(ballot);
             consent.onNewBallot();
-            attempt = new VoteAttempt(
+            attempt = new PaxosRound(
                     active.digest(), ballot, electorate(), claims::areKnownTo, links.voters(), parts.keys(), now);
         }
         if (attempt != null
@@ -170,7 +170,7 @@ final class FleetProposer {
     }
 
     /** A version that changes nothing need carry no claims, since it has the same voters, and those keep theirs. */
-    private Fleet choose(Map<String, Claims> byVoter, Now now) {
+    private Fleet choose(Map<String, FinalWindowClaims> byVoter, Now now) {
         Fleet fleet = active.get();
         if (open.state() == State.AGREED || (open.state() == State.CONSENTED && claims.areKnownTo(byVoter))) {
             Fleet next = open.newest().withVoting(open.newest().voters(), claims.collect(byVoter, open.consent(), now));

@@ -3,50 +3,55 @@ package skycube.hub.fleet;
 import java.util.List;
 import java.util.Optional;
 import skycube.cube.Now;
-import skycube.hub.answers.Answers;
+import skycube.hub.answers.AnswerComponents;
 import skycube.hub.claims.ClaimSender;
-import skycube.hub.links.Announcement;
-import skycube.hub.links.Links;
-import skycube.hub.model.CatalogKeys;
-import skycube.hub.model.HubParts;
+import skycube.hub.links.LinkComponents;
+import skycube.hub.links.PeerAnnouncement;
+import skycube.hub.model.CatalogSigner;
+import skycube.hub.model.HubDependencies;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetMessage.HubState;
-import skycube.wire.Motion;
+import skycube.wire.FleetMotion;
 
 /** Puts together the parts by which a hub takes part in the votes, and passes each message to the one that it concerns. */
 public final class FleetVoting {
     private final ActiveFleet active;
-    private final CatalogKeys keys;
-    private final Links links;
-    private final Answers answers;
+    private final CatalogSigner keys;
+    private final LinkComponents links;
+    private final AnswerComponents answers;
     private final ClaimSender claims;
-    private final EarlierFinals earlier;
+    private final LegacyFinalClaims earlier;
     private final MissedChangeCheck check;
     private final OpenProposals open;
     private final HubConsent consent;
     private final FleetProposer proposer;
-    private final FleetChanges changes;
-    private final Announcement<HubState> announcement;
+    private final FleetChangeQueue changes;
+    private final PeerAnnouncement<HubState> announcement;
     private Optional<HubState> peersState = Optional.empty();
 
-    public FleetVoting(HubParts parts, ActiveFleet active, Links links, Answers answers, ClaimSender claims) {
+    public FleetVoting(
+            HubDependencies parts,
+            ActiveFleet active,
+            LinkComponents links,
+            AnswerComponents answers,
+            ClaimSender claims) {
         this.active = active;
         keys = parts.keys();
         this.links = links;
         this.answers = answers;
         this.claims = claims;
-        earlier = new EarlierFinals(parts.store());
+        earlier = new LegacyFinalClaims(parts.store());
         check = new MissedChangeCheck(parts, links, active.get());
         open = new OpenProposals(parts.store());
-        var carried = new CarriedClaims(active, links, claims.sent(), earlier);
+        var carried = new ClaimCarryOver(active, links, claims.sent(), earlier);
         consent = new HubConsent(parts.name(), active, links, answers, open, carried);
         proposer = new FleetProposer(parts, active, links, open, consent, carried, check);
-        changes = new FleetChanges(active, links, open, consent, proposer, check);
-        announcement = new Announcement<>(links.peer());
+        changes = new FleetChangeQueue(active, links, open, consent, proposer, check);
+        announcement = new PeerAnnouncement<>(links.peer());
     }
 
-    FleetChanges changes() {
+    FleetChangeQueue changes() {
         return changes;
     }
 
@@ -113,7 +118,7 @@ public final class FleetVoting {
             vote.reply()
                     .accepted()
                     .filter(motion -> motion.fleetDigest() == active.digest() && keys.verifies(motion))
-                    .flatMap(Motion::next)
+                    .flatMap(FleetMotion::next)
                     .ifPresent(next -> recall(next, now));
             claims.onVote(vote.site(), vote.reply());
             check.onVote(vote.site(), vote.reply());

@@ -6,9 +6,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.hub.answers.Answers;
+import skycube.hub.answers.AnswerComponents;
 import skycube.hub.fleet.OpenProposals.State;
-import skycube.hub.links.Links;
+import skycube.hub.links.LinkComponents;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage.Consent;
 import skycube.wire.FleetMessage.Proposal;
@@ -29,10 +29,10 @@ final class HubConsent {
 
     private final String self;
     private final ActiveFleet active;
-    private final Links links;
-    private final Answers answers;
+    private final LinkComponents links;
+    private final AnswerComponents answers;
     private final OpenProposals open;
-    private final CarriedClaims claims;
+    private final ClaimCarryOver claims;
     private List<Fleet> undecidedAtPeer = List.of();
     private Renewal renewal = Renewal.UNASKED;
     private @Nullable Session sentOn;
@@ -40,7 +40,12 @@ final class HubConsent {
     private Optional<String> rejection = Optional.empty();
 
     HubConsent(
-            String self, ActiveFleet active, Links links, Answers answers, OpenProposals open, CarriedClaims claims) {
+            String self,
+            ActiveFleet active,
+            LinkComponents links,
+            AnswerComponents answers,
+            OpenProposals open,
+            ClaimCarryOver claims) {
         this.self = self;
         this.active = active;
         this.links = links;
@@ -77,7 +82,7 @@ final class HubConsent {
     Optional<String> objectionTo(Fleet next, Now now) {
         long time = links.sites().latestTime(now);
         if (next.deadlineAfter(active.get()) < time) {
-            return Optional.of(TopologyRequest.whyTooLate(active.get(), next, time));
+            return Optional.of(TopologyFileEdits.whyTooLate(active.get(), next, time));
         }
         return next.sitesPostponedFrom(active.get()).stream()
                 .filter(links.sites()::hasReported)

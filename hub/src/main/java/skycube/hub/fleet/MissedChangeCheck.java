@@ -7,8 +7,8 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import skycube.cube.Now;
-import skycube.hub.links.Links;
-import skycube.hub.model.HubParts;
+import skycube.hub.links.LinkComponents;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
@@ -16,7 +16,7 @@ import skycube.wire.FleetMessage.HubState;
 import skycube.wire.FleetSite;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.vote.Claims;
+import skycube.wire.vote.FinalWindowClaims;
 
 /**
  * Decides whether this hub can have missed an override. A quorum of the sites cannot rule that out, since those may be the very
@@ -38,7 +38,7 @@ final class MissedChangeCheck {
 
     private final Store store;
     private final RandomGenerator random;
-    private final Links links;
+    private final LinkComponents links;
     private final Fleet file;
     private final Set<String> sitesHeard = new HashSet<>();
     /** The voters that have granted the empty claim with that id, under the fleet with that digest. */
@@ -54,7 +54,7 @@ final class MissedChangeCheck {
     private boolean knowsRegions;
     private boolean isSecondHand;
 
-    MissedChangeCheck(HubParts parts, Links links, Fleet stored) {
+    MissedChangeCheck(HubDependencies parts, LinkComponents links, Fleet stored) {
         store = parts.store();
         random = parts.random();
         this.links = links;
@@ -144,7 +144,7 @@ final class MissedChangeCheck {
                 .toList();
         if (now.since(askedAt) >= ASK_MILLIS) {
             askedAt = now.elapsed();
-            var claim = new VoteRequest.Claim(claimId, fleetDigest, Claims.NONE);
+            var claim = new VoteRequest.Claim(claimId, fleetDigest, FinalWindowClaims.NONE);
             awaited.stream()
                     .filter(site -> links.voters().isInReach(site, now))
                     .forEach(site -> links.voters().send(site, claim, now));

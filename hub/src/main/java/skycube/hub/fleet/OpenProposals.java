@@ -9,7 +9,7 @@ import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage.Consent;
-import skycube.wire.HubMessages;
+import skycube.wire.HubVoteMessageCodec;
 
 /**
  * The versions that may yet succeed the present one, as either hub has proposed them. Each may have been decided unknown to this
@@ -48,7 +48,7 @@ final class OpenProposals {
             base = in.fixed();
             round = in.varint();
             state = State.values()[in.below(State.values().length)];
-            consent = in.flag() ? Optional.of(HubMessages.decodeConsent(in.bytes())) : Optional.empty();
+            consent = in.flag() ? Optional.of(HubVoteMessageCodec.decodeConsent(in.bytes())) : Optional.empty();
             versions.addAll(in.list(() -> Fleet.read(in)));
         }
     }
@@ -146,7 +146,7 @@ final class OpenProposals {
                 .varint(round)
                 .varint(state.ordinal())
                 .flag(consent.isPresent());
-        consent.ifPresent(given -> out.bytes(HubMessages.encode(given)));
+        consent.ifPresent(given -> out.bytes(HubVoteMessageCodec.encode(given)));
         out.list(versions, version -> version.write(out));
         store.write(List.of(new Store.Put(KEY, out.toArray())));
         store.sync();

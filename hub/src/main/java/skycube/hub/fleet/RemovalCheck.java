@@ -2,20 +2,20 @@ package skycube.hub.fleet;
 
 import java.util.Optional;
 import skycube.cube.Now;
-import skycube.hub.answers.Answers;
-import skycube.hub.links.Links;
+import skycube.hub.answers.AnswerComponents;
+import skycube.hub.links.LinkComponents;
 
 /** Decides whether the other hub may be removed, as this hub's topology asks. */
 final class RemovalCheck {
     /** A site's new leader greets both hubs at once, and has reached the other well within this time. */
     private static final long GREETING_MILLIS = 4_000;
 
-    private final Links links;
-    private final Answers answers;
+    private final LinkComponents links;
+    private final AnswerComponents answers;
     private Optional<String> declaredLost = Optional.empty();
     private long firstAskedAt = Long.MAX_VALUE;
 
-    RemovalCheck(Links links, Answers answers) {
+    RemovalCheck(LinkComponents links, AnswerComponents answers) {
         this.links = links;
         this.answers = answers;
     }

@@ -13,13 +13,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Series;
+import skycube.cube.WindowSeries;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 
 /**
- * Holds the {@link Coverage} of every view at every site. A frame moves thousands of views to a few new coverages, so the table is stored
+ * Holds the {@link SiteViewCoverage} of every view at every site. A frame moves thousands of views to a few new coverages, so the table is stored
  * in pages, each for one site and a run of views:
  *
  * <pre>
@@ -59,7 +59,7 @@ final class CoverageTable {
             in.oneByte();
             long view = in.fixed();
             int site = siteNumbers.of(in.text());
-            set(rowFor(view, site), site, Coverage.read(new ByteReader(value)));
+            set(rowFor(view, site), site, SiteViewCoverage.read(new ByteReader(value)));
         });
         if (sites.stream().anyMatch(site -> !site.unsavedPages.isEmpty())) {
             migration.accept(new Store.Delete(StoreTable.COVERAGE.prefix()));
@@ -80,8 +80,8 @@ final class CoverageTable {
 
     /** Once their rows are ready, different sites may be set and saved at the same time. */
     @SuppressWarnings("ReferenceEquality")
-    void set(ViewCoverage row, int siteNumber, @Nullable Coverage next) {
-        Coverage old = row.of(siteNumber);
+    void set(ViewCoverage row, int siteNumber, @Nullable SiteViewCoverage next) {
+        SiteViewCoverage old = row.of(siteNumber);
         if (old != next) {
             Site site = sites.get(siteNumber);
             int moreMarks = (next == null ? 0 : next.marks().size())
@@ -112,9 +112,9 @@ final class CoverageTable {
     }
 
     /** Drops the marks that say nothing of any unfinished window, and the views that no query needs and a site has abandoned. */
-    void tidy(LongFunction<List<Series>> unfinished, KnownLogs logs) {
+    void tidy(LongFunction<List<WindowSeries>> unfinished, LogProgressStore logs) {
         for (ViewCoverage row : rows().toList()) {
-            List<Series> needed = unfinished.apply(row.view);
+            List<WindowSeries> needed = unfinished.apply(row.view);
             if (row.hasUnreportedMarks || needed.isEmpty()) {
                 tidy(row, needed, logs);
             }
@@ -141,11 +141,11 @@ final class CoverageTable {
         unsaved.clear();
     }
 
-    private void tidy(ViewCoverage row, List<Series> needed, KnownLogs logs) {
+    private void tidy(ViewCoverage row, List<WindowSeries> needed, LogProgressStore logs) {
         row.hasUnreportedMarks = false;
         for (int site = 0; site < row.siteLimit(); site++) {
-            if (row.of(site) instanceof Coverage old) {
-                Coverage pruned = old.hasUnreportedMarks() ? old.pruned(needed) : old;
+            if (row.of(site) instanceof SiteViewCoverage old) {
+                SiteViewCoverage pruned = old.hasUnreportedMarks() ? old.pruned(needed) : old;
                 long sealedBefore = needed.isEmpty() ? logs.heardSealOf(siteNumbers.nameOf(site)) : Long.MAX_VALUE;
                 set(row, site, sealedBefore == Long.MAX_VALUE ? pruned : pruned.unlessAbandoned(sealedBefore));
                 row.hasUnreportedMarks |= pruned.hasUnreportedMarks();
@@ -177,12 +177,12 @@ final class CoverageTable {
     }
 
     private Store.Change writePage(int site, int page) {
-        var indexes = new IdentityHashMap<Coverage, Integer>();
-        var distinct = new ArrayList<Coverage>();
+        var indexes = new IdentityHashMap<SiteViewCoverage, Integer>();
+        var distinct = new ArrayList<SiteViewCoverage>();
         var places = new ByteWriter(10 * PAGE_VIEWS);
         for (ViewCoverage row :
                 byNumber.subList(page * PAGE_VIEWS, Math.min(byNumber.size(), (page + 1) * PAGE_VIEWS))) {
-            if (row != null && row.of(site) instanceof Coverage coverage) {
+            if (row != null && row.of(site) instanceof SiteViewCoverage coverage) {
                 int index = indexes.computeIfAbsent(coverage, _ -> distinct.size());
                 if (index == distinct.size()) {
                     distinct.add(coverage);
@@ -203,7 +203,7 @@ final class CoverageTable {
         name.oneByte();
         int site = siteNumbers.of(name.text());
         var in = new ByteReader(value);
-        List<Coverage> distinct = in.list(() -> Coverage.read(in));
+        List<SiteViewCoverage> distinct = in.list(() -> SiteViewCoverage.read(in));
         for (int number = Math.toIntExact(name.fixed() * PAGE_VIEWS); in.remaining() > 0; number++) {
             int index = in.below(distinct.size() + 1);
             if (index > 0) {

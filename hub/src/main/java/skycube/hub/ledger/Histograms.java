@@ -3,10 +3,10 @@ package skycube.hub.ledger;
 import java.util.Arrays;
 import java.util.List;
 import skycube.cube.Fold;
-import skycube.wire.BucketRun;
+import skycube.wire.BucketRangeNumbering;
 
 /**
- * Some sites' histograms of one distribution, sorted by group. A cell says that at least so many values lie in its {@link BucketRun}. Runs may overlap, so
+ * Some sites' histograms of one distribution, sorted by group. A cell says that at least so many values lie in its {@link BucketRangeNumbering}. Runs may overlap, so
  * of one site's cells only those that lie apart add up. From them it places each value in the lowest or the highest bucket that it can be in.
  * More cells, or greater counts, only ever bring the two placings closer.
  */
@@ -21,7 +21,7 @@ public final class Histograms {
     }
 
     interface Count {
-        long of(Tally tally, int row, int measure);
+        long of(SiteTotalsByRow tally, int row, int measure);
     }
 
     /** The cells of group {@code g} lie from {@code starts[g]} to {@code starts[g + 1]}, site after site. */
@@ -32,17 +32,17 @@ public final class Histograms {
     private final long[] counts;
 
     /** @param tallies one for each site */
-    public Histograms(List<Tally> tallies) {
-        this(tallies, Tally::known);
+    public Histograms(List<SiteTotalsByRow> tallies) {
+        this(tallies, SiteTotalsByRow::known);
     }
 
-    Histograms(List<Tally> tallies, Count count) {
+    Histograms(List<SiteTotalsByRow> tallies, Count count) {
         starts = endsOfGroups(tallies);
         runs = new int[starts[starts.length - 1]];
         sites = new char[runs.length];
         counts = new long[runs.length];
         for (int site = 0; site < tallies.size(); site++) {
-            Tally tally = tallies.get(site);
+            SiteTotalsByRow tally = tallies.get(site);
             for (int row = 0; row < tally.size(); row++) {
                 int at = --starts[SiteTotals.groupOf(tally.number(row))];
                 sites[at] = (char) site;
@@ -58,7 +58,7 @@ public final class Histograms {
         for (int from = starts[Math.min(last, group)], to = from; from < starts[Math.min(last, group + 1)]; from = to) {
             boolean areSingle = true;
             for (; to < starts[group + 1] && sites[to] == sites[from]; to++) {
-                areSingle &= BucketRun.isSingle(runs[to]);
+                areSingle &= BucketRangeNumbering.isSingle(runs[to]);
             }
             for (int at = from; areSingle && at < to; at++) {
                 placing.add(runs[at], counts[at]);
@@ -94,9 +94,9 @@ public final class Histograms {
     }
 
     /** By group, how many cells it and the groups before it have. The last entry is of no group. */
-    private static int[] endsOfGroups(List<Tally> tallies) {
+    private static int[] endsOfGroups(List<SiteTotalsByRow> tallies) {
         int[] ends = new int[2];
-        for (Tally tally : tallies) {
+        for (SiteTotalsByRow tally : tallies) {
             for (int row = 0; row < tally.size(); row++) {
                 int group = SiteTotals.groupOf(tally.number(row));
                 ends = group + 1 < ends.length ? ends : Arrays.copyOf(ends, group + group / 2 + 2);

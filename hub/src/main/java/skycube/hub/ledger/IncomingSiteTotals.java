@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
-import skycube.cube.Keys;
-import skycube.cube.Shape;
+import skycube.cube.NumberedKeySet;
 import skycube.cube.Span;
-import skycube.wire.Plain;
+import skycube.cube.ViewShape;
+import skycube.wire.StatelessValueCodec;
 
 /**
  * Takes the parts of an {@link OutgoingSiteTotals}, wherever they were cut. Its keys go into a table that can spill. The window
@@ -24,11 +24,11 @@ public final class IncomingSiteTotals {
     private static final int MAX_VARINT_BYTES = 10;
 
     private final Span window;
-    private final Keys keys = new Keys();
+    private final NumberedKeySet keys = new NumberedKeySet();
     /** What has come after the last whole key. */
     private ByteWriter rest = new ByteWriter();
 
-    private @Nullable Shape shape;
+    private @Nullable ViewShape shape;
     private long records;
     private int groups;
 
@@ -53,7 +53,7 @@ public final class IncomingSiteTotals {
     }
 
     /** Writes its lesson and adds its keys to the window's, unless it is about records that have yet to come to those totals. */
-    boolean writeLesson(SiteTotals siteTotals, Shape windowShape, Keys windowKeys, ByteWriter out) {
+    boolean writeLesson(SiteTotals siteTotals, ViewShape windowShape, NumberedKeySet windowKeys, ByteWriter out) {
         if (records > siteTotals.total(0) || !windowShape.equals(shape)) {
             return false;
         }
@@ -66,7 +66,7 @@ public final class IncomingSiteTotals {
     }
 
     /** @param blank to read the other hub's totals into */
-    static void replayLesson(ByteReader in, SiteTotals siteTotals, SiteTotals blank, Keys windowKeys) {
+    static void replayLesson(ByteReader in, SiteTotals siteTotals, SiteTotals blank, NumberedKeySet windowKeys) {
         int[] groupOfRow = new int[in.count()];
         Arrays.setAll(groupOfRow, _ -> in.below(windowKeys.size()));
         blank.read(in);
@@ -77,7 +77,7 @@ public final class IncomingSiteTotals {
         var in = new ByteReader(bytes);
         if (shape == null) {
             records = in.varint();
-            shape = Plain.readShape(in);
+            shape = StatelessValueCodec.readShape(in);
             groups = in.below(Integer.MAX_VALUE);
         }
         int left = in.remaining();

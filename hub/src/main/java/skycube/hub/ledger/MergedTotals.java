@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Fold;
-import skycube.cube.Shape;
 import skycube.cube.Totals;
+import skycube.cube.ViewShape;
 import skycube.wire.NumberedCells;
 
 /**
@@ -17,13 +17,13 @@ public final class MergedTotals {
     /** The sum cannot spill, so a larger one is not kept. */
     private static final long MAX_KEPT_TOTALS = 1 << 19;
 
-    private final Shape shape;
+    private final ViewShape shape;
     private final Totals blank;
     private int sites;
     /** By measure, then by the window's row. */
     private long @Nullable [][] kept;
 
-    MergedTotals(Shape shape) {
+    MergedTotals(ViewShape shape) {
         this.shape = shape;
         blank = Totals.narrow(shape.folds());
     }
@@ -63,7 +63,7 @@ public final class MergedTotals {
      * @param rows by cell, its row in the site's groups
      * @param keys how many the window has
      */
-    void onPosted(Tally groups, NumberedCells cells, int[] rows, int keys) {
+    void onPosted(SiteTotalsByRow groups, NumberedCells cells, int[] rows, int keys) {
         // What a new chain delivers does not add to what it has inherited.
         if (groups.hasInherited()) {
             kept = null;

@@ -3,9 +3,9 @@ package skycube.hub.ledger;
 import java.util.stream.IntStream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Keys;
-import skycube.cube.Shape;
-import skycube.wire.Plain;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.ViewShape;
+import skycube.wire.StatelessValueCodec;
 
 /**
  * A copy of one site's totals as they were at one moment, for the other hub, which numbers the groups differently. The keys are most
@@ -16,18 +16,18 @@ import skycube.wire.Plain;
  * </pre>
  */
 public final class OutgoingSiteTotals {
-    private final Keys keys;
+    private final NumberedKeySet keys;
     private final int[] keyRows;
     private final ByteReader siteTotalsBytes;
     private ByteWriter part = new ByteWriter();
     private int sentKeys;
 
-    OutgoingSiteTotals(SiteTotals siteTotals, Shape shape, Keys windowKeys) {
+    OutgoingSiteTotals(SiteTotals siteTotals, ViewShape shape, NumberedKeySet windowKeys) {
         keys = windowKeys.snapshot();
         keyRows = IntStream.range(0, siteTotals.groups().size())
                 .map(row -> (int) siteTotals.groups().number(row))
                 .toArray();
-        Plain.write(shape, part.varint(siteTotals.total(0)));
+        StatelessValueCodec.write(shape, part.varint(siteTotals.total(0)));
         part.varint(keyRows.length);
         var whole = new ByteWriter();
         siteTotals.write(whole);

@@ -1,11 +1,11 @@
 package skycube.hub.ledger;
 
 import java.util.Arrays;
-import skycube.cube.Buckets;
 import skycube.cube.Fold;
+import skycube.cube.HistogramBuckets;
 import skycube.hub.ledger.Histograms.End;
 import skycube.hub.ledger.Histograms.Placing;
-import skycube.wire.BucketRun;
+import skycube.wire.BucketRangeNumbering;
 
 /**
  * Places the values of one site's runs, which may overlap. It walks the buckets towards one end, and finds at each step the most values that
@@ -13,7 +13,7 @@ import skycube.wire.BucketRun;
  */
 final class RunPlacer {
     private static final ThreadLocal<RunPlacer> PLACERS = ThreadLocal.withInitial(RunPlacer::new);
-    private static final int STEPS = Buckets.COUNT + 1;
+    private static final int STEPS = HistogramBuckets.COUNT + 1;
     private static final int NONE = -1;
 
     /** The steps at which a run ends, or after which one begins. The two tables mean nothing at any other. */
@@ -41,7 +41,7 @@ final class RunPlacer {
                 }
                 proved[step] = most;
                 if (most > before) {
-                    placing.add(end == End.LOWEST ? Buckets.COUNT - step : step - 1, most - before);
+                    placing.add(end == End.LOWEST ? HistogramBuckets.COUNT - step : step - 1, most - before);
                 }
             }
         }
@@ -51,7 +51,9 @@ final class RunPlacer {
         Arrays.fill(marks, 0);
         next = next.length < to - from ? new int[to - from] : next;
         for (int cell = from; cell < to; cell++) {
-            int step = end == End.LOWEST ? Buckets.COUNT - BucketRun.first(runs[cell]) : BucketRun.last(runs[cell]) + 1;
+            int step = end == End.LOWEST
+                    ? HistogramBuckets.COUNT - BucketRangeNumbering.first(runs[cell])
+                    : BucketRangeNumbering.last(runs[cell]) + 1;
             mark(step - lengthOf(runs[cell]));
             mark(step);
             next[cell - from] = ending[step];
@@ -65,6 +67,6 @@ final class RunPlacer {
     }
 
     private static int lengthOf(int run) {
-        return BucketRun.last(run) - BucketRun.first(run) + 1;
+        return BucketRangeNumbering.last(run) - BucketRangeNumbering.first(run) + 1;
     }
 }

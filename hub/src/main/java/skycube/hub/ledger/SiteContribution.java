@@ -2,7 +2,7 @@ package skycube.hub.ledger;
 
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.wire.Report.Withheld;
 
 /**
@@ -15,7 +15,7 @@ import skycube.wire.Report.Withheld;
  * @param silentProducers as the window's seals have recorded
  */
 public record SiteContribution(
-        Place place,
+        SiteLocation place,
         long through,
         long cutAt,
         boolean slowed,
@@ -26,7 +26,7 @@ public record SiteContribution(
         long records,
         long late,
         int silentProducers) {
-    public SiteContribution(Place place, long through, long cutAt, boolean slowed, @Nullable SiteTotals totals) {
+    public SiteContribution(SiteLocation place, long through, long cutAt, boolean slowed, @Nullable SiteTotals totals) {
         this(
                 place,
                 through,
@@ -42,7 +42,7 @@ public record SiteContribution(
     }
 
     /** The site's part up to position 0, which is before every record. */
-    public static SiteContribution atStartOfLog(Place place) {
+    public static SiteContribution atStartOfLog(SiteLocation place) {
         return new SiteContribution(place, 0, Now.LONG_AGO, false, null);
     }
 

@@ -16,31 +16,31 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.DistributionValueRange;
 import skycube.cube.Fold;
-import skycube.cube.Keys;
-import skycube.cube.Range;
-import skycube.cube.Shape;
+import skycube.cube.LargeSumConverter;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.RangeSplit;
 import skycube.cube.Span;
-import skycube.cube.Split;
-import skycube.cube.Sums;
 import skycube.cube.Totals;
-import skycube.hub.ledger.RatioCeilings.Excesses;
-import skycube.wire.BucketRun;
-import skycube.wire.Chain;
-import skycube.wire.KeyFilter;
+import skycube.cube.ViewShape;
+import skycube.hub.ledger.RatioExcessBounds.Excesses;
+import skycube.wire.BucketRangeNumbering;
+import skycube.wire.FrameChainId;
+import skycube.wire.KeyBloomFilter;
 import skycube.wire.NumberedCells;
-import skycube.wire.Plain;
 import skycube.wire.RelativeCap;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
+import skycube.wire.StatelessValueCodec;
 
 /**
  * What is known of one site's records in one window of one view. A group's true totals lie between what is
- * {@linkplain Tally#known known} and {@link #furthest}, which are equal for a <em>current</em> group; those of a group
+ * {@linkplain SiteTotalsByRow#known known} and {@link #furthest}, which are equal for a <em>current</em> group; those of a group
  * that is not here lie within the {@link #caps}. Groups go by their row in the window's keys.
  */
 public final class SiteTotals {
-    private static final int BUCKET_BITS = BucketRun.BUCKET_BITS;
+    private static final int BUCKET_BITS = BucketRangeNumbering.BUCKET_BITS;
 
     private static final long OBJECT_BYTES = 40;
     private static final Totals NO_COUNTS = Totals.narrow(List.of(Fold.COUNT));
@@ -48,23 +48,23 @@ public final class SiteTotals {
     /** Nobody changes it. */
     private static final BitSet NO_ROWS = new BitSet();
 
-    private final Shape shape;
+    private final ViewShape shape;
     private final MergedTotals merged;
-    private final Tally groups;
-    private final List<Tally> histograms;
+    private final SiteTotalsByRow groups;
+    private final List<SiteTotalsByRow> histograms;
     /** By row of {@link #groups}: those that were named since the coverage last advanced. It is kept only while there are caps. */
     private BitSet current = NO_ROWS;
 
-    private Map<Range, Split> splits = Map.of();
-    private final Sources sources = new Sources();
+    private Map<DistributionValueRange, RangeSplit> splits = Map.of();
+    private final SourceFramesList sources = new SourceFramesList();
     private long splitBytes;
     private long[] delivered;
     private long @Nullable [] caps;
     /** By row, how far the totals could be when a chain started over at the present coverage. */
     private @Nullable Totals ceilings;
 
-    /** See {@link RatioCeilings#kept}. */
-    private Map<Ratio, Excesses> keptExcesses = Map.of();
+    /** See {@link RatioExcessBounds#kept}. */
+    private Map<MeasureRatio, Excesses> keptExcesses = Map.of();
 
     private final Span window;
 
@@ -76,35 +76,35 @@ public final class SiteTotals {
     private @Nullable Withheld lastWithheld;
 
     /** Makes totals that are part of no window. */
-    SiteTotals(Shape shape, Span window) {
+    SiteTotals(ViewShape shape, Span window) {
         this(shape, window, new MergedTotals(shape));
     }
 
-    SiteTotals(Shape shape, Span window, MergedTotals merged) {
+    SiteTotals(ViewShape shape, Span window, MergedTotals merged) {
         this.merged = merged;
         this.shape = shape;
-        groups = new Tally(merged.blank());
+        groups = new SiteTotalsByRow(merged.blank());
         histograms = shape.distributions() == 0
                 ? List.of()
-                : Stream.generate(() -> new Tally(NO_COUNTS))
+                : Stream.generate(() -> new SiteTotalsByRow(NO_COUNTS))
                         .limit(shape.distributions())
                         .toList();
         delivered = shape.identities();
         this.window = window;
     }
 
-    public Tally groups() {
+    public SiteTotalsByRow groups() {
         return groups;
     }
 
-    /** Its numbers hold a group and a {@link BucketRun}: see {@link #groupOf} and {@link #runOf}. */
-    public Tally histogram(int distribution) {
+    /** Its numbers hold a group and a {@link BucketRangeNumbering}: see {@link #groupOf} and {@link #runOf}. */
+    public SiteTotalsByRow histogram(int distribution) {
         return histograms.get(distribution);
     }
 
     /** The group's bits stand between the run's length and its first bucket. */
     public static long cellOf(int group, int run) {
-        return ((long) (run >>> BUCKET_BITS) << Integer.SIZE | group) << BUCKET_BITS | BucketRun.first(run);
+        return ((long) (run >>> BUCKET_BITS) << Integer.SIZE | group) << BUCKET_BITS | BucketRangeNumbering.first(run);
     }
 
     public static int groupOf(long cell) {
@@ -112,7 +112,7 @@ public final class SiteTotals {
     }
 
     public static int runOf(long cell) {
-        return (int) (cell >>> (Integer.SIZE + BUCKET_BITS)) << BUCKET_BITS | BucketRun.first((int) cell);
+        return (int) (cell >>> (Integer.SIZE + BUCKET_BITS)) << BUCKET_BITS | BucketRangeNumbering.first((int) cell);
     }
 
     /** By measure; null if every group is exact. */
@@ -121,8 +121,8 @@ public final class SiteTotals {
     }
 
     public boolean isExact(int group) {
-        int row = caps == null ? Keys.ABSENT : groups.find(group);
-        return caps == null || (row != Keys.ABSENT && current.get(row));
+        int row = caps == null ? NumberedKeySet.ABSENT : groups.find(group);
+        return caps == null || (row != NumberedKeySet.ABSENT && current.get(row));
     }
 
     /**
@@ -163,17 +163,19 @@ public final class SiteTotals {
     /** What is known of a group's sum, in full. The group need not be among these totals. */
     public BigInteger leastSum(int group, int measure) {
         int row = groups.find(group);
-        return row == Keys.ABSENT ? BigInteger.ZERO : groups.knownSum(row, measure);
+        return row == NumberedKeySet.ABSENT ? BigInteger.ZERO : groups.knownSum(row, measure);
     }
 
     /** How large a group's sum can be, in full. The group need not be among these totals. */
     public BigInteger greatestSum(int group, int measure) {
         int row = groups.find(group);
-        return row == Keys.ABSENT ? Sums.of(caps == null ? 0 : caps[measure]) : furthestSum(row, measure);
+        return row == NumberedKeySet.ABSENT
+                ? LargeSumConverter.of(caps == null ? 0 : caps[measure])
+                : furthestSum(row, measure);
     }
 
-    public RatioCeilings ratioCeilings() {
-        return new RatioCeilings(this, shape, keptExcesses);
+    public RatioExcessBounds ratioCeilings() {
+        return new RatioExcessBounds(this, shape, keptExcesses);
     }
 
     /** What the present chain last said that it withholds. */
@@ -182,7 +184,7 @@ public final class SiteTotals {
     }
 
     /** Passes every group that may have more than is known of it. */
-    public Optional<KeyFilter> withheldKeys() {
+    public Optional<KeyBloomFilter> withheldKeys() {
         return Optional.ofNullable(withheld() instanceof Withheld withheld ? withheld.keys() : null);
     }
 
@@ -211,11 +213,11 @@ public final class SiteTotals {
         return silentProducers;
     }
 
-    public @Nullable Split split(Range range) {
+    public @Nullable RangeSplit split(DistributionValueRange range) {
         return splits.get(range);
     }
 
-    public List<Source> sources() {
+    public List<SourceFrames> sources() {
         return sources.toList();
     }
 
@@ -225,17 +227,17 @@ public final class SiteTotals {
                 && (ceilings == null || ceilings.size() == 0)
                 && !(withheld() instanceof Withheld last && knowsTighterCapsThan(last))
                 && !groups.owesToInheritance()
-                && histograms.stream().noneMatch(Tally::owesToInheritance);
+                && histograms.stream().noneMatch(SiteTotalsByRow::owesToInheritance);
         return standsAlone ? sources.size() - 1 : 0;
     }
 
     /** Whether it has all that this chain has said of the window. */
-    public boolean follows(Chain chain) {
+    public boolean follows(FrameChainId chain) {
         return sources.endWith(chain);
     }
 
     /** Whether it has learned from those frames, or is sure to as the chain that is speaking goes on. */
-    public boolean getsTo(Source source, Chain speaking) {
+    public boolean getsTo(SourceFrames source, FrameChainId speaking) {
         return sources().stream().anyMatch(mine -> mine.includes(source))
                 || (source.chain().equals(speaking)
                         && follows(speaking)
@@ -243,18 +245,18 @@ public final class SiteTotals {
     }
 
     public long cells() {
-        return groups.size() + sumOfHistograms(Tally::size);
+        return groups.size() + sumOfHistograms(SiteTotalsByRow::size);
     }
 
     long memoryBytes() {
-        return groups.memoryBytes() + sumOfHistograms(Tally::memoryBytes) + 1_000L * (splits.size() + 1);
+        return groups.memoryBytes() + sumOfHistograms(SiteTotalsByRow::memoryBytes) + 1_000L * (splits.size() + 1);
     }
 
     /** About what it takes of the heap at present. Its larger tables may have spilled. */
     long heapBytes() {
         return objectBytes()
                 + groups.heapBytes()
-                + sumOfHistograms(Tally::heapBytes)
+                + sumOfHistograms(SiteTotalsByRow::heapBytes)
                 + current.size() / Byte.SIZE
                 + (ceilings == null ? 0 : ceilings.heapBytes())
                 + (withheld() instanceof Withheld held && held.coarse() != null
@@ -269,7 +271,7 @@ public final class SiteTotals {
                 + OBJECT_BYTES * sources.size()
                 + groups.objectBytes()
                 + ratioCeilings().heapBytes()
-                + withheldKeys().map(KeyFilter::memoryBytes).orElse(0L);
+                + withheldKeys().map(KeyBloomFilter::memoryBytes).orElse(0L);
     }
 
     /** Whether what {@link #write} writes is surely no more than about that. */
@@ -278,7 +280,7 @@ public final class SiteTotals {
     }
 
     /** Comes before the update's cells. */
-    void begin(Chain chain, long frame, boolean advances, @Nullable Status news) {
+    void begin(FrameChainId chain, long frame, boolean advances, @Nullable Status news) {
         boolean replacesCaps = (advances && !isComplete()) || sources.size() == 0;
         sources.onFrame(chain, frame);
         if (replacesCaps && !keptExcesses.isEmpty()) {
@@ -293,7 +295,7 @@ public final class SiteTotals {
         }
         if (news.fresh() && cells() > 0) {
             groups.startOver();
-            histograms.forEach(Tally::startOver);
+            histograms.forEach(SiteTotalsByRow::startOver);
             delivered = shape.identities();
         }
         Withheld withheld =
@@ -362,7 +364,7 @@ public final class SiteTotals {
     }
 
     void addBucket(int distribution, long cell, long count) {
-        Tally histogram = histograms.get(distribution);
+        SiteTotalsByRow histogram = histograms.get(distribution);
         histogram.add(histogram.row(cell), 0, count);
     }
 
@@ -385,8 +387,8 @@ public final class SiteTotals {
             groups.inherit(rows[theirs], other.groups, theirs);
         }
         for (int distribution = 0; distribution < histograms.size(); distribution++) {
-            Tally histogram = histograms.get(distribution);
-            Tally theirs = other.histogram(distribution);
+            SiteTotalsByRow histogram = histograms.get(distribution);
+            SiteTotalsByRow theirs = other.histogram(distribution);
             for (int row = 0; row < theirs.size(); row++) {
                 int group = groupOfRow[other.groups.find(groupOf(theirs.number(row)))];
                 histogram.inherit(histogram.row(cellOf(group, runOf(theirs.number(row)))), theirs, row);
@@ -428,7 +430,7 @@ public final class SiteTotals {
     }
 
     void write(ByteWriter out) {
-        Plain.write(status(), out);
+        StatelessValueCodec.write(status(), out);
         out.list(sources(), source -> source.write(out))
                 .bytes(current.toByteArray())
                 .flag(caps != null);
@@ -444,9 +446,9 @@ public final class SiteTotals {
     }
 
     void read(ByteReader in) {
-        Status status = Plain.readStatus(shape, in);
+        Status status = StatelessValueCodec.readStatus(shape, in);
         take(status, status.withheld());
-        sources.set(in.list(() -> Source.read(in)));
+        sources.set(in.list(() -> SourceFrames.read(in)));
         current = BitSet.valueOf(in.bytes());
         boolean capped = in.flag();
         Arrays.setAll(delivered, _ -> in.varint());
@@ -457,7 +459,7 @@ public final class SiteTotals {
         }
         groups.read(in);
         histograms.forEach(histogram -> histogram.read(in));
-        keptExcesses = RatioCeilings.read(shape, in);
+        keptExcesses = RatioExcessBounds.read(shape, in);
     }
 
     /** @param rows for each row of the other's groups, the same group's row here */
@@ -494,7 +496,7 @@ public final class SiteTotals {
         return !keptExcesses.isEmpty() || withheld.keys() != null || !Arrays.equals(caps, withheld.capsOfUnnamed());
     }
 
-    private long sumOfHistograms(ToLongFunction<Tally> measure) {
+    private long sumOfHistograms(ToLongFunction<SiteTotalsByRow> measure) {
         long sum = 0;
         for (int distribution = 0; distribution < histograms.size(); distribution++) {
             sum += measure.applyAsLong(histograms.get(distribution));
@@ -502,9 +504,9 @@ public final class SiteTotals {
         return sum;
     }
 
-    private void addSplit(Split split) {
+    private void addSplit(RangeSplit split) {
         splits = splits.isEmpty() ? new LinkedHashMap<>() : splits;
-        splitBytes += split.bytes() - (splits.put(split.range(), split) instanceof Split old ? old.bytes() : 0);
+        splitBytes += split.bytes() - (splits.put(split.range(), split) instanceof RangeSplit old ? old.bytes() : 0);
     }
 
     /** At equal coverage both are true, since what is known has only grown. */
@@ -527,7 +529,7 @@ public final class SiteTotals {
         if (caps == null || withheld == null || current.get(row)) {
             return groups.knownSum(row, measure);
         }
-        BigInteger bound = groups.own().sum(row, measure).add(Sums.of(withheld.caps()[measure]));
+        BigInteger bound = groups.own().sum(row, measure).add(LargeSumConverter.of(withheld.caps()[measure]));
         return ceilings == null || row >= ceilings.size() ? bound : bound.min(ceilings.sum(row, measure));
     }
 

@@ -12,7 +12,7 @@ final class ViewCoverage {
     /** Whether some site may have marks that it no longer reports. Only then is there anything to prune. */
     boolean hasUnreportedMarks;
 
-    private @Nullable Coverage[] bySite = {};
+    private @Nullable SiteViewCoverage[] bySite = {};
 
     ViewCoverage(long view, int number) {
         this.view = view;
@@ -21,7 +21,7 @@ final class ViewCoverage {
 
     /** Null if the site has said nothing of the view. */
     @Nullable
-    Coverage of(int site) {
+    SiteViewCoverage of(int site) {
         return site >= 0 && site < bySite.length ? bySite[site] : null;
     }
 
@@ -41,7 +41,7 @@ final class ViewCoverage {
     }
 
     /** It must have room for the site. Different sites may be set at the same time. */
-    void set(int site, @Nullable Coverage coverage) {
+    void set(int site, @Nullable SiteViewCoverage coverage) {
         bySite[site] = coverage;
         if (coverage != null && coverage.hasUnreportedMarks()) {
             hasUnreportedMarks = true;

@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Shape;
 import skycube.cube.Span;
+import skycube.cube.ViewShape;
 import skycube.hub.ledger.SiteQuota.Usage;
 import skycube.hub.ledger.WindowStore.Arrival;
 import skycube.hub.ledger.WindowStore.News;
@@ -40,14 +40,14 @@ final class ViewReportApplier {
             long heapBytes,
             Consumer<Store.Change> changes) {}
 
-    private record Pending(FiledReport report, Update update, Shape shape) {}
+    private record Pending(ReportInCommit report, WindowUpdate update, ViewShape shape) {}
 
     /** What the {@link News} of several sites can have in common. */
     private record Gist(List<Span> named, boolean unfinished, long grownFrom) {}
 
     private final long view;
     private final Shared shared;
-    private final List<FiledReport> reports = new ArrayList<>();
+    private final List<ReportInCommit> reports = new ArrayList<>();
     private final Map<Span, List<Pending>> byWindow = new LinkedHashMap<>();
     private final Set<Span> pressed = new HashSet<>();
 
@@ -60,13 +60,13 @@ final class ViewReportApplier {
         this.shared = shared;
     }
 
-    void add(FiledReport report) {
+    void add(ReportInCommit report) {
         reports.add(report);
     }
 
     List<News> apply() {
         var sitesByGist = new LinkedHashMap<Gist, BitSet>();
-        for (FiledReport filed : reports) {
+        for (ReportInCommit filed : reports) {
             sitesByGist.computeIfAbsent(sortByWindow(filed), _ -> new BitSet()).set(filed.site);
         }
         byWindow.forEach((window, pending) -> apply(new WindowId(view, window), pending));
@@ -80,7 +80,7 @@ final class ViewReportApplier {
         return grown;
     }
 
-    private Gist sortByWindow(FiledReport filed) {
+    private Gist sortByWindow(ReportInCommit filed) {
         Report report = filed.report;
         var named = new ArrayList<Span>(2);
         boolean isAllPressed = !report.statuses().isEmpty();
@@ -101,15 +101,15 @@ final class ViewReportApplier {
     }
 
     /** The report's update of that window. If it is the first that the report says of the window, the window is added to those named. */
-    private Update updateOf(FiledReport filed, Span window, @Nullable Status status, List<Span> named) {
+    private WindowUpdate updateOf(ReportInCommit filed, Span window, @Nullable Status status, List<Span> named) {
         List<Pending> pending = byWindow.computeIfAbsent(window, _ -> new ArrayList<>(1));
         if (pending.isEmpty() || pending.getLast().report != filed) {
             long through =
                     status != null && status.sealedAt() != Status.OPEN ? status.sealedAt() : filed.report.position();
             boolean advances = through > filed.step().before().through(window);
             Arrival arrival = filed.arrival;
-            var update =
-                    new Update(arrival.site(), arrival.chain(), arrival.number(), advances, status, new ArrayList<>(1));
+            var update = new WindowUpdate(
+                    arrival.site(), arrival.chain(), arrival.number(), advances, status, new ArrayList<>(1));
             pending.add(new Pending(filed, update, filed.report.shape()));
             named.add(window);
         }
@@ -122,7 +122,7 @@ final class ViewReportApplier {
      */
     private void apply(WindowId id, List<Pending> pending) {
         WindowTotals windowTotals = shared.windowCache.findOrAdd(id, pending.getFirst().shape, shared.changes);
-        var updates = new ArrayList<Update>();
+        var updates = new ArrayList<WindowUpdate>();
         for (Pending next : pending) {
             if (!windowTotals.shape().equals(next.shape)) {
                 updates.clear();
@@ -147,15 +147,15 @@ final class ViewReportApplier {
      * A failure leaves the totals half changed, so the sites must send the window again. A failing disk stops the hub
      * instead: nothing of these frames has taken effect there, so the next start finds the window as it was shown.
      */
-    private void applyAndCharge(WindowTotals windowTotals, List<Update> updates) {
+    private void applyAndCharge(WindowTotals windowTotals, List<WindowUpdate> updates) {
         long bytesBefore = windowTotals.diskBytes();
         if (!shared.workerPool.succeeds(windowTotals.id().window(), () -> applyAndRewrite(windowTotals, updates))) {
             shared.windowCache.discardAsLost(windowTotals.id(), shared.changes);
         }
-        WindowTotalsCharge charge = shared.windowCache.chargeOf(windowTotals.id());
+        WindowCostAttribution charge = shared.windowCache.chargeOf(windowTotals.id());
         shared.quota.add(charge.site(), Usage.NONE.minus(charge.usage()));
         charge.onApplied(
-                Collections.max(updates, Comparator.comparingLong(Update::bytes))
+                Collections.max(updates, Comparator.comparingLong(WindowUpdate::bytes))
                         .site(),
                 bytesBefore,
                 windowTotals.diskBytes(),
@@ -163,7 +163,7 @@ final class ViewReportApplier {
         shared.quota.add(charge.site(), charge.usage());
     }
 
-    private void applyAndRewrite(WindowTotals windowTotals, List<Update> updates) {
+    private void applyAndRewrite(WindowTotals windowTotals, List<WindowUpdate> updates) {
         windowTotals.apply(updates, shared.workerPool, shared.changes);
         windowTotals.rewriteIfLong(SMALL_SITE_TOTALS_BYTES, shared.changes);
         if (windowTotals.isLong()) {

@@ -24,11 +24,11 @@ import skycube.cube.Column;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Now;
-import skycube.cube.Shape;
+import skycube.cube.ViewShape;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.Plain;
+import skycube.wire.StatelessValueCodec;
 
 /**
  * Holds the windows' totals. All are on disk, and those in use are in memory too. Several threads may find windows, and add those of different views.
@@ -52,7 +52,7 @@ final class WindowCache {
     private static final class Slot {
         /** Null while no fact has come. */
         @Nullable
-        Shape shape;
+        ViewShape shape;
 
         volatile @Nullable WindowTotals windowTotals;
         /** What the window's totals took when they last changed. */
@@ -62,11 +62,11 @@ final class WindowCache {
         /** Whether a failure threw them away, while answers still rested on them. */
         boolean hasLostTotals;
 
-        /** How many values its {@link Entries} have, if it is not in memory and that is known; otherwise -1. */
+        /** How many values its {@link WindowTotalsFormat} have, if it is not in memory and that is known; otherwise -1. */
         long storedValues = -1;
 
         long usedAt;
-        final WindowTotalsCharge charge = new WindowTotalsCharge();
+        final WindowCostAttribution charge = new WindowCostAttribution();
 
         void leaveMemory(WindowTotals written) {
             storedValues = written.storedValues();
@@ -98,13 +98,13 @@ final class WindowCache {
         this.store = store;
         this.workerPool = workerPool;
         now = start.elapsed();
-        var shapes = new HashMap<Shape, Shape>();
+        var shapes = new HashMap<ViewShape, ViewShape>();
 
         store.scan(INDEX.prefix(), (key, value) -> {
             var in = new ByteReader(value);
             Slot slot = slots.computeIfAbsent(WindowId.ofKey(key), _ -> new Slot());
             slot.wasCleared = in.flag();
-            slot.shape = in.flag() ? shapes.computeIfAbsent(Plain.readShape(in), shape -> shape) : null;
+            slot.shape = in.flag() ? shapes.computeIfAbsent(StatelessValueCodec.readShape(in), shape -> shape) : null;
             slot.hasLostTotals = in.remaining() > 0 && in.flag();
             slot.usedAt = now;
             if (in.remaining() == 0 && slot.shape != null && mayNeedNullCounts(slot.shape)) {
@@ -148,11 +148,11 @@ final class WindowCache {
     }
 
     /** Rewrites the totals of a release without nulls in their views' present shapes. Those that cannot be are lost. */
-    void addNullCounts(LongFunction<Optional<Shape>> shapeOfView) {
+    void addNullCounts(LongFunction<Optional<ViewShape>> shapeOfView) {
         for (WindowId id : outdated) {
             if (find(id) instanceof WindowTotals narrow) {
                 var changes = new ArrayList<Store.Change>();
-                Shape wide = shapeOfView.apply(id.view()).orElse(null);
+                ViewShape wide = shapeOfView.apply(id.view()).orElse(null);
                 if (wide != null && narrow.rewriteAs(wide, stepBytes, changes::add)) {
                     Slot slot = requireNonNull(slots.get(id));
                     slot.shape = wide;
@@ -183,7 +183,7 @@ final class WindowCache {
         trimIfDue(more);
     }
 
-    WindowTotals findOrAdd(WindowId id, Shape shape, Consumer<Store.Change> changes) {
+    WindowTotals findOrAdd(WindowId id, ViewShape shape, Consumer<Store.Change> changes) {
         if (find(id) instanceof WindowTotals windowTotals) {
             return windowTotals;
         }
@@ -212,11 +212,11 @@ final class WindowCache {
     }
 
     /** The window must be in this cache. */
-    WindowTotalsCharge chargeOf(WindowId id) {
+    WindowCostAttribution chargeOf(WindowId id) {
         return requireNonNull(slots.get(id)).charge;
     }
 
-    Stream<WindowTotalsCharge> charges() {
+    Stream<WindowCostAttribution> charges() {
         return slots.values().stream().map(slot -> slot.charge);
     }
 
@@ -259,7 +259,7 @@ final class WindowCache {
     void discard(WindowId id, Optional<String> coveredBy, Consumer<Store.Change> changes) {
         Slot old = slots.remove(id);
         if (old != null && old.storedValues >= 0) {
-            Entries.remove(id, old.storedValues, changes);
+            WindowTotalsFormat.remove(id, old.storedValues, changes);
         } else if (old != null && old.shape != null) {
             deleteTotals(id, changes);
         }
@@ -327,7 +327,7 @@ final class WindowCache {
     }
 
     private long roomBytes() {
-        return Math.max(stepBytes, maxHeapBytes - WindowTotalsCharge.INDEX_BYTES * slots.size() - reservedBytes);
+        return Math.max(stepBytes, maxHeapBytes - WindowCostAttribution.INDEX_BYTES * slots.size() - reservedBytes);
     }
 
     /** Of the windows in memory, the latest first. */
@@ -342,7 +342,7 @@ final class WindowCache {
     }
 
     /** Whether it has a sum, a distribution, or the keys of exact values.  */
-    private static boolean mayNeedNullCounts(Shape shape) {
+    private static boolean mayNeedNullCounts(ViewShape shape) {
         return shape.folds().contains(Fold.SUM)
                 || shape.distributions() > 0
                 || Collections.frequency(shape.keys(), Column.Type.INTEGER) >= 2;
@@ -352,7 +352,7 @@ final class WindowCache {
      * Null if the entries cannot be replayed, although the store found them sound. That is a bug, which the other hub
      * would meet too, and at each start. So it costs this window and not the store.
      */
-    private @Nullable WindowTotals load(WindowId id, Shape shape) {
+    private @Nullable WindowTotals load(WindowId id, ViewShape shape) {
         var windowTotals = new WindowTotals(id, shape);
         try {
             windowTotals.load(store);
@@ -369,13 +369,13 @@ final class WindowCache {
     }
 
     private static void deleteTotals(WindowId id, Consumer<Store.Change> changes) {
-        changes.accept(new Store.Delete(id.key(Entries.TABLE).toArray()));
+        changes.accept(new Store.Delete(id.key(WindowTotalsFormat.TABLE).toArray()));
     }
 
     private static Store.Put index(WindowId id, Slot slot) {
         var out = new ByteWriter().flag(slot.wasCleared).flag(slot.shape != null);
         if (slot.shape != null) {
-            Plain.write(slot.shape, out);
+            StatelessValueCodec.write(slot.shape, out);
         }
         return new Store.Put(
                 id.key(INDEX).toArray(),

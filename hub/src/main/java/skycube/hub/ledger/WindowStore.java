@@ -15,19 +15,19 @@ import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Keys;
 import skycube.cube.Now;
-import skycube.cube.Place;
-import skycube.cube.Series;
-import skycube.cube.Shape;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.hub.model.Capacity;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
 import skycube.wire.LogHistory;
 import skycube.wire.Report;
@@ -46,7 +46,7 @@ public final class WindowStore {
      */
     public record Arrival(
             String site,
-            Chain chain,
+            FrameChainId chain,
             long number,
             FrameMessage.Progress progress,
             Optional<LogHistory> log,
@@ -80,9 +80,9 @@ public final class WindowStore {
     private final SiteNumbers siteNumbers = new SiteNumbers();
 
     private final CoverageTable coverage;
-    private final KnownLogs logs;
+    private final LogProgressStore logs;
 
-    public WindowStore(Store store, WorkerPool workerPool, Capacity capacity, Now now) {
+    public WindowStore(Store store, WorkerPool workerPool, HubCapacity capacity, Now now) {
         this.store = store;
         this.workerPool = workerPool;
         heapBytes = Math.max(LEAST_HEAP_BYTES, capacity.heapBytes());
@@ -93,7 +93,7 @@ public final class WindowStore {
         AtomicWrite migration = newWrite();
         coverage = new CoverageTable(store, siteNumbers, migration);
         migration.commit();
-        logs = new KnownLogs(store);
+        logs = new LogProgressStore(store);
     }
 
     /** The numbers by which all parts of the hub know the sites. */
@@ -101,7 +101,7 @@ public final class WindowStore {
         return siteNumbers;
     }
 
-    public KnownLog knownLog(String site) {
+    public CountedLogPrefix knownLog(String site) {
         return logs.of(site);
     }
 
@@ -117,14 +117,14 @@ public final class WindowStore {
         dropCoverageMarks(name);
         windowCache.forEach(windowTotals -> removeSiteTotals(windowTotals, name));
         recountQuota();
-        store.write(logs.know(name, KnownLog.after(site.losses().getLast())));
+        store.write(logs.know(name, CountedLogPrefix.after(site.losses().getLast())));
         store.sync();
         return true;
     }
 
     /** How many series the site's coverage marks of that view have. Each report of the view goes through them. */
     public int markedSeries(String site, long view) {
-        return coverage.of(view).of(siteNumbers.find(site)) instanceof Coverage known
+        return coverage.of(view).of(siteNumbers.find(site)) instanceof SiteViewCoverage known
                 ? known.marks().size()
                 : 0;
     }
@@ -156,7 +156,7 @@ public final class WindowStore {
     }
 
     /** Whether those keys, or a snapshot of them, belong to that window as it is in memory. */
-    public boolean sharesKeys(WindowId id, Keys keys) {
+    public boolean sharesKeys(WindowId id, NumberedKeySet keys) {
         return windowCache
                 .ifInMemory(id)
                 .filter(windowTotals -> windowTotals.keys().lineage() == keys.lineage())
@@ -170,16 +170,17 @@ public final class WindowStore {
     }
 
     /** Looks up once what all sites share of that window. Any thread may use the result until the next commit or tidying. */
-    public WindowReader reader(WindowId id, @Nullable WindowTotals windowTotals) {
-        return new WindowReader(
+    public SiteContributionReader reader(WindowId id, @Nullable WindowTotals windowTotals) {
+        return new SiteContributionReader(
                 id.window(), windowTotals, coverage.of(id.view()), windowCache.wasCleared(id), siteNumbers, logs);
     }
 
-    public Optional<SiteContribution> contribution(Place place, WindowId id, @Nullable WindowTotals windowTotals) {
+    public Optional<SiteContribution> contribution(
+            SiteLocation place, WindowId id, @Nullable WindowTotals windowTotals) {
         return reader(id, windowTotals).contribution(place);
     }
 
-    public boolean isFollowed(String site, Chain chain, WindowId id) {
+    public boolean isFollowed(String site, FrameChainId chain, WindowId id) {
         return reader(id, null).isFollowed(site, chain);
     }
 
@@ -206,7 +207,7 @@ public final class WindowStore {
     }
 
     /** Migrates the totals of a release without nulls. Call it at the start, once the views are known. */
-    public void addNullCounts(LongFunction<Optional<Shape>> shapeOfView) {
+    public void addNullCounts(LongFunction<Optional<ViewShape>> shapeOfView) {
         windowCache.addNullCounts(shapeOfView);
     }
 
@@ -279,7 +280,7 @@ public final class WindowStore {
      */
     public void tidy(
             Predicate<WindowId> isNeeded,
-            LongFunction<List<Series>> unfinished,
+            LongFunction<List<WindowSeries>> unfinished,
             BiPredicate<String, Span> hasLeftBy,
             long memoryBytes,
             Now now) {
@@ -318,19 +319,19 @@ public final class WindowStore {
     /** Moves each view's coverage, and hands its reports to the view's applier. */
     private List<ViewReportApplier> sortByView(List<Arrival> arrivals, ViewReportApplier.Shared shared) {
         var appliers = new Int2ObjectLinkedOpenHashMap<ViewReportApplier>();
-        var bySite = new LinkedHashMap<Integer, List<FiledReport>>();
+        var bySite = new LinkedHashMap<Integer, List<ReportInCommit>>();
         for (Arrival arrival : arrivals) {
             int site = siteNumbers.of(arrival.site());
-            List<FiledReport> ofSite = bySite.computeIfAbsent(site, _ -> new ArrayList<>());
+            List<ReportInCommit> ofSite = bySite.computeIfAbsent(site, _ -> new ArrayList<>());
             for (Report report : arrival.frame().reports()) {
-                var filed = new FiledReport(arrival, site, report, coverage.rowFor(report.view(), site));
+                var filed = new ReportInCommit(arrival, site, report, coverage.rowFor(report.view(), site));
                 ofSite.add(filed);
                 appliers.computeIfAbsent(filed.row.number, _ -> new ViewReportApplier(report.view(), shared))
                         .add(filed);
             }
         }
         workerPool.forEach(List.copyOf(bySite.entrySet()), site -> {
-            FiledReport.moveCoverage(site.getValue(), coverage);
+            ReportInCommit.moveCoverage(site.getValue(), coverage);
             coverage.save(site.getKey(), shared.changes());
         });
         return List.copyOf(appliers.values());
@@ -339,7 +340,7 @@ public final class WindowStore {
     private Optional<String> siteThatCovers(WindowId id, BiPredicate<String, Span> hasLeftBy) {
         ViewCoverage row = coverage.of(id.view());
         return IntStream.range(0, row.siteLimit())
-                .filter(site -> row.of(site) instanceof Coverage marks && marks.through(id.window()) >= 0)
+                .filter(site -> row.of(site) instanceof SiteViewCoverage marks && marks.through(id.window()) >= 0)
                 .mapToObj(siteNumbers::nameOf)
                 .filter(site -> !hasLeftBy.test(site, id.window()))
                 .findFirst();

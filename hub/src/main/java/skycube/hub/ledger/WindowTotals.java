@@ -11,10 +11,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Keys;
-import skycube.cube.Shape;
-import skycube.hub.ledger.Entries.Entry;
-import skycube.hub.ledger.WindowAccounts.Sum;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.ViewShape;
+import skycube.hub.ledger.WindowSiteTotalsTable.Sum;
+import skycube.hub.ledger.WindowTotalsFormat.Entry;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Report.Status;
@@ -23,11 +23,11 @@ import skycube.wire.Report.Withheld;
 /**
  * All sites' totals for one window of one view, over one set of keys, so that merging them is arithmetic on arrays.
  *
- * <p>On disk it is its {@link Entries}, and replaying them gives what it holds in memory. A body is its {@link Kind}, and what that names.
+ * <p>On disk it is its {@link WindowTotalsFormat}, and replaying them gives what it holds in memory. A body is its {@link Kind}, and what that names.
  */
 public final class WindowTotals {
     enum Kind {
-        /** A {@link Posting}. */
+        /** A {@link PendingUpdate}. */
         POSTING,
         /** A whole {@link SiteTotals}. These replace the entries so far, once they have grown long. */
         SITE_TOTALS,
@@ -51,30 +51,30 @@ public final class WindowTotals {
     private static final long EMPTY_BYTES = 600;
 
     private final WindowId id;
-    private final Shape shape;
-    private final Keys keys = new Keys();
-    private final Entries entries;
-    private final WindowAccounts bySite = new WindowAccounts();
+    private final ViewShape shape;
+    private final NumberedKeySet keys = new NumberedKeySet();
+    private final WindowTotalsFormat entries;
+    private final WindowSiteTotalsTable bySite = new WindowSiteTotalsTable();
     private final MergedTotals merged;
 
     private long bytesWhenLastGrown;
 
-    WindowTotals(WindowId id, Shape shape) {
+    WindowTotals(WindowId id, ViewShape shape) {
         this.id = id;
         this.shape = shape;
         merged = new MergedTotals(shape);
-        entries = new Entries(id, keys);
+        entries = new WindowTotalsFormat(id, keys);
     }
 
     WindowId id() {
         return id;
     }
 
-    public Shape shape() {
+    public ViewShape shape() {
         return shape;
     }
 
-    public Keys keys() {
+    public NumberedKeySet keys() {
         return keys;
     }
 
@@ -160,14 +160,14 @@ public final class WindowTotals {
      *
      * @param changes takes what must be written for them to last
      */
-    void apply(List<Update> updates, WorkerPool workerPool, Consumer<Store.Change> changes) {
-        for (List<Update> wave : inWaves(updates)) {
+    void apply(List<WindowUpdate> updates, WorkerPool workerPool, Consumer<Store.Change> changes) {
+        for (List<WindowUpdate> wave : inWaves(updates)) {
             record(wave.stream().filter(this::hasBeginningOf).toList(), workerPool, changes);
         }
     }
 
     /** Without the window's beginning in the update's chain, its increments would mean nothing. */
-    private boolean hasBeginningOf(Update update) {
+    private boolean hasBeginningOf(WindowUpdate update) {
         return (update.status() instanceof Status status && status.fresh())
                 || (siteTotals(update.site()) instanceof SiteTotals known && known.follows(update.chain()));
     }
@@ -185,9 +185,9 @@ public final class WindowTotals {
     }
 
     /** Replaces the entries by the same totals with counts of nulls. Returns false if that shape differs otherwise, or they are too large. */
-    boolean rewriteAs(Shape wide, long maxSiteTotalsBytes, Consumer<Store.Change> changes) {
-        var narrow = new Shape(
-                wide.keys(), wide.folds().subList(0, Shape.widthBeforeNulls(wide.folds())), wide.distributions());
+    boolean rewriteAs(ViewShape wide, long maxSiteTotalsBytes, Consumer<Store.Change> changes) {
+        var narrow = new ViewShape(
+                wide.keys(), wide.folds().subList(0, ViewShape.widthBeforeNulls(wide.folds())), wide.distributions());
         if (!narrow.equals(shape) || !bySite.all().allMatch(site -> site.fitsIn(maxSiteTotalsBytes))) {
             return false;
         }
@@ -240,10 +240,10 @@ public final class WindowTotals {
     }
 
     /** Each site's first update, then each one's second, and so on. */
-    private static List<List<Update>> inWaves(List<Update> updates) {
-        var waves = new ArrayList<List<Update>>();
+    private static List<List<WindowUpdate>> inWaves(List<WindowUpdate> updates) {
+        var waves = new ArrayList<List<WindowUpdate>>();
         var counts = new Object2IntOpenHashMap<String>(updates.size());
-        for (Update update : updates) {
+        for (WindowUpdate update : updates) {
             int wave = counts.addTo(update.site(), 1);
             if (wave == waves.size()) {
                 waves.add(new ArrayList<>());
@@ -254,31 +254,31 @@ public final class WindowTotals {
     }
 
     /** The sites' totals share only the keys and their sum, so all else is done side by side. */
-    private void record(List<Update> wave, WorkerPool workerPool, Consumer<Store.Change> changes) {
+    private void record(List<WindowUpdate> wave, WorkerPool workerPool, Consumer<Store.Change> changes) {
         if (wave.isEmpty()) {
             return;
         }
         long cells = 0;
-        for (Update update : wave) {
+        for (WindowUpdate update : wave) {
             findOrAdd(update.site());
             cells += update.cells();
         }
         WorkerPool hands = cells > FEW_CELLS ? workerPool : WorkerPool.NONE;
-        List<Posting> postings =
-                hands.map(wave, update -> new Posting(update, shape, requireNonNull(siteTotals(update.site())), keys));
+        List<PendingUpdate> postings = hands.map(
+                wave, update -> new PendingUpdate(update, shape, requireNonNull(siteTotals(update.site())), keys));
         postings.forEach(posting -> posting.addToWindow(keys, merged));
-        hands.forEach(postings, Posting::addToSite);
+        hands.forEach(postings, PendingUpdate::addToSite);
         write(postings, hands, changes);
-        for (Posting posting : postings) {
+        for (PendingUpdate posting : postings) {
             if (!posting.onlyAdds()) {
                 bySite.update(posting.site());
             }
         }
     }
 
-    private void write(List<Posting> postings, WorkerPool hands, Consumer<Store.Change> changes) {
+    private void write(List<PendingUpdate> postings, WorkerPool hands, Consumer<Store.Change> changes) {
         entries.add(hands.map(postings, posting -> posting.piece(0)), changes);
-        for (Posting posting : postings) {
+        for (PendingUpdate posting : postings) {
             for (int piece = 1; piece < posting.pieces(); piece++) {
                 entries.add(List.of(posting.piece(piece)), changes);
             }
@@ -308,7 +308,7 @@ public final class WindowTotals {
 
     private void replayOn(SiteTotals siteTotals, ByteReader body) {
         switch (Kind.values()[body.below(Kind.values().length)]) {
-            case POSTING -> Posting.replay(body, siteTotals, shape, keys);
+            case POSTING -> PendingUpdate.replay(body, siteTotals, shape, keys);
             case SITE_TOTALS -> siteTotals.read(body);
             case TAIL -> {}
             case LESSON -> IncomingSiteTotals.replayLesson(body, siteTotals, new SiteTotals(shape, id.window()), keys);

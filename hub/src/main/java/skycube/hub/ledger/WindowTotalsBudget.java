@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.Store;
 
 /**
@@ -28,12 +28,12 @@ final class WindowTotalsBudget {
     /** Withholding from a smaller window would save nothing worth having. */
     private static final long SMALL_BYTES = 1 << 18;
 
-    private final Capacity capacity;
+    private final HubCapacity capacity;
     private final Store store;
     private final WindowCache windowCache;
     private final Set<WindowId> full = new TreeSet<>();
 
-    WindowTotalsBudget(Capacity capacity, Store store, WindowCache windowCache) {
+    WindowTotalsBudget(HubCapacity capacity, Store store, WindowCache windowCache) {
         this.capacity = capacity;
         this.store = store;
         this.windowCache = windowCache;

@@ -2,7 +2,7 @@ package skycube.hub.links;
 
 import java.util.function.LongSupplier;
 import skycube.cube.Now;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 
 /**
  * The rate at which all sites together may send backlog in their frames. It grows while such frames reach the disk promptly,
@@ -21,13 +21,13 @@ final class BacklogPace {
     /** Its postings are some thirty times its size, so a minute's worth would fill the disk. */
     private static final long DISK_DIVISOR = 2_000;
 
-    private final Capacity capacity;
+    private final HubCapacity capacity;
     private final LongSupplier freeDiskBytes;
     private long bytesPerSecond = FIRST_BYTES_PER_SECOND;
     private long promptBytes;
     private long reviewedAt = Now.LONG_AGO;
 
-    BacklogPace(Capacity capacity, LongSupplier freeDiskBytes) {
+    BacklogPace(HubCapacity capacity, LongSupplier freeDiskBytes) {
         this.capacity = capacity;
         this.freeDiskBytes = freeDiskBytes;
     }

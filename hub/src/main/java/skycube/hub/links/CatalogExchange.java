@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Catalog;
 import skycube.wire.PeerMessage;
@@ -24,20 +24,20 @@ public final class CatalogExchange {
     private static final long MAX_ENTRY_BYTES = 96 << 20;
 
     private final Connections connections;
-    private final Peer peer;
-    private final SiteRoster sites;
-    private final SiteEntryCheck entryCheck;
+    private final PeerHub peer;
+    private final SiteReceiverRegistry sites;
+    private final CatalogEntryVerifier entryCheck;
     /** The session on which the other hub last finished telling what it has heard of the sites' logs. */
     private @Nullable Session logsHeardOn;
 
-    CatalogExchange(HubParts parts, Connections connections, SiteRoster sites, WorkerPool workerPool) {
+    CatalogExchange(HubDependencies parts, Connections connections, SiteReceiverRegistry sites, WorkerPool workerPool) {
         this.connections = connections;
         this.sites = sites;
         peer = connections.peer();
-        entryCheck = new SiteEntryCheck(parts.keys(), parts.store(), workerPool);
+        entryCheck = new CatalogEntryVerifier(parts.keys(), parts.store(), workerPool);
     }
 
-    public SiteEntryCheck entryCheck() {
+    public CatalogEntryVerifier entryCheck() {
         return entryCheck;
     }
 

@@ -9,9 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Schema;
-import skycube.hub.ledger.KnownLog;
+import skycube.hub.ledger.CountedLogPrefix;
 import skycube.hub.ledger.WindowStore;
-import skycube.wire.Chain;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.RateLimit;
 import skycube.wire.SchemaFormat;
@@ -21,24 +21,24 @@ final class ChainCheck {
     private static final Logger LOG = LoggerFactory.getLogger(ChainCheck.class);
 
     /** Why a chain is not followed. */
-    record Refusal(Chain chain, String reason, Optional<KnownLog.Fork> fork) {}
+    record Refusal(FrameChainId chain, String reason, Optional<CountedLogPrefix.Fork> fork) {}
 
     private final String site;
     private final RateLimit refusalLog = new RateLimit(10, 60_000);
-    private PeerLog peerLog;
+    private PeerLogProgress peerLog;
     private OptionalLong partedAt = OptionalLong.empty();
     private Optional<Refusal> refusal = Optional.empty();
 
-    ChainCheck(String site, PeerLog peerLog) {
+    ChainCheck(String site, PeerLogProgress peerLog) {
         this.site = site;
         this.peerLog = peerLog;
     }
 
-    PeerLog peerLog() {
+    PeerLogProgress peerLog() {
         return peerLog;
     }
 
-    void setPeerLog(PeerLog next) {
+    void setPeerLog(PeerLogProgress next) {
         peerLog = next;
     }
 
@@ -63,7 +63,8 @@ final class ChainCheck {
      *
      * @param excess see {@link WindowStore#excessOf}
      */
-    Optional<Refusal> check(EncodedFrame first, Schema schema, KnownLog known, Optional<String> excess, Now now) {
+    Optional<Refusal> check(
+            EncodedFrame first, Schema schema, CountedLogPrefix known, Optional<String> excess, Now now) {
         Optional<Refusal> found = otherSchema(first, schema)
                 .or(() ->
                         forkOf(first, known).map(fork -> new Refusal(first.chain(), explain(fork), Optional.of(fork))))
@@ -75,19 +76,21 @@ final class ChainCheck {
         return found;
     }
 
-    Optional<KnownLog.Fork> forkOf(EncodedFrame first, KnownLog own) {
-        Optional<KnownLog.Fork> byEpochs = forkByEpochs(first, own);
+    Optional<CountedLogPrefix.Fork> forkOf(EncodedFrame first, CountedLogPrefix own) {
+        Optional<CountedLogPrefix.Fork> byEpochs = forkByEpochs(first, own);
         if (partedAt.isEmpty()) {
             return byEpochs;
         }
-        return Optional.of(new KnownLog.Fork(
-                Math.min(partedAt.getAsLong(), byEpochs.map(KnownLog.Fork::from).orElse(Long.MAX_VALUE)),
+        return Optional.of(new CountedLogPrefix.Fork(
+                Math.min(
+                        partedAt.getAsLong(),
+                        byEpochs.map(CountedLogPrefix.Fork::from).orElse(Long.MAX_VALUE)),
                 first.origin().orElseThrow().log(),
-                byEpochs.filter(KnownLog.Fork::isDeclared).isPresent()));
+                byEpochs.filter(CountedLogPrefix.Fork::isDeclared).isPresent()));
     }
 
-    private Optional<KnownLog.Fork> forkByEpochs(EncodedFrame first, KnownLog own) {
-        KnownLog peersLog = peerLog.heard();
+    private Optional<CountedLogPrefix.Fork> forkByEpochs(EncodedFrame first, CountedLogPrefix own) {
+        CountedLogPrefix peersLog = peerLog.heard();
         boolean isPeersLogOfUse = peersLog.lossEpoch() == own.lossEpoch()
                 && !peersLog.history().epochs().isEmpty();
         return (isPeersLogOfUse ? Stream.of(own, peersLog) : Stream.of(own))
@@ -97,7 +100,7 @@ final class ChainCheck {
                                         first.origin().orElseThrow().log(),
                                         first.progress().position())
                                 .stream())
-                .min(Comparator.comparingLong(KnownLog.Fork::from));
+                .min(Comparator.comparingLong(CountedLogPrefix.Fork::from));
     }
 
     private Optional<Refusal> otherSchema(EncodedFrame first, Schema schema) {
@@ -108,13 +111,13 @@ final class ChainCheck {
         return Optional.of(new Refusal(first.chain(), reason, Optional.empty()));
     }
 
-    private String explain(KnownLog.Fork fork) {
+    private String explain(CountedLogPrefix.Fork fork) {
         String lacking =
                 fork.from() == 0 ? "all its records" : "records from " + Instant.ofEpochMilli(fork.from()) + " on";
         return "its log is not the one that it reported from before, and may lack " + lacking + ". " + remedy(fork);
     }
 
-    private String remedy(KnownLog.Fork fork) {
+    private String remedy(CountedLogPrefix.Fork fork) {
         if (fork.isDeclared()) {
             return "The loss was accepted at the site, which counts again as soon as both hubs have agreed on that";
         }

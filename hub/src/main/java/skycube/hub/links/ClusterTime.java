@@ -1,7 +1,7 @@
 package skycube.hub.links;
 
-import static skycube.hub.links.TimeOpinion.LONGEST_SEAL_LAG_MILLIS;
-import static skycube.hub.links.TimeOpinion.TOLERANCE_MILLIS;
+import static skycube.hub.links.SiteClockEstimate.LONGEST_SEAL_LAG_MILLIS;
+import static skycube.hub.links.SiteClockEstimate.TOLERANCE_MILLIS;
 
 import java.util.Collection;
 import java.util.List;
@@ -71,7 +71,7 @@ public final class ClusterTime {
 
     /** Where only two clocks speak and they differ, the earlier of them, unless a seal shows it to be wrong. */
     public long earliest(Now now) {
-        List<TimeOpinion> opinions = opinions(now);
+        List<SiteClockEstimate> opinions = opinions(now);
         long time = judge(opinions, now);
         long second = switch (opinions.size()) {
             case 0 -> peer.map(clock -> clock.time(now)).orElse(time);
@@ -84,7 +84,7 @@ public final class ClusterTime {
 
     /** A later time has surely not come: neither by the best guess, nor by a hub's clock that may yet prove right. */
     public long latest(Now now) {
-        List<TimeOpinion> opinions = opinions(now);
+        List<SiteClockEstimate> opinions = opinions(now);
         long time = Math.max(judge(opinions, now), now.wall());
         return peer.filter(_ -> opinions.isEmpty())
                 .map(clock -> Math.max(time, clock.time(now)))
@@ -156,7 +156,7 @@ public final class ClusterTime {
         if (otherHub != toldOn || now.since(toldAt) >= TELL_MILLIS) {
             toldOn = otherHub;
             toldAt = now.elapsed();
-            List<TimeOpinion> opinions = opinions(now);
+            List<SiteClockEstimate> opinions = opinions(now);
             boolean isBySites = !opinions.isEmpty() && !isOneAgainstThisClock(opinions, now);
             otherHub.send(new PeerMessage.Clock(isBySites ? now(now) : now.wall(), isBySites, expiredBy), now);
         }
@@ -177,12 +177,12 @@ public final class ClusterTime {
     }
 
     private long byTwoClocks(Now now) {
-        List<TimeOpinion> opinions = opinions(now);
+        List<SiteClockEstimate> opinions = opinions(now);
         long time = judge(opinions, now);
         return opinions.size() > 1 ? time : Math.min(time, now.wall());
     }
 
-    private long judge(List<TimeOpinion> opinions, Now now) {
+    private long judge(List<SiteClockEstimate> opinions, Now now) {
         if (opinions.isEmpty()) {
             return judgeWithoutSites(now);
         }
@@ -190,13 +190,13 @@ public final class ClusterTime {
                 || (isOneAgainstThisClock(opinions, now) && peerAgreesWith(now.wall(), now))) {
             return now.wall();
         }
-        long time = median(opinions.stream().mapToLong(TimeOpinion::time));
+        long time = median(opinions.stream().mapToLong(SiteClockEstimate::time));
         // It takes two clocks to put the time back behind the stored seal.
         return opinions.size() > 1 ? time : Math.max(time, Math.min(sealed, now.wall()));
     }
 
     /** Whether just one of several sites has been heard, and it contradicts this machine's clock. */
-    private boolean isOneAgainstThisClock(List<TimeOpinion> opinions, Now now) {
+    private boolean isOneAgainstThisClock(List<SiteClockEstimate> opinions, Now now) {
         return receivers.size() > 1
                 && opinions.size() == 1
                 && !opinions.getFirst().bearsOut(now.wall());
@@ -218,7 +218,7 @@ public final class ClusterTime {
     }
 
     /** Those of the sites that speak or, if fewer than two do, of all that have spoken. */
-    private List<TimeOpinion> opinions(Now now) {
+    private List<SiteClockEstimate> opinions(Now now) {
         boolean twoSpeak = receivers.stream()
                         .filter(receiver -> receiver.isSpeaking(now))
                         .limit(2)
@@ -228,7 +228,7 @@ public final class ClusterTime {
                 .filter(receiver -> twoSpeak
                         ? receiver.isSpeaking(now)
                         : receiver.progress().sealedBefore() != Long.MIN_VALUE)
-                .map(receiver -> TimeOpinion.of(receiver, now))
+                .map(receiver -> SiteClockEstimate.of(receiver, now))
                 .toList();
     }
 

@@ -9,12 +9,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import skycube.cube.Now;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.wire.Catalog;
+import skycube.wire.CatalogPieceEncoder;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
 import skycube.wire.Message;
-import skycube.wire.PieceEncoder;
 import skycube.wire.Session;
 
 /** A hub's sessions with the sites and with the other hub: who is connected, and what reaches whom. */
@@ -26,7 +26,7 @@ public final class Connections {
     private static final int FEW_SITES = 20;
 
     private final String self;
-    private final Peer peer;
+    private final PeerHub peer;
     private final Map<Connection, SiteSession> byConnection = new LinkedHashMap<>();
     /** Oldest first. A deposed leader may linger beside the new one, so a site can have several. */
     private final Map<String, List<SiteSession>> bySite = new HashMap<>();
@@ -35,12 +35,12 @@ public final class Connections {
     private long newsAt = Now.LONG_AGO;
     private Catalog toldToSites = Catalog.EMPTY;
 
-    Connections(HubParts parts) {
+    Connections(HubDependencies parts) {
         self = parts.name();
-        peer = new Peer(parts.layout(), parts.name(), parts.dialer());
+        peer = new PeerHub(parts.layout(), parts.name(), parts.dialer());
     }
 
-    public Peer peer() {
+    public PeerHub peer() {
         return peer;
     }
 
@@ -140,7 +140,7 @@ public final class Connections {
                 !peer.isUp() || now.since(newsAt) >= NEWS_GAP_MILLIS_PER_SITE * (byConnection.size() - FEW_SITES);
         newsAt = tellsSites ? now.elapsed() : newsAt;
         toldToSites = tellsSites ? catalog : toldToSites;
-        var encoder = new PieceEncoder();
+        var encoder = new CatalogPieceEncoder();
         sessions().forEach(session -> {
             session.offer(catalog, tellsSites || session == peer.session(), encoder, now);
             session.tellElapsedTime(now);

@@ -10,7 +10,7 @@ import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
 import skycube.wire.Message;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.Session;
 import skycube.wire.SessionMessage;
 import skycube.wire.TopologyRefusedException;
@@ -122,7 +122,7 @@ final class DuplicateHubCheck {
             refused.close();
         }
         refused = second;
-        second.send(Messages.encode(refusalOf(second.peer())));
+        second.send(MessageCodec.encode(refusalOf(second.peer())));
     }
 
     private void closeCall() {

@@ -4,25 +4,25 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import skycube.cube.Now;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.wire.Catalog;
 import skycube.wire.FlowMessage;
 import skycube.wire.FlowMessage.FlowControl;
 
 /** Tells each site how fast it may send, which windows are full, and what it must keep. */
 final class FlowController {
-    private final Capacity capacity;
+    private final HubCapacity capacity;
     private final BacklogPace pace;
     private final WindowStore windowStore;
-    private final SiteRoster sites;
+    private final SiteReceiverRegistry sites;
     private final Connections connections;
     private final CatalogExchange catalogs;
 
     FlowController(
-            Capacity capacity,
+            HubCapacity capacity,
             BacklogPace pace,
             WindowStore windowStore,
-            SiteRoster sites,
+            SiteReceiverRegistry sites,
             Connections connections,
             CatalogExchange catalogs) {
         this.capacity = capacity;

@@ -27,7 +27,7 @@ final class FrameInbox {
 
     private static final int MOST_IN_BATCH = 32;
 
-    /** A small frame can decode to much. A batch ends once its heap and what {@link FrameLimit} counts come to this. */
+    /** A small frame can decode to much. A batch ends once its heap and what {@link FrameApplyCostLimit} counts come to this. */
     private static final long BATCH_WORK_BYTES = 16 << 20;
 
     /** A site leaves far less unacknowledged. Each frame counts for a kilobyte more than its length. */
@@ -50,7 +50,7 @@ final class FrameInbox {
     }
 
     /** Its contents have been checked. */
-    record Decoded(Waiting of, Frame frame, FrameLimit.Size size) {}
+    record Decoded(Waiting of, Frame frame, FrameApplyCostLimit.Size size) {}
 
     /** It is of no use once its first frame has left the inbox with its chain. */
     private record Decoding(Waiting first, Queue<Waiting> left, CompletableFuture<List<Decoded>> batch) {}
@@ -148,7 +148,7 @@ final class FrameInbox {
         for (long work = 0; work < BATCH_WORK_BYTES && left.poll() instanceof Waiting next; ) {
             Frame frame = decoder.decode(next.encoded.frame());
             FrameValidator.checkContents(frame);
-            var size = FrameLimit.Size.of(frame);
+            var size = FrameApplyCostLimit.Size.of(frame);
             batch.add(new Decoded(next, frame, size));
             work += Math.min(BATCH_WORK_BYTES, size.bytes()) + frame.heapBytes();
         }

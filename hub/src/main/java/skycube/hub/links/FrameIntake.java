@@ -7,14 +7,14 @@ import java.util.function.ToIntFunction;
 import skycube.cube.Now;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.FrameMessage;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.FrameMessage.Role;
 import skycube.wire.Message;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.PeerMessage.Relayed;
 import skycube.wire.Session;
 
@@ -26,12 +26,12 @@ public final class FrameIntake {
     private final Store store;
     private final WindowStore windowStore;
     private final WorkerPool workerPool;
-    private final SiteRoster sites;
+    private final SiteReceiverRegistry sites;
     private final Connections connections;
-    private final Peer peer;
+    private final PeerHub peer;
     private final Membership membership;
-    private final LogWitnesses witnesses;
-    private final FrameLimit frameLimit;
+    private final LogWitnessCoordinator witnesses;
+    private final FrameApplyCostLimit frameLimit;
     private final DecodeQueue withFrames;
     private final RenewalQueue renewals;
     private final BacklogPace pace;
@@ -39,13 +39,13 @@ public final class FrameIntake {
     private long syncedAt;
 
     FrameIntake(
-            HubParts parts,
+            HubDependencies parts,
             WindowStore windowStore,
             WorkerPool workerPool,
-            SiteRoster sites,
+            SiteReceiverRegistry sites,
             Connections connections,
             Membership membership,
-            LogWitnesses witnesses) {
+            LogWitnessCoordinator witnesses) {
         this.windowStore = windowStore;
         this.workerPool = workerPool;
         this.sites = sites;
@@ -56,7 +56,7 @@ public final class FrameIntake {
         peer = connections.peer();
         renewals = new RenewalQueue(connections);
         pace = new BacklogPace(parts.capacity(), store::freeBytes);
-        frameLimit = new FrameLimit(parts.capacity().heapBytes(), windowStore);
+        frameLimit = new FrameApplyCostLimit(parts.capacity().heapBytes(), windowStore);
         withFrames = new DecodeQueue(parts.decoders());
     }
 
@@ -161,7 +161,7 @@ public final class FrameIntake {
 
     private static List<byte[]> encodeReplies(SiteReceiver receiver, Now now) {
         return receiver.takeReplies(now).stream()
-                .map(reply -> Messages.encode(
+                .map(reply -> MessageCodec.encode(
                         receiver.isRelayed() ? new Relayed(receiver.site().name(), reply) : reply))
                 .toList();
     }

@@ -5,21 +5,21 @@ import java.util.List;
 import java.util.stream.IntStream;
 import skycube.cube.Column;
 import skycube.cube.CorruptException;
+import skycube.cube.DistributionValueRange;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Range;
-import skycube.cube.Series;
-import skycube.cube.Shape;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.RangeSplit;
 import skycube.cube.Span;
-import skycube.cube.Split;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
 import skycube.hub.ledger.WindowId;
-import skycube.wire.BucketRun;
-import skycube.wire.Definition;
+import skycube.wire.BucketRangeNumbering;
 import skycube.wire.Frame;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.LogHistory.Epoch;
 import skycube.wire.NumberedCells;
+import skycube.wire.QueryDefinition;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
@@ -65,7 +65,7 @@ final class FrameValidator {
     /** Checks the rest. Any thread may call it. */
     static void checkContents(Frame frame) {
         var begun = new HashSet<WindowId>();
-        var buffer = new Key();
+        var buffer = new GroupKeyBuilder();
         for (Report report : frame.reports()) {
             require(isPossible(report.shape()), "a shape");
             for (Block block : report.blocks()) {
@@ -81,17 +81,17 @@ final class FrameValidator {
     }
 
     private static void checkHeading(Report report, Progress progress, KnownViews views) {
-        Shape known = views.shapeOf(report.view()).orElse(null);
+        ViewShape known = views.shapeOf(report.view()).orElse(null);
         require(known == null || known.equals(report.shape()), "a shape");
         require(report.position() >= 0 && report.position() <= progress.position(), "a position");
         int extraSeries = report.series().size() - SPARE_SERIES;
         require(extraSeries <= 0 || extraSeries <= SERIES_PER_QUERY * views.queriesOf(report.view()), "a series");
-        for (Series series : report.series()) {
+        for (WindowSeries series : report.series()) {
             require(isPossible(series), "a series");
         }
     }
 
-    private static void check(Block block, Shape shape, Key buffer) {
+    private static void check(Block block, ViewShape shape, GroupKeyBuilder buffer) {
         List<Span> windows = block.windows();
         for (int index = 0; index < windows.size(); index++) {
             require(isPossible(windows.get(index)), "a window");
@@ -111,13 +111,13 @@ final class FrameValidator {
         return areInRange;
     }
 
-    private static boolean isPossible(Shape shape) {
+    private static boolean isPossible(ViewShape shape) {
         return shape.width() > 0
                 && shape.folds().getFirst() == Fold.COUNT
                 && shape.keys().size() + shape.width() + shape.distributions() <= MAX_COLUMNS;
     }
 
-    private static boolean isPossible(Series series) {
+    private static boolean isPossible(WindowSeries series) {
         long slices = series.slide() / Span.SLICE_MILLIS;
         return isPossible(series.window(series.first()))
                 && series.slide() % Span.SLICE_MILLIS == 0
@@ -128,13 +128,13 @@ final class FrameValidator {
     private static boolean isPossible(Span window) {
         return window.start() % Span.SLICE_MILLIS == 0
                 && window.end() % Span.SLICE_MILLIS == 0
-                && -2 * Definition.MAX_MILLIS <= window.start()
+                && -2 * QueryDefinition.MAX_MILLIS <= window.start()
                 && window.start() < window.end()
-                && window.end() <= 2 * Definition.MAX_MILLIS;
+                && window.end() <= 2 * QueryDefinition.MAX_MILLIS;
     }
 
     /** A count or a sum is never negative, and the greatest of no values is -1. */
-    private static boolean arePossible(long[] totals, Shape shape) {
+    private static boolean arePossible(long[] totals, ViewShape shape) {
         return IntStream.range(0, totals.length)
                 .allMatch(measure -> isPossible(totals[measure], shape.folds().get(measure)));
     }
@@ -143,7 +143,7 @@ final class FrameValidator {
         return total >= (fold == Fold.MAX ? -1 : 0);
     }
 
-    private static void check(Status status, Shape shape) {
+    private static void check(Status status, ViewShape shape) {
         require(isPossible(status.window()), "a window");
         require(status.detailBytes() <= Status.MAX_DETAIL_BYTES, "a status of a size");
         require(
@@ -159,23 +159,23 @@ final class FrameValidator {
                     "a cap");
             if (withheld.coarse() != null) {
                 require(arePossible(withheld.coarse().caps(), shape), "a cap");
-                check(NumberedCells.of(withheld.coarse().cells()), shape, false, new Key());
+                check(NumberedCells.of(withheld.coarse().cells()), shape, false, new GroupKeyBuilder());
             }
         }
-        for (Split split : status.splits()) {
-            Range range = split.range();
+        for (RangeSplit split : status.splits()) {
+            DistributionValueRange range = split.range();
             require(range.distribution() >= 0 && range.distribution() < shape.distributions(), "a split");
             require(
                     range.low() >= 0
                             && range.low() <= range.high()
-                            && split.pieces().size() <= Split.WAYS,
+                            && split.pieces().size() <= RangeSplit.WAYS,
                     "a split");
             require(
                     split.pieces().stream()
                             .allMatch(piece -> range.low() <= piece.low()
                                     && piece.low() <= piece.high()
                                     && piece.high() <= range.high()
-                                    && piece.high() - piece.low() < Math.max(1, Split.pieceWidth(range))
+                                    && piece.high() - piece.low() < Math.max(1, RangeSplit.pieceWidth(range))
                                     && piece.count() > 0
                                     && piece.count() <= MAX_NUMBER),
                     "a split");
@@ -183,7 +183,7 @@ final class FrameValidator {
     }
 
     /** A key is checked only when it first crosses, since a frame that fails a check ends its chain. */
-    private static void check(NumberedCells cells, Shape shape, boolean isHistogram, Key buffer) {
+    private static void check(NumberedCells cells, ViewShape shape, boolean isHistogram, GroupKeyBuilder buffer) {
         for (int cell = cells.firstNew(); cell < cells.size(); cell++) {
             check(cells.key(cell, buffer), shape, isHistogram);
         }
@@ -197,7 +197,7 @@ final class FrameValidator {
         }
     }
 
-    private static void check(Key key, Shape shape, boolean isHistogram) {
+    private static void check(GroupKeyBuilder key, ViewShape shape, boolean isHistogram) {
         int at = 0;
         for (Column.Type type : shape.keys()) {
             at = skip(type, key.bytes(), at, key.length());
@@ -205,7 +205,7 @@ final class FrameValidator {
         require(
                 (isHistogram ? skip(Column.Type.INTEGER, key.bytes(), at, key.length()) : at) == key.length(),
                 "a cell");
-        require(!isHistogram || BucketRun.isValid(Key.integerAt(key.bytes(), at)), "a bucket");
+        require(!isHistogram || BucketRangeNumbering.isValid(GroupKeyBuilder.integerAt(key.bytes(), at)), "a bucket");
     }
 
     private static int skip(Column.Type type, byte[] key, int from, int length) {

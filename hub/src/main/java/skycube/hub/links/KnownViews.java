@@ -1,12 +1,12 @@
 package skycube.hub.links;
 
 import java.util.Optional;
-import skycube.cube.Shape;
+import skycube.cube.ViewShape;
 
 /** What the hub's catalog says of the views that sites report. Any thread may ask while the catalog does not change. */
 public interface KnownViews {
     /** Empty if no query has that view. A site may know a query sooner than the hub does, or for longer. */
-    Optional<Shape> shapeOf(long view);
+    Optional<ViewShape> shapeOf(long view);
 
     int queriesOf(long view);
 }

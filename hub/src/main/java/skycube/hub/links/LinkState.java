@@ -6,15 +6,15 @@ import skycube.wire.FleetSite;
 
 /** As much of a hub's links as its answers may know. They see no connection, session or frame of a site. */
 public interface LinkState {
-    SiteRoster sites();
+    SiteReceiverRegistry sites();
 
-    Peer peer();
+    PeerHub peer();
 
-    TailLinks tails();
+    TailRoutes tails();
 
     Membership membership();
 
-    LogWitnesses witnesses();
+    LogWitnessCoordinator witnesses();
 
     /** Whether every acknowledged query has reached this hub. */
     boolean hasAllQueries(Now now);

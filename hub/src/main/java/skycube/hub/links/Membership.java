@@ -8,7 +8,7 @@ import java.util.Set;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.wire.Connection;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
@@ -23,21 +23,21 @@ import skycube.wire.Session;
  */
 public final class Membership {
     private final WindowStore windowStore;
-    private final SiteRoster sites;
+    private final SiteReceiverRegistry sites;
     private final Connections connections;
     private final CatalogExchange catalogs;
-    private final Peer peer;
-    private final MembershipCheck check;
-    private final LogExchange logs;
-    private final DiskLosses diskLosses;
-    private final TimeAway timeAway;
+    private final PeerHub peer;
+    private final OwnRemovalProbe check;
+    private final LogProgressExchange logs;
+    private final HubDiskLossTimes diskLosses;
+    private final AbsenceDetector timeAway;
     private final List<FleetMessage.AboutFleet> fleetMessages = new ArrayList<>();
     private Set<String> postponedSites = Set.of();
 
     Membership(
-            HubParts parts,
+            HubDependencies parts,
             WindowStore windowStore,
-            SiteRoster sites,
+            SiteReceiverRegistry sites,
             Connections connections,
             CatalogExchange catalogs,
             Now start) {
@@ -46,10 +46,10 @@ public final class Membership {
         this.connections = connections;
         this.catalogs = catalogs;
         peer = connections.peer();
-        check = new MembershipCheck(parts.layout(), parts.dialer(), start);
-        logs = new LogExchange(parts.store(), windowStore);
-        diskLosses = new DiskLosses(parts.store(), peer, start);
-        timeAway = new TimeAway(parts.store(), start);
+        check = new OwnRemovalProbe(parts.layout(), parts.dialer(), start);
+        logs = new LogProgressExchange(parts.store(), windowStore);
+        diskLosses = new HubDiskLossTimes(parts.store(), peer, start);
+        timeAway = new AbsenceDetector(parts.store(), start);
     }
 
     /** What the other hub has said about changing the fleet since the last call. */
@@ -59,11 +59,11 @@ public final class Membership {
         return taken;
     }
 
-    public TimeAway timeAway() {
+    public AbsenceDetector timeAway() {
         return timeAway;
     }
 
-    public DiskLosses diskLosses() {
+    public HubDiskLossTimes diskLosses() {
         return diskLosses;
     }
 
@@ -82,7 +82,7 @@ public final class Membership {
      * of its log, or may have.
      */
     public OptionalLong finalsHeldAfter(String site) {
-        PeerLog peerLog = sites.get(site).peerLog();
+        PeerLogProgress peerLog = sites.get(site).peerLog();
         return peerLog.isUnresolved() || sites.fleet().hubs().size() == 1
                 ? peerLog.disputedFrom()
                 : peerLog.unconfirmedCopyIn(
@@ -106,7 +106,7 @@ public final class Membership {
                 : Optional.empty();
     }
 
-    PeerLog storedPeerLog(String site) {
+    PeerLogProgress storedPeerLog(String site) {
         return logs.stored(site);
     }
 

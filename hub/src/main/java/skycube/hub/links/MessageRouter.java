@@ -8,7 +8,7 @@ import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.wire.Catalog;
 import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
@@ -19,7 +19,7 @@ import skycube.wire.FrameMessage;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.LogThrottle;
 import skycube.wire.Message;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.OrderMessage;
 import skycube.wire.PeerMessage;
 import skycube.wire.PeerMessage.Relayed;
@@ -37,10 +37,10 @@ import skycube.wire.TailMessage.TailPage;
 final class MessageRouter {
     private static final Logger LOG = LoggerFactory.getLogger(MessageRouter.class);
 
-    private final HubParts parts;
-    private final SiteRoster sites;
+    private final HubDependencies parts;
+    private final SiteReceiverRegistry sites;
     private final Connections connections;
-    private final Peer peer;
+    private final PeerHub peer;
     private final CatalogExchange catalogs;
     private final Membership membership;
     private final FrameIntake intake;
@@ -48,8 +48,8 @@ final class MessageRouter {
     private final LogThrottle hangUps = new LogThrottle();
 
     MessageRouter(
-            HubParts parts,
-            SiteRoster sites,
+            HubDependencies parts,
+            SiteReceiverRegistry sites,
             Connections connections,
             CatalogExchange catalogs,
             Membership membership,
@@ -66,10 +66,10 @@ final class MessageRouter {
     }
 
     /** Hangs up on a sender that breaks the protocol. */
-    void onMessage(Connection from, byte[] bytes, Catalog catalog, AnswerListener listener, Now now) {
+    void onMessage(Connection from, byte[] bytes, Catalog catalog, AnswerMessageListener listener, Now now) {
         boolean isPeer = peer.name().filter(from.peer()::equals).isPresent();
         try {
-            Message message = isPeer ? Messages.decode(bytes) : Messages.decodeFromSite(bytes);
+            Message message = isPeer ? MessageCodec.decode(bytes) : MessageCodec.decodeFromSite(bytes);
             if (message instanceof FleetMessage.MembershipWanted) {
                 membership.onMembershipWanted(from, now);
             } else if (membership.takeReplyToCheck(from, message)) {
@@ -88,7 +88,7 @@ final class MessageRouter {
         }
     }
 
-    private void fromPeer(Connection from, Message message, Catalog catalog, AnswerListener listener, Now now) {
+    private void fromPeer(Connection from, Message message, Catalog catalog, AnswerMessageListener listener, Now now) {
         if (peer.checkForDuplicate(from, message, now)) {
             return;
         }
@@ -101,7 +101,7 @@ final class MessageRouter {
         }
     }
 
-    private void fromSite(Connection from, Message message, Catalog catalog, AnswerListener listener, Now now) {
+    private void fromSite(Connection from, Message message, Catalog catalog, AnswerMessageListener listener, Now now) {
         if (sites.fleet().hasRemoved(from.peer())) {
             from.close(); // A removed hub learns why when it asks.
             return;
@@ -130,7 +130,8 @@ final class MessageRouter {
         return true;
     }
 
-    private void onSiteMessage(SiteSession from, Message message, Catalog catalog, AnswerListener listener, Now now) {
+    private void onSiteMessage(
+            SiteSession from, Message message, Catalog catalog, AnswerMessageListener listener, Now now) {
         switch (message) {
             case FleetMessage.FleetWanted _ ->
                 from.session()
@@ -148,7 +149,7 @@ final class MessageRouter {
                 if (about instanceof Declined) {
                     peer.offer(new Relayed(from.site(), about), 0, now);
                 }
-                onTailMessage(new TailLinks.Way(from.site(), from.session(), false), about, listener, now);
+                onTailMessage(new TailRoutes.Way(from.site(), from.session(), false), about, listener, now);
             }
             case FleetMessage.FromVoter(var reply) -> voters.onReply(from.site(), reply);
             case Relayed(var _, FleetMessage.FromVoter vote) -> peer.send(new Relayed(from.site(), vote), now);
@@ -179,7 +180,7 @@ final class MessageRouter {
                 });
     }
 
-    private void onPeerMessage(Message message, long arrivedAt, AnswerListener listener, Now now) {
+    private void onPeerMessage(Message message, long arrivedAt, AnswerMessageListener listener, Now now) {
         switch (message) {
             case PeerMessage.PresentSince since -> peer.presence().onMessage(since);
             case Relayed(String site, Message.ToSite reply) -> connections.sendTo(site, new Relayed(site, reply), now);
@@ -192,7 +193,7 @@ final class MessageRouter {
             case PeerMessage.Clock clock -> sites.time().onPeerClock(clock, arrivedAt);
             case Relayed(String site, TailMessage about) -> {
                 peer.onBulk(bulkBytesOf(about), arrivedAt);
-                onTailMessage(new TailLinks.Way(site, requireNonNull(peer.session()), true), about, listener, now);
+                onTailMessage(new TailRoutes.Way(site, requireNonNull(peer.session()), true), about, listener, now);
             }
             case Taken taken -> peer.onTaken(taken, now);
             default -> {
@@ -202,7 +203,7 @@ final class MessageRouter {
         }
     }
 
-    private void onTailMessage(TailLinks.Way way, TailMessage message, AnswerListener listener, Now now) {
+    private void onTailMessage(TailRoutes.Way way, TailMessage message, AnswerMessageListener listener, Now now) {
         sites.find(way.site()).ifPresent(site -> site.traffic().onTailBytes(bulkBytesOf(message), now));
         listener.onTailMessage(way, message);
     }

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import skycube.cube.Now;
-import skycube.wire.Chain;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
 
 /**
@@ -21,7 +21,7 @@ public final class RenewalQueue {
     /** A site repeats its offer more often. No turn lasts longer either. */
     private static final long LAPSE_MILLIS = 6_000;
 
-    private record Offer(Chain chain, long at) {}
+    private record Offer(FrameChainId chain, long at) {}
 
     private final Connections connections;
     private final LinkedHashMap<SiteReceiver, Offer> waiting = new LinkedHashMap<>();
@@ -36,7 +36,7 @@ public final class RenewalQueue {
         return waiting.containsKey(site) || admittedAt.containsKey(site);
     }
 
-    void onOffer(SiteReceiver site, Chain chain, Now now) {
+    void onOffer(SiteReceiver site, FrameChainId chain, Now now) {
         if (!admittedAt.containsKey(site)) {
             waiting.put(site, new Offer(chain, now.elapsed()));
         }

@@ -14,17 +14,17 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.asks.OrderBook;
-import skycube.hub.ledger.KnownLog;
+import skycube.hub.asks.SiteOrderBatcher;
+import skycube.hub.ledger.CountedLogPrefix;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.ChainCheck.Refusal;
 import skycube.hub.links.FrameInbox.Decoded;
 import skycube.hub.links.FrameInbox.Waiting;
-import skycube.hub.model.Keeping;
+import skycube.hub.model.RetentionHold;
 import skycube.hub.model.SiteStatus;
-import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage.Ack;
 import skycube.wire.FrameMessage.EncodedFrame;
@@ -50,7 +50,7 @@ public final class SiteReceiver {
     private final FrameCodec codec;
     private final FrameInbox inbox = new FrameInbox();
     private final List<Message.ToSite> replies = new ArrayList<>();
-    private final SiteTraffic traffic = new SiteTraffic();
+    private final SiteTrafficMeter traffic = new SiteTrafficMeter();
     private final SiteRecency recency;
     private final ChainCheck check;
 
@@ -61,7 +61,7 @@ public final class SiteReceiver {
     private final RateLimit firstFrameRelays = new RateLimit(100, 1_000);
     private FleetSite site;
     private @Nullable EncodedFrame firstFrame;
-    private Chain chain = Chain.NONE;
+    private FrameChainId chain = FrameChainId.NONE;
     private FrameCodec.@Nullable Decoder decoder;
     /** The frames before these numbers are in the inbox, and on disk. */
     private long received;
@@ -71,7 +71,7 @@ public final class SiteReceiver {
     /** Of the last batch's first frame, from its arrival until it was on disk. */
     private long waitedMillis;
 
-    private OrderBook orders = new OrderBook();
+    private SiteOrderBatcher orders = new SiteOrderBatcher();
 
     private boolean relayed;
     private boolean leads;
@@ -81,7 +81,7 @@ public final class SiteReceiver {
     private long chainBeganAt;
     private long leaderChangedAt = Now.LONG_AGO;
 
-    SiteReceiver(FleetSite site, PeerLog peerLog, FrameCodec codec, long earlierSilenceMillis, Now now) {
+    SiteReceiver(FleetSite site, PeerLogProgress peerLog, FrameCodec codec, long earlierSilenceMillis, Now now) {
         recency = new SiteRecency(earlierSilenceMillis, now);
         check = new ChainCheck(site.name(), peerLog);
         this.site = site;
@@ -110,19 +110,19 @@ public final class SiteReceiver {
         return firstFrame == null ? 0 : firstFrame.origin().orElseThrow().checkedEpoch();
     }
 
-    PeerLog peerLog() {
+    PeerLogProgress peerLog() {
         return check.peerLog();
     }
 
     /** A chain that lacks what the other hub has heard is dropped, so the site's next one will be refused. */
-    void onPeerLog(PeerLog next, KnownLog own) {
+    void onPeerLog(PeerLogProgress next, CountedLogPrefix own) {
         check.setPeerLog(next);
         if (firstFrame != null && check.forkOf(firstFrame, own).isPresent()) {
             dropChain();
         }
     }
 
-    /** See {@link FollowedLog#partedAt}. While there is such a time, the site is refused. */
+    /** See {@link SealDigestTracker#partedAt}. While there is such a time, the site is refused. */
     void setPartedAt(OptionalLong time) {
         if (check.setPartedAt(time)) {
             dropChain();
@@ -130,21 +130,21 @@ public final class SiteReceiver {
     }
 
     /** The history of the site's log that is refused because it lacks records, if there is one. */
-    public Optional<KnownLog.Fork> fork() {
+    public Optional<CountedLogPrefix.Fork> fork() {
         return check.refusal().flatMap(Refusal::fork);
     }
 
     /** Stops following the present chain, so that the site must begin another. */
     public void dropChain() {
-        chain = Chain.NONE;
+        chain = FrameChainId.NONE;
         firstFrame = null;
         decoder = null;
         check.setRefusal(Optional.empty());
         inbox.clear();
-        orders = new OrderBook();
+        orders = new SiteOrderBatcher();
     }
 
-    public Chain chain() {
+    public FrameChainId chain() {
         return chain;
     }
 
@@ -186,11 +186,11 @@ public final class SiteReceiver {
     public SiteStatus status(
             String hub,
             String otherHub,
-            Backlog.Debt debt,
+            BacklogForecast.Debt debt,
             boolean isRetired,
             Optional<Span> finalsInDoubt,
             OptionalLong finalsHeldAfter,
-            Keeping keeping,
+            RetentionHold keeping,
             Now now) {
         String route = !isSpeaking(now) ? "" : relayed ? otherHub : hub;
         long backlogBytes = traffic.backlog().bytes(debt);
@@ -215,11 +215,11 @@ public final class SiteReceiver {
                 keeping);
     }
 
-    public SiteTraffic traffic() {
+    public SiteTrafficMeter traffic() {
         return traffic;
     }
 
-    public OrderBook orders() {
+    public SiteOrderBatcher orders() {
         return orders;
     }
 
@@ -233,7 +233,8 @@ public final class SiteReceiver {
      *
      * @param excess see {@link WindowStore#excessOf}
      */
-    Optional<String> refuse(EncodedFrame encoded, Schema schema, KnownLog known, Optional<String> excess, Now now) {
+    Optional<String> refuse(
+            EncodedFrame encoded, Schema schema, CountedLogPrefix known, Optional<String> excess, Now now) {
         if (encoded.origin().isPresent()) {
             Optional<Refusal> found = check.check(encoded, schema, known, excess, now);
             if (found.isPresent() && encoded.chain().equals(chain)) {
@@ -256,7 +257,7 @@ public final class SiteReceiver {
         relayed = isRelayed;
         recency.onHeard(now);
         if (age != 0 && encoded.number() == 0 && encoded.progress().position() >= knownPosition) {
-            if (!chain.equals(Chain.NONE) && encoded.chain().term() != chain.term()) {
+            if (!chain.equals(FrameChainId.NONE) && encoded.chain().term() != chain.term()) {
                 leaderChangedAt = now.elapsed();
             }
             begin(encoded.chain());
@@ -297,7 +298,7 @@ public final class SiteReceiver {
     }
 
     /** Takes the next batch of frames, once its {@link #decoding} is done. Different sites' receivers may do so at the same time. */
-    List<WindowStore.Arrival> takeDecoded(KnownViews views, FrameLimit limit, Now now) {
+    List<WindowStore.Arrival> takeDecoded(KnownViews views, FrameApplyCostLimit limit, Now now) {
         try {
             List<Decoded> batch = inbox.takeDecoded();
             var reports = new ArrayList<Report>();
@@ -308,7 +309,9 @@ public final class SiteReceiver {
             limit.check(
                     site.name(),
                     reports,
-                    batch.stream().map(Decoded::size).reduce(FrameLimit.Size.NONE, FrameLimit.Size::plus));
+                    batch.stream()
+                            .map(Decoded::size)
+                            .reduce(FrameApplyCostLimit.Size.NONE, FrameApplyCostLimit.Size::plus));
             List<WindowStore.Arrival> arrivals =
                     batch.stream().map(one -> take(one.of(), one.frame(), now)).toList();
             unacknowledged = batch.stream().map(Decoded::of).toList();
@@ -369,7 +372,7 @@ public final class SiteReceiver {
         return taken;
     }
 
-    private void begin(Chain newChain) {
+    private void begin(FrameChainId newChain) {
         LOG.info("Following {} of {}", newChain, site.name());
         chain = newChain;
         decoder = codec.decoder();
@@ -377,7 +380,7 @@ public final class SiteReceiver {
         received = 0;
         applied = 0;
         recency.onChainBegun();
-        orders = new OrderBook();
+        orders = new SiteOrderBatcher();
     }
 
     private void loseChain() {
@@ -396,7 +399,7 @@ public final class SiteReceiver {
 
     private void lead(boolean nowLeads) {
         if (nowLeads != leads) {
-            orders = new OrderBook();
+            orders = new SiteOrderBatcher();
         }
         leads = nowLeads;
     }

@@ -6,7 +6,7 @@ import skycube.hub.ledger.SiteContribution;
 import skycube.hub.links.FrameInbox.Waiting;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.FreshnessBudget;
-import skycube.wire.PositionTimes;
+import skycube.wire.LogPositionTimes;
 
 /** Says when one site was last heard, and how old its newest report is. All times are the hub's elapsed time. */
 public final class SiteRecency {
@@ -21,7 +21,7 @@ public final class SiteRecency {
 
     private Progress progress = new Progress(0, 0, Long.MIN_VALUE, 0, 0, 0);
     /** Those of the present chain's cuts. */
-    private PositionTimes cutTimes = new PositionTimes();
+    private LogPositionTimes cutTimes = new LogPositionTimes();
 
     private long progressBuiltBy = Now.LONG_AGO;
     private long progressBuiltSince = Now.LONG_AGO;
@@ -88,7 +88,7 @@ public final class SiteRecency {
 
     /**
      * A time until which that part of an answer surely has all the site's batches. Of the times from before the hub's start,
-     * {@link LastHeard} has only that of the newest cut.
+     * {@link LastHeardStore} has only that of the newest cut.
      *
      * @param knownPosition the furthest that the site has reported
      */
@@ -157,11 +157,11 @@ public final class SiteRecency {
     }
 
     void onChainBegun() {
-        cutTimes = new PositionTimes();
+        cutTimes = new LogPositionTimes();
     }
 
     /** Those of the present chain's cuts. */
-    PositionTimes cutTimes() {
+    LogPositionTimes cutTimes() {
         return cutTimes;
     }
 }

@@ -3,7 +3,7 @@ package skycube.hub.links;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.wire.BulkReceiver;
+import skycube.wire.BulkBytesAcknowledger;
 import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.Session;
 
@@ -25,7 +25,7 @@ final class SiteSession {
             Comparator.<SiteSession>comparingLong(one -> one.session.peerTerm()).thenComparingLong(one -> one.frameAt);
 
     private final Session session;
-    private final BulkReceiver pages = new BulkReceiver();
+    private final BulkBytesAcknowledger pages = new BulkBytesAcknowledger();
     private @Nullable FlowControl told;
     private long frameAt = Now.LONG_AGO;
 
@@ -37,7 +37,7 @@ final class SiteSession {
         return session;
     }
 
-    BulkReceiver pages() {
+    BulkBytesAcknowledger pages() {
         return pages;
     }
 

@@ -4,9 +4,9 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import skycube.cube.Now;
 
-/** Counts the bytes of each view as a {@link Meter} would, but in a few arrays, since a hub has a million pairs of a site and a view. */
+/** Counts the bytes of each view as a {@link ByteMeter} would, but in a few arrays, since a hub has a million pairs of a site and a view. */
 final class ViewMeters {
-    private static final int STEPS = (int) (Meter.MEMORY_MILLIS / Meter.STEP_MILLIS);
+    private static final int STEPS = (int) (ByteMeter.MEMORY_MILLIS / ByteMeter.STEP_MILLIS);
 
     private Long2IntOpenHashMap columns = new Long2IntOpenHashMap();
     /** By step, then by the view's column. */
@@ -57,7 +57,7 @@ final class ViewMeters {
     }
 
     private void advance(Now now) {
-        long step = Math.floorDiv(now.elapsed(), Meter.STEP_MILLIS);
+        long step = Math.floorDiv(now.elapsed(), ByteMeter.STEP_MILLIS);
         for (long next = Math.max(newestStep + 1, step - STEPS); next <= step; next++) {
             Arrays.fill(bytes[Math.floorMod(next, STEPS)], 0);
         }

@@ -14,11 +14,11 @@ public final class VoterLinks {
     public record Received<R extends VoteReply>(String site, R reply) {}
 
     private final Connections connections;
-    private final SiteRoster sites;
+    private final SiteReceiverRegistry sites;
     private final List<Received<VoteReply.Vote>> votes = new ArrayList<>();
     private final List<Received<VoteReply>> aboutLogs = new ArrayList<>();
 
-    VoterLinks(Connections connections, SiteRoster sites) {
+    VoterLinks(Connections connections, SiteReceiverRegistry sites) {
         this.sites = sites;
         this.connections = connections;
     }

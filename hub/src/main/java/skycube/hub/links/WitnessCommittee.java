@@ -9,9 +9,9 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import skycube.cube.Now;
 import skycube.wire.VoteReply;
-import skycube.wire.vote.LogMark;
-import skycube.wire.vote.LogTrail;
 import skycube.wire.vote.Quorum;
+import skycube.wire.vote.SealDigest;
+import skycube.wire.vote.SealDigestHistory;
 
 /** What a hub knows of the witnesses of one site's log: how far each has recorded the history that the hub follows. */
 final class WitnessCommittee {
@@ -19,9 +19,9 @@ final class WitnessCommittee {
 
     private static final class Witness {
         /** It lies on the followed history, and the witness has held it. */
-        LogMark held = LogMark.NONE;
+        SealDigest held = SealDigest.NONE;
         /** What it holds instead, until the site has said whether that lies on its log. */
-        LogTrail unmatched = LogTrail.EMPTY;
+        SealDigestHistory unmatched = SealDigestHistory.EMPTY;
 
         OptionalLong partedAt = OptionalLong.empty();
         long offeredThrough = Long.MIN_VALUE;
@@ -42,7 +42,7 @@ final class WitnessCommittee {
     }
 
     /** Makes the offers that are due, to the witnesses that lack that time. */
-    void offer(LogTrail followed, long wanted, BiConsumer<String, LogTrail> send, Now now) {
+    void offer(SealDigestHistory followed, long wanted, BiConsumer<String, SealDigestHistory> send, Now now) {
         witnesses.forEach((name, witness) -> {
             boolean isDue = witness.offeredThrough < wanted || now.since(witness.offeredAt) >= RETRY_MILLIS;
             if (witness.held.sealedBefore() < wanted && isDue) {
@@ -53,17 +53,17 @@ final class WitnessCommittee {
         });
     }
 
-    void onRecorded(String name, LogMark mark) {
+    void onRecorded(String name, SealDigest mark) {
         if (witnesses.get(name) instanceof Witness witness && mark.sealedBefore() >= witness.held.sealedBefore()) {
             witness.held = mark;
-            witness.unmatched = LogTrail.EMPTY;
+            witness.unmatched = SealDigestHistory.EMPTY;
             witness.partedAt = OptionalLong.empty();
             witnessedThrough = Math.max(witnessedThrough, heldByQuorum());
         }
     }
 
     /** The witness's trail is all of one history, so any mark that it shares with the followed one counts. */
-    void onUnmatched(String name, LogTrail held, LogTrail followed) {
+    void onUnmatched(String name, SealDigestHistory held, SealDigestHistory followed) {
         if (!(witnesses.get(name) instanceof Witness witness)) {
             return;
         }
@@ -79,18 +79,18 @@ final class WitnessCommittee {
     }
 
     /** By witness, the trails that only the site itself can place. */
-    Map<String, LogTrail> unmatched() {
-        var trails = new TreeMap<String, LogTrail>();
+    Map<String, SealDigestHistory> unmatched() {
+        var trails = new TreeMap<String, SealDigestHistory>();
         witnesses.forEach((name, witness) -> trails.put(name, witness.unmatched));
-        trails.values().removeIf(LogTrail::isEmpty);
+        trails.values().removeIf(SealDigestHistory::isEmpty);
         return trails;
     }
 
     /** Takes the site's reply to a check of that witness's trail. */
-    void onRead(String name, LogTrail checked, VoteReply.LogRead read) {
+    void onRead(String name, SealDigestHistory checked, VoteReply.LogRead read) {
         if (witnesses.get(name) instanceof Witness witness) {
-            witness.unmatched = LogTrail.EMPTY;
-            witness.partedAt = FollowedLog.partingOf(checked, read);
+            witness.unmatched = SealDigestHistory.EMPTY;
+            witness.partedAt = SealDigestTracker.partingOf(checked, read);
             if (witness.partedAt.isEmpty()) {
                 onContinued(name, witness, checked.newest());
             }
@@ -110,7 +110,7 @@ final class WitnessCommittee {
                 : OptionalLong.empty();
     }
 
-    private void onContinued(String name, Witness witness, LogMark mark) {
+    private void onContinued(String name, Witness witness, SealDigest mark) {
         if (mark.sealedBefore() > witness.held.sealedBefore()) {
             witness.offeredAt = Now.LONG_AGO;
         }
@@ -126,14 +126,15 @@ final class WitnessCommittee {
     }
 
     /** The other hub may have given the witness any of the newest marks meanwhile, so an offer lists them all. */
-    private static LogTrail since(LogMark held, LogTrail followed) {
-        List<LogMark> later = followed.marks().stream()
+    private static SealDigestHistory since(SealDigest held, SealDigestHistory followed) {
+        List<SealDigest> later = followed.marks().stream()
                 .filter(mark -> mark.sealedBefore() > held.sealedBefore())
                 .toList();
-        var marks = new ArrayList<>(later.subList(Math.max(0, later.size() - LogTrail.DENSE_MARKS), later.size()));
-        if (!held.equals(LogMark.NONE)) {
+        var marks =
+                new ArrayList<>(later.subList(Math.max(0, later.size() - SealDigestHistory.DENSE_MARKS), later.size()));
+        if (!held.equals(SealDigest.NONE)) {
             marks.addFirst(held);
         }
-        return new LogTrail(marks);
+        return new SealDigestHistory(marks);
     }
 }

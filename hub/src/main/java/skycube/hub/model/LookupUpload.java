@@ -3,15 +3,15 @@ package skycube.hub.model;
 import java.io.ByteArrayOutputStream;
 import java.util.Comparator;
 import java.util.List;
-import skycube.wire.Definition;
 import skycube.wire.LookupPiece;
+import skycube.wire.QueryDefinition;
 
 /**
  * One version of a lookup, as the catalog has it. It is immutable.
  *
  * @param pieces in their order
  */
-public record LookupUpload(List<Definition> pieces) {
+public record LookupUpload(List<QueryDefinition> pieces) {
     /** Of two uploads under one name, the later is in force. */
     public static final Comparator<LookupUpload> AGE =
             Comparator.comparingLong(LookupUpload::createdAt).thenComparingLong(LookupUpload::id);

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.wire.AlertRule;
-import skycube.wire.StoredCut;
+import skycube.wire.StoredQueryDecomposition;
 
 /** A query as an operator puts it. The caller has checked its durations. */
 public record QueryRequest(
@@ -17,7 +17,7 @@ public record QueryRequest(
         OptionalLong since,
         String owner,
         Optional<AlertRule> alert,
-        Optional<StoredCut> cut) {
+        Optional<StoredQueryDecomposition> cut) {
     /** For a query in the sites' dialect. */
     public QueryRequest(
             String name,
@@ -32,14 +32,14 @@ public record QueryRequest(
         this(name, sql, windowMillis, slideMillis, refreshMillis, bounded, since, owner, alert, Optional.empty());
     }
 
-    public QueryRequest withCut(Optional<StoredCut> stored) {
+    public QueryRequest withCut(Optional<StoredQueryDecomposition> stored) {
         return new QueryRequest(
                 name, sql, windowMillis, slideMillis, refreshMillis, bounded, since, owner, alert, stored);
     }
 
     /** The texts in the sites' dialect that it consists of. */
     public List<String> parts() {
-        return cut.map(StoredCut::parts).orElse(List.of(sql));
+        return cut.map(StoredQueryDecomposition::parts).orElse(List.of(sql));
     }
     /** For a query that raises no alerts. */
     public QueryRequest(

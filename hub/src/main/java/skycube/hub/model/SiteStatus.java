@@ -40,7 +40,7 @@ public record SiteStatus(
         int windowsOwed,
         int silentProducers,
         long millisToFinal,
-        Keeping keeping) {
+        RetentionHold keeping) {
     public String site() {
         return member.name();
     }

@@ -2,7 +2,7 @@ package skycube.hub.model;
 
 import java.util.Optional;
 import java.util.SortedMap;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /**
  * A registered query, as a hub describes it.
@@ -13,11 +13,11 @@ import skycube.wire.Definition;
  */
 public record StandingQuery(
         String name,
-        Definition definition,
+        QueryDefinition definition,
         String view,
         int sharerCount,
         SortedMap<String, Long> bytesPerMinute,
-        Optional<Suspension> suspension) {
+        Optional<QuerySuspension> suspension) {
     /** No site can have this name. */
     public static final String ALL_SITES = "*";
 }

@@ -1,6 +1,6 @@
 package skycube.hub.tails;
 
-import skycube.cube.Cells;
+import skycube.cube.KeyedTotals;
 
 /** Reads exact groups in the order of their keys, a lot at a time. Any one thread at a time may use it. */
 public interface GroupReader {
@@ -13,10 +13,10 @@ public interface GroupReader {
      * @throws java.util.NoSuchElementException if a run has been deleted meanwhile
      * @throws BrokenRunException if a run has a page that no site would send
      */
-    Cells next();
+    KeyedTotals next();
 
     /** Whether the lot has no room for another group. */
-    static boolean isFull(Cells lot) {
+    static boolean isFull(KeyedTotals lot) {
         return lot.size() >= GROUPS_IN_LOT || lot.keys().keyBytes() >= KEY_BYTES_IN_LOT;
     }
 }

@@ -13,11 +13,11 @@ import java.util.Optional;
 import java.util.function.Function;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.hub.ledger.KnownLog;
+import skycube.hub.ledger.CountedLogPrefix;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
-import skycube.wire.Plain;
+import skycube.wire.StatelessValueCodec;
 import skycube.wire.TailMessage.TailPiece;
 import skycube.wire.TailMessage.TailSeal;
 import skycube.wire.pages.SortedPage;
@@ -36,10 +36,10 @@ public final class TailStore {
     private static final StoreTable HEADS = StoreTable.TAIL_HEADS;
 
     /** @param end where the next page must begin */
-    public record Tail(StoredRun run, long lossEpoch, long sealedAt, long bytes, byte[] end, boolean isWhole) {}
+    public record Tail(StoredPageRun run, long lossEpoch, long sealedAt, long bytes, byte[] end, boolean isWhole) {}
 
     private final Store store;
-    private final Function<String, KnownLog> logs;
+    private final Function<String, CountedLogPrefix> logs;
     private final Map<TailId, Tail> tails = new LinkedHashMap<>();
     private final Map<String, Long> bytesBySite = new HashMap<>();
     private long nextSerial;
@@ -50,7 +50,7 @@ public final class TailStore {
     private boolean hasLeftovers = true;
 
     /** @param logs by site, the log that the ledger follows */
-    public TailStore(Store store, Function<String, KnownLog> logs) {
+    public TailStore(Store store, Function<String, CountedLogPrefix> logs) {
         this.store = store;
         this.logs = logs;
         store.scan(HEADS.prefix(), this::readHead);
@@ -71,7 +71,7 @@ public final class TailStore {
      * @param from the page has every group from this key to its end
      */
     public boolean append(TailId id, byte[] from, TailPiece piece) {
-        KnownLog log = logs.apply(id.site());
+        CountedLogPrefix log = logs.apply(id.site());
         long sealedAt = piece.seal().position();
         if (sealedAt > log.position() || !log.history().covers(piece.seal().epoch(), sealedAt)) {
             return false;
@@ -82,7 +82,7 @@ public final class TailStore {
             return false;
         }
         var changes = new ArrayList<Store.Change>();
-        StoredRun run =
+        StoredPageRun run =
                 tail.run.with(page.reaches(tail.end) ? page : new SortedPage(tail.end, new byte[0]), changes::add);
         put(id, new Tail(run, tail.lossEpoch, sealedAt, tail.bytes + page.size(), page.end(), piece.isLast()));
         changes.add(headOf(id));
@@ -98,9 +98,9 @@ public final class TailStore {
     }
 
     /** An empty run for a sort. The caller deletes it, or else the hub's next start does. */
-    public StoredRun newScratchRun() {
+    public StoredPageRun newScratchRun() {
         deleteLeftovers();
-        return new StoredRun(store, nextScratchSerial++, 0);
+        return new StoredPageRun(store, nextScratchSerial++, 0);
     }
 
     /** The first page that reaches that key, or else the last of a whole tail. */
@@ -127,15 +127,15 @@ public final class TailStore {
     void deleteLeftovers() {
         if (hasLeftovers) {
             hasLeftovers = false;
-            ByteWriter all = StoredRun.TABLE.key();
+            ByteWriter all = StoredPageRun.TABLE.key();
             store.write(List.of(new Store.Delete((tails.isEmpty() ? all : all.oneByte(Byte.MIN_VALUE)).toArray())));
         }
     }
 
-    private Tail begin(TailId id, KnownLog log, long sealedAt) {
+    private Tail begin(TailId id, CountedLogPrefix log, long sealedAt) {
         deleteLeftovers();
         drop(id);
-        return new Tail(new StoredRun(store, nextSerial++, 0), log.lossEpoch(), sealedAt, 0, new byte[0], false);
+        return new Tail(new StoredPageRun(store, nextSerial++, 0), log.lossEpoch(), sealedAt, 0, new byte[0], false);
     }
 
     private void put(TailId id, Tail tail) {
@@ -146,7 +146,7 @@ public final class TailStore {
     private Store.Put headOf(TailId id) {
         Tail tail = requireNonNull(tails.get(id));
         var out = new ByteWriter().text(id.site()).fixed(id.window().view());
-        Plain.write(id.window().window(), out);
+        StatelessValueCodec.write(id.window().window(), out);
         out.varint(tail.run.pages()).fixed(tail.lossEpoch).varint(tail.sealedAt).varint(tail.bytes);
         return new Store.Put(
                 headKeyOf(tail), out.bytes(tail.end).flag(tail.isWhole).toArray());
@@ -155,8 +155,8 @@ public final class TailStore {
     private void readHead(byte[] key, byte[] value) {
         long serial = ByteBuffer.wrap(key).getLong(1);
         var in = new ByteReader(value);
-        var id = new TailId(in.text(), new WindowId(in.fixed(), Plain.readSpan(in)));
-        var run = new StoredRun(store, serial, in.below(Integer.MAX_VALUE));
+        var id = new TailId(in.text(), new WindowId(in.fixed(), StatelessValueCodec.readSpan(in)));
+        var run = new StoredPageRun(store, serial, in.below(Integer.MAX_VALUE));
         put(id, new Tail(run, in.fixed(), in.varint(), in.varint(), in.bytes(), in.flag()));
         nextSerial = serial + 1;
     }

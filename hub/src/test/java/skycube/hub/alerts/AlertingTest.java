@@ -14,32 +14,32 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
-import skycube.cube.Series;
+import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;
-import skycube.hub.model.Follower;
+import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.wire.AlertRule;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /** A hub starts at second 100, and gets two finals, newest first. The first has resolved the alert that the second would raise. */
 class AlertingTest implements AnswerFeed {
-    private static final Definition RULE = new Definition(
+    private static final QueryDefinition RULE = new QueryDefinition(
             1,
             "errors",
             "",
-            new Series(WINDOW_MILLIS, WINDOW_MILLIS, 0),
+            new WindowSeries(WINDOW_MILLIS, WINDOW_MILLIS, 0),
             1_000,
             false,
             "test",
             0,
             0,
-            Definition.NEVER,
+            QueryDefinition.NEVER,
             Optional.of(new AlertRule(0, new TreeMap<>())));
 
-    private final SortedMap<String, Definition> queries = new TreeMap<>(Map.of("errors", RULE));
+    private final SortedMap<String, QueryDefinition> queries = new TreeMap<>(Map.of("errors", RULE));
     private final MemoryStore store = new MemoryStore();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final List<Follower> followers = new ArrayList<>();
+    private final List<AnswerFollower> followers = new ArrayList<>();
     private long twinPresentSince = Long.MAX_VALUE;
 
     @Test
@@ -119,17 +119,17 @@ class AlertingTest implements AnswerFeed {
     }
 
     @Override
-    public SortedMap<String, Definition> queries() {
+    public SortedMap<String, QueryDefinition> queries() {
         return queries;
     }
 
     @Override
-    public Shape shapeOf(Definition query) {
+    public Shape shapeOf(QueryDefinition query) {
         return new Shape(List.of("domain"), false);
     }
 
     @Override
-    public boolean follow(String name, Follower follower, Now now) {
+    public boolean follow(String name, AnswerFollower follower, Now now) {
         return followers.add(follower);
     }
 }

@@ -241,8 +241,8 @@ class RuleStateTest {
                 .extracting(alert -> alert.labels().get("domain"))
                 .doesNotHaveDuplicates()
                 .hasSize(2)
-                .allMatch(text ->
-                        text.length() <= Labels.MAX_VALUE_LENGTH && text.matches("(\ud83d\ude00)+…[0-9a-f]{16}"));
+                .allMatch(text -> text.length() <= LabelSanitizer.MAX_VALUE_LENGTH
+                        && text.matches("(\ud83d\ude00)+…[0-9a-f]{16}"));
     }
 
     @Test
@@ -266,7 +266,7 @@ class RuleStateTest {
     private void judge(int second, MadeUpAnswer answer) {
         state.judge(
                 answer.build(),
-                new HubView(1_000L * second, returnedAt, twinPresentSince, heardAt),
+                new RuleEvaluationContext(1_000L * second, returnedAt, twinPresentSince, heardAt),
                 RuleState.MAX_ALERTS);
     }
 

@@ -8,15 +8,16 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Place;
-import skycube.hub.model.Keeping;
+import skycube.cube.SiteLocation;
+import skycube.hub.model.RetentionHold;
 import skycube.hub.model.SiteStatus;
+import skycube.wire.ClusterLayout;
 import skycube.wire.FleetSite;
-import skycube.wire.Layout;
 
 class SiteAlertsTest {
     private static final long TIME = 100_000;
-    private static final FleetSite FRA = FleetSite.of(new Layout.Site(new Place("fra", "europe"), "east"));
+    private static final FleetSite FRA =
+            FleetSite.of(new ClusterLayout.Site(new SiteLocation("fra", "europe"), "east"));
 
     @Test
     void aMissingSiteHasAnAlertUntilItIsBackOrWrittenOff() {
@@ -79,6 +80,6 @@ class SiteAlertsTest {
                 0,
                 silentProducers,
                 0,
-                new Keeping(0, List.of(), false));
+                new RetentionHold(0, List.of(), false));
     }
 }

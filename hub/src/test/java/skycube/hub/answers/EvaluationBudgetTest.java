@@ -7,34 +7,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Name;
+import skycube.cube.GroupKey;
 import skycube.cube.Now;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.hub.MemoryStore;
-import skycube.hub.asks.Focus.Blur;
-import skycube.hub.asks.Steering.Haste;
+import skycube.hub.asks.DecidingGroups.Blur;
+import skycube.hub.asks.OpenWindowSteering.Haste;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
 import skycube.sql.Plan;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
-import skycube.wire.Layout;
 import skycube.wire.OrderMessage.Ask;
 
 /** Many windows of a top list each have a few groups with long names. Together those are more than the heap. */
 final class EvaluationBudgetTest {
     private static final Plan PLAN = Plan.compile(
             Schema.CDN, "SELECT path, count(*) AS n FROM requests GROUP BY path ORDER BY n DESC LIMIT 100");
-    private static final Capacity CAPACITY = Capacity.USUAL.within(16 << 20);
+    private static final HubCapacity CAPACITY = HubCapacity.USUAL.within(16 << 20);
     private static final Now NOW = new Now(0, 0);
     private static final int NAMES = 15;
     private static final int NAME_BYTES = 16_000;
 
     private final SharedPlan sharedPlan =
-            new SharedPlan(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
+            new SharedPlan(PLAN, Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), List.of()), 1));
     private final WindowStore windowStore = new WindowStore(new MemoryStore(), WorkerPool.NONE, CAPACITY, NOW);
     private final EvaluationBudget budget = new EvaluationBudget(CAPACITY);
     private final List<PendingAnswer> pendingAnswers = IntStream.range(0, 80)
@@ -66,7 +66,7 @@ final class EvaluationBudgetTest {
 
     @Test
     void asksThatThereIsNoRoomForAreMadeAgainLater() {
-        List<Name> names = Collections.nCopies(NAMES, new Name(new byte[NAME_BYTES]));
+        List<GroupKey> names = Collections.nCopies(NAMES, new GroupKey(new byte[NAME_BYTES]));
         for (PendingAnswer pending : pendingAnswers) {
             show(pending);
             var ask = new Ask(1, pending.window(), false, List.of(), names, List.of());
@@ -98,8 +98,9 @@ final class EvaluationBudgetTest {
 
     private void show(PendingAnswer pending) {
         WindowTotals windowTotals = report(pending);
-        var contribution = windowStore.contribution(new Place("fra", "europe"), pending.windowId(), windowTotals);
-        var roll = new Roll(1, contribution.stream().toList());
+        var contribution =
+                windowStore.contribution(new SiteLocation("fra", "europe"), pending.windowId(), windowTotals);
+        var roll = new WindowSites(1, contribution.stream().toList());
         pending.schedule().onBegun();
         AnswerVersion shown = Evaluation.gather(pending, Schema.CDN, windowTotals, roll, false)
                 .conclude()

@@ -22,30 +22,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Fold;
-import skycube.cube.Key;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
-import skycube.cube.Partial;
-import skycube.cube.Place;
+import skycube.cube.PartialTotals;
 import skycube.cube.Schema;
-import skycube.cube.Shape;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
+import skycube.cube.ViewShape;
 import skycube.hub.MemoryStore;
 import skycube.hub.SteppedWorkerPool;
-import skycube.hub.ledger.KnownLog;
+import skycube.hub.ledger.CountedLogPrefix;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
+import skycube.hub.tails.TailFetcher;
 import skycube.hub.tails.TailId;
-import skycube.hub.tails.Tails;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
-import skycube.wire.Chain;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.Frame;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage.Progress;
-import skycube.wire.Layout;
 import skycube.wire.LogHistory;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
@@ -60,16 +60,16 @@ import skycube.wire.pages.SortedPage;
 final class LargeFinalBuilderTest {
     private static final Plan PLAN = Plan.compile(
             Schema.CDN, "SELECT domain, count(*), sum(bytes), min(bytes), max(bytes) FROM requests GROUP BY domain");
-    private static final Shape SHAPE = PLAN.view().shape();
+    private static final ViewShape SHAPE = PLAN.view().shape();
     private static final Span WINDOW = new Span(0, 60_000);
     private static final long SEALED_AT = 7;
     private static final Now NOW = new Now(0, 0);
-    private static final Chain OLD = new Chain(1, 0);
-    private static final Chain NEW = new Chain(2, 0);
+    private static final FrameChainId OLD = new FrameChainId(1, 0);
+    private static final FrameChainId NEW = new FrameChainId(2, 0);
 
     private static final TailSeal SEAL = new TailSeal(1, SEALED_AT);
-    private static final KnownLog LOG =
-            new KnownLog(LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)), SEALED_AT, 0);
+    private static final CountedLogPrefix LOG =
+            new CountedLogPrefix(LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)), SEALED_AT, 0);
 
     /** It has room for two merges. */
     private static final long HEAP_BYTES = 500_000_000;
@@ -78,16 +78,16 @@ final class LargeFinalBuilderTest {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final MemoryStore store = new MemoryStore();
-    private final Finals finals = new Finals(store);
+    private final FinalAnswerStore finals = new FinalAnswerStore(store);
     private final SharedPlan sharedPlan =
-            new SharedPlan(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
+            new SharedPlan(PLAN, Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), List.of()), 1));
     private final PendingAnswer pending =
             sharedPlan.pendingAnswers().computeIfAbsent(WINDOW, window -> new PendingAnswer(sharedPlan, window));
     private final List<PendingAnswer> finished = new ArrayList<>();
     private boolean isDisputed;
     private SteppedWorkerPool workerPool;
     private WindowStore windowStore;
-    private Tails tails;
+    private TailFetcher tails;
     private LargeFinalBuilder largeFinalBuilder;
 
     LargeFinalBuilderTest() {
@@ -381,7 +381,7 @@ final class LargeFinalBuilderTest {
         Plan plan = Plan.compile(
                 Schema.CDN,
                 "SELECT domain, count(*), sum(bytes), min(bytes), max(bytes) FROM requests GROUP BY " + groupByAndRest);
-        var other = new SharedPlan(plan, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
+        var other = new SharedPlan(plan, Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), List.of()), 1));
         return other.pendingAnswers().computeIfAbsent(WINDOW, window -> new PendingAnswer(other, window));
     }
 
@@ -399,8 +399,8 @@ final class LargeFinalBuilderTest {
     /** Its windows are full from their first group on. */
     private void start() {
         workerPool = new SteppedWorkerPool();
-        windowStore = new WindowStore(store, workerPool.workerPool(), new Capacity(0, 0), NOW);
-        tails = new Tails(store, _ -> LOG, null, HEAP_BYTES);
+        windowStore = new WindowStore(store, workerPool.workerPool(), new HubCapacity(0, 0), NOW);
+        tails = new TailFetcher(store, _ -> LOG, null, HEAP_BYTES);
         largeFinalBuilder = new LargeFinalBuilder(
                 tails, workerPool.workerPool(), finals, HEAP_BYTES, _ -> isDisputed, finished::add);
     }
@@ -447,7 +447,7 @@ final class LargeFinalBuilderTest {
 
     /** A sealed window, of which the first hits go into the totals in memory. If it has more, then all come as its tail. */
     @SafeVarargs
-    private void send(String site, Chain chain, List<Hit>... hits) {
+    private void send(String site, FrameChainId chain, List<Hit>... hits) {
         if (hits.length > 1) {
             var sorter = new GroupSorter(SHAPE);
             for (List<Hit> some : hits) {
@@ -467,10 +467,10 @@ final class LargeFinalBuilderTest {
         return new TailId(site, pending.windowId());
     }
 
-    private static Partial totalsOf(List<Hit> hits) {
-        Partial totals = Partial.empty(SHAPE);
+    private static PartialTotals totalsOf(List<Hit> hits) {
+        PartialTotals totals = PartialTotals.empty(SHAPE);
         for (Hit hit : hits) {
-            int row = totals.groups().row(new Key().text(hit.domain));
+            int row = totals.groups().row(new GroupKeyBuilder().text(hit.domain));
             for (int measure = 0; measure < SHAPE.width(); measure++) {
                 totals.groups()
                         .merge(
@@ -484,8 +484,8 @@ final class LargeFinalBuilderTest {
         return totals;
     }
 
-    private void report(String site, Chain chain, boolean withholds, List<Hit> hits) {
-        Partial totals = totalsOf(hits);
+    private void report(String site, FrameChainId chain, boolean withholds, List<Hit> hits) {
+        PartialTotals totals = totalsOf(hits);
         long[] caps = SHAPE.folds().stream()
                 .mapToLong(fold -> fold == Fold.MIN ? 0 : 1L << 50)
                 .toArray();
@@ -500,14 +500,14 @@ final class LargeFinalBuilderTest {
                 _ -> 1);
     }
 
-    private Roll roll(String... sites) {
+    private WindowSites roll(String... sites) {
         WindowTotals windowTotals = windowStore.totalsOf(pending.windowId());
         List<SiteContribution> contributions = Stream.of(sites)
                 .map(site -> windowStore
-                        .contribution(new Place(site, "europe"), pending.windowId(), windowTotals)
+                        .contribution(new SiteLocation(site, "europe"), pending.windowId(), windowTotals)
                         .orElseThrow())
                 .toList();
-        return new Roll(1, contributions);
+        return new WindowSites(1, contributions);
     }
 
     private void consider(String... sites) {

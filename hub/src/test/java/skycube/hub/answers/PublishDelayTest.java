@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
-import skycube.hub.asks.Focus.Blur;
+import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.testing.KnownBug;
 
 final class PublishDelayTest {

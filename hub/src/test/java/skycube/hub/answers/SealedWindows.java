@@ -2,12 +2,12 @@ package skycube.hub.answers;
 
 import java.util.List;
 import java.util.Optional;
-import skycube.cube.Key;
-import skycube.cube.Partial;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.PartialTotals;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowStore;
-import skycube.wire.Chain;
 import skycube.wire.Frame;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.Report;
 
@@ -17,9 +17,9 @@ final class SealedWindows {
 
     /** Each group has one record, and a name of that prefix and its number. */
     static WindowStore.Arrival of(SharedPlan sharedPlan, Span window, int groups, String prefix) {
-        Partial totals = Partial.empty(sharedPlan.shape());
+        PartialTotals totals = PartialTotals.empty(sharedPlan.shape());
         for (int group = 0; group < groups; group++) {
-            totals.groups().merge(totals.groups().row(new Key().text(prefix + group)), 0, 1);
+            totals.groups().merge(totals.groups().row(new GroupKeyBuilder().text(prefix + group)), 0, 1);
         }
         var report = new Report(
                 sharedPlan.view(window),
@@ -31,6 +31,6 @@ final class SealedWindows {
                 List.of(new Report.Status(window, true, 1, 0, null, List.of())));
         var progress = new Progress(1, 0, window.end(), 0, 0, 0);
         return new WindowStore.Arrival(
-                "fra", new Chain(1, 0), 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)));
+                "fra", new FrameChainId(1, 0), 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)));
     }
 }

@@ -12,14 +12,14 @@ import skycube.hub.MemoryStore;
 import skycube.hub.ledger.IncomingSiteTotals;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
 import skycube.sql.Plan;
+import skycube.wire.ClusterLayout;
 import skycube.wire.CopyMessage.SiteTotalsPart;
 import skycube.wire.CopyMessage.SiteTotalsWanted;
 import skycube.wire.Fleet;
-import skycube.wire.Layout;
-import skycube.wire.Plain;
+import skycube.wire.StatelessValueCodec;
 
 /** A hub that missed frames can follow a reader's {@code after} in time only if the other hub gives it a copy of that site's totals. */
 final class SiteTotalsCopierTest {
@@ -28,7 +28,7 @@ final class SiteTotalsCopierTest {
     private static final Span WINDOW = new Span(0, 60_000);
 
     private final SharedPlan sharedPlan =
-            new SharedPlan(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
+            new SharedPlan(PLAN, Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), List.of()), 1));
     private final WindowStore ours = newWindowStore();
     private final WindowStore theirs = newWindowStore();
     private final SiteTotalsSender sender = new SiteTotalsSender(theirs, HEAP_BYTES);
@@ -61,7 +61,7 @@ final class SiteTotalsCopierTest {
         var copy = new IncomingSiteTotals(WINDOW);
         while (sender.hasParts()) {
             SiteTotalsPart part = sender.nextPart();
-            copy.add(Plain.decompress(part.bytes()), part.isLast());
+            copy.add(StatelessValueCodec.decompress(part.bytes()), part.isLast());
         }
 
         var id = new WindowId(sharedPlan.view(WINDOW), WINDOW);
@@ -76,6 +76,6 @@ final class SiteTotalsCopierTest {
     }
 
     private static WindowStore newWindowStore() {
-        return new WindowStore(new MemoryStore(), WorkerPool.NONE, Capacity.USUAL.within(HEAP_BYTES), new Now(0, 0));
+        return new WindowStore(new MemoryStore(), WorkerPool.NONE, HubCapacity.USUAL.within(HEAP_BYTES), new Now(0, 0));
     }
 }

@@ -1,10 +1,10 @@
 package skycube.hub.answers;
 
-import skycube.hub.model.CatalogKeys;
-import skycube.wire.Proof;
+import skycube.hub.model.CatalogSigner;
+import skycube.wire.EntryProof;
 
 /** For the parts of a hub that has no catalog. */
-final class UnusedKeys implements CatalogKeys {
+final class UnusedKeys implements CatalogSigner {
     @Override
     public long authority() {
         return 1;
@@ -16,12 +16,12 @@ final class UnusedKeys implements CatalogKeys {
     }
 
     @Override
-    public Proof prove(byte[] content) {
+    public EntryProof prove(byte[] content) {
         throw new AssertionError("there is no entry to sign");
     }
 
     @Override
-    public boolean proves(Proof proof, byte[] content) {
+    public boolean proves(EntryProof proof, byte[] content) {
         throw new AssertionError("there is no entry to check");
     }
 }

@@ -10,23 +10,23 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.ByteWriter;
 import skycube.cube.Fold;
 import skycube.cube.Now;
-import skycube.cube.Place;
-import skycube.cube.Series;
-import skycube.cube.Shape;
+import skycube.cube.SiteLocation;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.Chain;
 import skycube.wire.Frame;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
-import skycube.wire.Plain;
 import skycube.wire.Report;
+import skycube.wire.StatelessValueCodec;
 
 final class CoverageTableTest {
-    private static final Shape SHAPE = new Shape(List.of(), List.of(Fold.COUNT), 0);
-    private static final Series SERIES = new Series(10_000, 10_000, 0);
-    private static final Chain CHAIN = new Chain(1, 0);
+    private static final ViewShape SHAPE = new ViewShape(List.of(), List.of(Fold.COUNT), 0);
+    private static final WindowSeries SERIES = new WindowSeries(10_000, 10_000, 0);
+    private static final FrameChainId CHAIN = new FrameChainId(1, 0);
     private static final int VIEWS = 1_000;
 
     private final MemoryStore disk = new MemoryStore();
@@ -65,8 +65,8 @@ final class CoverageTableTest {
     @Test
     void theEntriesOfAnEarlierReleaseAreTakenOverOnce() {
         ByteWriter marks = CHAIN.write(new ByteWriter().varint(1));
-        Plain.write(SERIES, marks);
-        Plain.write(SERIES, marks);
+        StatelessValueCodec.write(SERIES, marks);
+        StatelessValueCodec.write(SERIES, marks);
         byte[] key = new ByteWriter().oneByte('m').fixed(7).text("fra").toArray();
         disk.write(List.of(new Store.Put(key, marks.varint(42).toArray())));
 
@@ -77,12 +77,12 @@ final class CoverageTableTest {
     }
 
     private WindowStore open() {
-        return new WindowStore(disk, WorkerPool.NONE, Capacity.USUAL, new Now(0, 0));
+        return new WindowStore(disk, WorkerPool.NONE, HubCapacity.USUAL, new Now(0, 0));
     }
 
     private static long through(WindowStore store, String site, long view) {
         return store.reader(new WindowId(view, SERIES.window(0)), null)
-                .contribution(new Place(site, "r"))
+                .contribution(new SiteLocation(site, "r"))
                 .map(SiteContribution::through)
                 .orElse(-1L);
     }

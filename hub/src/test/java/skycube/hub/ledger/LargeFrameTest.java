@@ -10,23 +10,23 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Column;
 import skycube.cube.Fold;
-import skycube.cube.Key;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
+import skycube.cube.PartialTotals;
 import skycube.cube.Span;
+import skycube.cube.ViewShape;
 import skycube.hub.MemoryStore;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.Chain;
 import skycube.wire.Frame;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
 import skycube.wire.Report;
 
 /** A frame that makes a window store store and load about as much as its whole heap. */
 final class LargeFrameTest {
-    private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
+    private static final ViewShape SHAPE = new ViewShape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
     private static final int HEAP_BYTES = 64 << 20;
     private static final int LONG_NAMES = 12;
     /** It is so much later than any window that a window store loads none when it starts. */
@@ -106,7 +106,7 @@ final class LargeFrameTest {
     }
 
     private static WindowStore windowStoreOn(Store store) {
-        return new WindowStore(store, WorkerPool.NONE, Capacity.USUAL.within(HEAP_BYTES), START);
+        return new WindowStore(store, WorkerPool.NONE, HubCapacity.USUAL.within(HEAP_BYTES), START);
     }
 
     private long largestWriteBytes() {
@@ -136,15 +136,15 @@ final class LargeFrameTest {
         return new WindowId(1, new Span(5_000L * window, 5_000L * (window + 1)));
     }
 
-    private static Partial names(int count, int length) {
-        Partial totals = Partial.empty(SHAPE);
+    private static PartialTotals names(int count, int length) {
+        PartialTotals totals = PartialTotals.empty(SHAPE);
         for (int name = 0; name < count; name++) {
-            totals.groups().merge(totals.groups().row(new Key().text(name + "x".repeat(length))), 0, 1);
+            totals.groups().merge(totals.groups().row(new GroupKeyBuilder().text(name + "x".repeat(length))), 0, 1);
         }
         return totals;
     }
 
-    private static void commit(WindowStore windowStore, int windowCount, Partial totals, boolean isFirst) {
+    private static void commit(WindowStore windowStore, int windowCount, PartialTotals totals, boolean isFirst) {
         List<Span> windows = IntStream.range(0, windowCount)
                 .mapToObj(n -> windowId(n).window())
                 .toList();
@@ -156,7 +156,7 @@ final class LargeFrameTest {
         var frame = new Frame(List.of(report));
         windowStore.commit(
                 List.of(new WindowStore.Arrival(
-                        "fra", new Chain(1, 0), isFirst ? 0 : 1, progress, Optional.empty(), _ -> 0, frame)),
+                        "fra", new FrameChainId(1, 0), isFirst ? 0 : 1, progress, Optional.empty(), _ -> 0, frame)),
                 _ -> 1);
     }
 }

@@ -15,16 +15,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Column;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Name;
+import skycube.cube.GroupKey;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
+import skycube.cube.PartialTotals;
 import skycube.cube.Span;
+import skycube.cube.ViewShape;
 import skycube.hub.MemoryStore;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.Chain;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage;
 import skycube.wire.Report;
@@ -34,7 +34,7 @@ import skycube.wire.codec.LearningCodec;
 
 /** Sends random tables through the real codec, which forgets and renumbers keys, and compares the totals with sums by name. */
 final class NumberedPostingsTest {
-    private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT, Fold.MAX), 0);
+    private static final ViewShape SHAPE = new ViewShape(List.of(Column.Type.TEXT), List.of(Fold.COUNT, Fold.MAX), 0);
     private static final WindowId ID = new WindowId(1, new Span(0, 60_000));
 
     private final MemoryStore disk = new MemoryStore();
@@ -43,8 +43,8 @@ final class NumberedPostingsTest {
     private static final class Site {
         final String name;
         final FrameCodec codec = new LearningCodec(12_000);
-        final Map<Name, Long> own = new HashMap<>();
-        final Map<Name, Long> known = new HashMap<>();
+        final Map<GroupKey, Long> own = new HashMap<>();
+        final Map<GroupKey, Long> known = new HashMap<>();
         FrameCodec.Encoder encoder = codec.encoder();
         FrameCodec.Decoder decoder = codec.decoder();
         long term;
@@ -62,9 +62,9 @@ final class NumberedPostingsTest {
             frames = 0;
         }
 
-        WindowStore.Arrival send(Partial totals) {
+        WindowStore.Arrival send(PartialTotals totals) {
             for (int row = 0; row < totals.groups().size(); row++) {
-                var key = new Name(totals.groups().keys().get(row));
+                var key = new GroupKey(totals.groups().keys().get(row));
                 known.merge(key, own.merge(key, totals.groups().get(row, 0), Long::sum), Math::max);
             }
             List<Status> statuses =
@@ -80,7 +80,7 @@ final class NumberedPostingsTest {
             var progress = new FrameMessage.Progress(frames, 0, 0, 0, 0, 0);
             return new WindowStore.Arrival(
                     name,
-                    new Chain(term, 0),
+                    new FrameChainId(term, 0),
                     frames++,
                     progress,
                     Optional.empty(),
@@ -111,14 +111,14 @@ final class NumberedPostingsTest {
     }
 
     private WindowStore open() {
-        return new WindowStore(disk, WorkerPool.NONE, Capacity.USUAL, new Now(0, 0));
+        return new WindowStore(disk, WorkerPool.NONE, HubCapacity.USUAL, new Now(0, 0));
     }
 
     /** A key's greatest value is its length. */
-    private static Partial table(SplittableRandom random) {
-        Partial totals = Partial.empty(SHAPE);
+    private static PartialTotals table(SplittableRandom random) {
+        PartialTotals totals = PartialTotals.empty(SHAPE);
         for (int left = random.nextInt(1, 300); left > 0; left--) {
-            Key key = new Key().text("name" + (int) Math.pow(2_000, random.nextDouble()));
+            GroupKeyBuilder key = new GroupKeyBuilder().text("name" + (int) Math.pow(2_000, random.nextDouble()));
             int row = totals.groups().row(key);
             totals.groups().merge(row, 0, 1);
             totals.groups().merge(row, 1, key.length());
@@ -132,13 +132,13 @@ final class NumberedPostingsTest {
         Arrays.fill(columns[1], Fold.MAX.identity());
         MergedTotals.addUp(
                 sites.stream().map(site -> window.siteTotals(site.name)).toList(), columns);
-        var expected = new HashMap<Name, Long>();
+        var expected = new HashMap<GroupKey, Long>();
         sites.forEach(site -> site.known.forEach((key, count) -> expected.merge(key, count, Long::sum)));
-        var found = new HashMap<Name, Long>();
+        var found = new HashMap<GroupKey, Long>();
         for (int row = 0; row < columns[0].length; row++) {
             assertThat(columns[1][row])
                     .isEqualTo(columns[0][row] == 0 ? -1 : window.keys().length(row));
-            found.put(new Name(window.keys().get(row)), columns[0][row]);
+            found.put(new GroupKey(window.keys().get(row)), columns[0][row]);
         }
         found.values().removeIf(count -> count == 0);
         assertThat(found).isEqualTo(expected);

@@ -9,34 +9,34 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import skycube.cube.Column;
+import skycube.cube.DistributionValueRange;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Name;
+import skycube.cube.GroupKey;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
-import skycube.cube.Partial;
-import skycube.cube.Place;
-import skycube.cube.Range;
-import skycube.cube.Series;
-import skycube.cube.Shape;
+import skycube.cube.PartialTotals;
+import skycube.cube.RangeSplit;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.cube.Split;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.Chain;
+import skycube.wire.ClusterLayout;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
-import skycube.wire.Layout;
 import skycube.wire.LogHistory;
 import skycube.wire.Report;
 
 /** One site sends without end, whatever it is told. */
 @Timeout(120)
 class SiteQuotaTest {
-    private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 1);
+    private static final ViewShape SHAPE = new ViewShape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 1);
     private static final Now START = new Now(0, 0);
-    private static final Capacity CAPACITY = new Capacity(6_000_000, 0, 16 << 20);
+    private static final HubCapacity CAPACITY = new HubCapacity(6_000_000, 0, 16 << 20);
 
     private final MemoryStore store = new MemoryStore();
     private final WindowStore windowStore = new WindowStore(store, WorkerPool.NONE, CAPACITY, START);
@@ -91,8 +91,8 @@ class SiteQuotaTest {
                 .isLessThan(20_000);
 
         var loss = new FleetSite.DataLoss(0, 0, LogHistory.EMPTY.with(new LogHistory.Epoch(7, 0, 0, 0, true)));
-        windowStore.applyLosses(
-                FleetSite.of(new Layout.Site(new Place("thief", "r"), "east")).with(loss));
+        windowStore.applyLosses(FleetSite.of(new ClusterLayout.Site(new SiteLocation("thief", "r"), "east"))
+                .with(loss));
         assertThat(windowStore.excessOf("thief")).isEmpty();
     }
 
@@ -111,19 +111,21 @@ class SiteQuotaTest {
 
     @Test
     void endlessViewsAreCharged() {
-        List<Series> series =
-                IntStream.range(0, 60).mapToObj(n -> Series.once(window(n))).toList();
+        List<WindowSeries> series = IntStream.range(0, 60)
+                .mapToObj(n -> WindowSeries.once(window(n)))
+                .toList();
         sendUntilRefused(round -> report(round, series, List.of(), List.of()));
     }
 
     @Test
     void endlessSplitsAreCharged() {
-        var group = new Name(new byte[10_000]);
+        var group = new GroupKey(new byte[10_000]);
         sendUntilRefused(round -> report(
                 0,
                 List.of(),
                 List.of(),
-                List.of(status(0, List.of(new Split(new Range(0, group, round, round), List.of()))))));
+                List.of(status(
+                        0, List.of(new RangeSplit(new DistributionValueRange(0, group, round, round), List.of()))))));
     }
 
     private void sendUntilRefused(IntFunction<Report> reportOfRound) {
@@ -140,15 +142,19 @@ class SiteQuotaTest {
     }
 
     private static Report names(int round, int count) {
-        Partial totals = Partial.empty(SHAPE);
+        PartialTotals totals = PartialTotals.empty(SHAPE);
         for (int name = 0; name < count; name++) {
-            totals.groups().merge(totals.groups().row(new Key().text(round + "/" + name + "x".repeat(16_000))), 0, 1);
+            totals.groups()
+                    .merge(
+                            totals.groups().row(new GroupKeyBuilder().text(round + "/" + name + "x".repeat(16_000))),
+                            0,
+                            1);
         }
         return report(
                 0, List.of(), List.of(new Report.Block(List.of(window(0)), totals)), List.of(status(0, List.of())));
     }
 
-    private static Report.Status status(int window, List<Split> splits) {
+    private static Report.Status status(int window, List<RangeSplit> splits) {
         return new Report.Status(window(window), true, Report.Status.OPEN, 0, null, splits);
     }
 
@@ -157,7 +163,7 @@ class SiteQuotaTest {
     }
 
     private static Report report(
-            long view, List<Series> series, List<Report.Block> blocks, List<Report.Status> statuses) {
+            long view, List<WindowSeries> series, List<Report.Block> blocks, List<Report.Status> statuses) {
         return new Report(view, SHAPE, 1, series, false, blocks, statuses);
     }
 
@@ -166,7 +172,7 @@ class SiteQuotaTest {
         windowStore.commit(
                 List.of(new WindowStore.Arrival(
                         site,
-                        new Chain(1, 0),
+                        new FrameChainId(1, 0),
                         frames++,
                         progress,
                         Optional.empty(),

@@ -8,16 +8,16 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Fold;
-import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.Totals;
-import skycube.wire.Chain;
+import skycube.cube.ViewShape;
+import skycube.wire.FrameChainId;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
 /** The bounds of one group's large sum. */
 final class SiteTotalsTest {
-    private static final Shape SHAPE = new Shape(List.of(), List.of(Fold.COUNT, Fold.SUM), 0);
+    private static final ViewShape SHAPE = new ViewShape(List.of(), List.of(Fold.COUNT, Fold.SUM), 0);
     private static final Span WINDOW = new Span(0, 60_000);
     private static final BigInteger SUM = BigInteger.ONE.shiftLeft(70).add(BigInteger.ONE);
     private static final int GROUP = 0;
@@ -30,7 +30,7 @@ final class SiteTotalsTest {
     @Test
     void startingOverAtEqualCoverageKeepsBothBoundsAlsoOnDisk() {
         SiteTotals siteTotals = withheld();
-        siteTotals.begin(new Chain(2, 0), 0, false, status(true, Fold.UNBOUNDED, 10));
+        siteTotals.begin(new FrameChainId(2, 0), 0, false, status(true, Fold.UNBOUNDED, 10));
         var out = new ByteWriter();
         siteTotals.write(out);
         var reread = new SiteTotals(SHAPE, WINDOW);
@@ -43,7 +43,7 @@ final class SiteTotalsTest {
     @Test
     void aCopyAboutTheSameRecordsBringsBothBounds() {
         var siteTotals = new SiteTotals(SHAPE, WINDOW);
-        siteTotals.begin(new Chain(2, 0), 0, true, status(true, Fold.UNBOUNDED, 10));
+        siteTotals.begin(new FrameChainId(2, 0), 0, true, status(true, Fold.UNBOUNDED, 10));
 
         siteTotals.learnFrom(withheld(), new int[] {GROUP});
 
@@ -53,7 +53,7 @@ final class SiteTotalsTest {
     @Test
     void anOldChainIsNotOutdoneByASmallerLargeSum() {
         SiteTotals siteTotals = withheld();
-        siteTotals.begin(new Chain(2, 0), 0, true, status(true, 5, 1));
+        siteTotals.begin(new FrameChainId(2, 0), 0, true, status(true, 5, 1));
         siteTotals.addGroup(GROUP, totals(SUM.subtract(BigInteger.ONE)));
 
         assertThat(siteTotals.outdoneSources()).isZero();
@@ -67,9 +67,9 @@ final class SiteTotalsTest {
     /** Nine records have come, and a tenth of up to 5 is withheld. */
     private static SiteTotals withheld() {
         var siteTotals = new SiteTotals(SHAPE, WINDOW);
-        siteTotals.begin(new Chain(1, 0), 0, true, status(true, 5, 1));
+        siteTotals.begin(new FrameChainId(1, 0), 0, true, status(true, 5, 1));
         siteTotals.addGroup(GROUP, totals(SUM));
-        siteTotals.begin(new Chain(1, 0), 1, true, status(false, 5, 1));
+        siteTotals.begin(new FrameChainId(1, 0), 1, true, status(false, 5, 1));
         return siteTotals;
     }
 

@@ -7,22 +7,22 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Fold;
 import skycube.cube.Now;
-import skycube.cube.Shape;
 import skycube.cube.Span;
+import skycube.cube.ViewShape;
 import skycube.hub.MemoryStore;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.Chain;
 import skycube.wire.Frame;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
 import skycube.wire.Report;
 
 final class WindowCacheTest {
-    private static final Shape SHAPE = new Shape(List.of(), List.of(Fold.COUNT), 0);
+    private static final ViewShape SHAPE = new ViewShape(List.of(), List.of(Fold.COUNT), 0);
     private static final Span WINDOW = new Span(0, 300_000);
 
     private final WindowStore store =
-            new WindowStore(new MemoryStore(), WorkerPool.NONE, Capacity.USUAL, new Now(0, 0));
+            new WindowStore(new MemoryStore(), WorkerPool.NONE, HubCapacity.USUAL, new Now(0, 0));
 
     @Test
     void whenMemoryIsShortAnOpenWindowStaysBetweenItsReports() {
@@ -49,7 +49,7 @@ final class WindowCacheTest {
         var progress = new FrameMessage.Progress(1, 0, 0, 0, 0, 0);
         store.commit(
                 List.of(new WindowStore.Arrival(
-                        "fra", new Chain(1, 0), view, progress, Optional.empty(), _ -> 0, frame)),
+                        "fra", new FrameChainId(1, 0), view, progress, Optional.empty(), _ -> 0, frame)),
                 _ -> 1);
         return new WindowId(view, WINDOW);
     }

@@ -7,30 +7,30 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Column;
 import skycube.cube.Fold;
-import skycube.cube.Key;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
-import skycube.cube.Partial;
-import skycube.cube.Series;
-import skycube.cube.Shape;
+import skycube.cube.PartialTotals;
 import skycube.cube.Span;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.Chain;
 import skycube.wire.Frame;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
 import skycube.wire.Report;
 
 /** No window here comes near the limit on groups. */
 final class WindowTotalsBudgetTest {
-    private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
+    private static final ViewShape SHAPE = new ViewShape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
     private static final long HEAP_BYTES = 32 << 20;
     private static final long FLOODED = 1;
     private static final long CALM = 2;
 
     private final MemoryStore store = new MemoryStore();
     private final WindowStore windowStore =
-            new WindowStore(store, WorkerPool.NONE, new Capacity(6_000_000, 0, HEAP_BYTES), new Now(0, 0));
+            new WindowStore(store, WorkerPool.NONE, new HubCapacity(6_000_000, 0, HEAP_BYTES), new Now(0, 0));
 
     @Test
     void aWindowThatFitsIsNotFull() {
@@ -65,12 +65,12 @@ final class WindowTotalsBudgetTest {
 
     /** The same groups for each of so many open windows. */
     private void report(long view, int windowCount, int groups, int keyBytes) {
-        Partial totals = Partial.empty(SHAPE);
+        PartialTotals totals = PartialTotals.empty(SHAPE);
         for (int group = 0; group < groups; group++) {
-            var key = new Key().text("%08d".formatted(group) + "x".repeat(keyBytes - 8));
+            var key = new GroupKeyBuilder().text("%08d".formatted(group) + "x".repeat(keyBytes - 8));
             totals.groups().merge(totals.groups().row(key), 0, 1);
         }
-        List<Span> windows = new Series(300_000, 5_000, 0)
+        List<Span> windows = new WindowSeries(300_000, 5_000, 0)
                 .begunBy(300_000)
                 .limit(windowCount)
                 .toList();
@@ -81,7 +81,13 @@ final class WindowTotalsBudgetTest {
         var progress = new FrameMessage.Progress(1, 0, 0, 0, 0, 0);
         windowStore.commit(
                 List.of(new WindowStore.Arrival(
-                        "fra", new Chain(1, 0), 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)))),
+                        "fra",
+                        new FrameChainId(1, 0),
+                        0,
+                        progress,
+                        Optional.empty(),
+                        _ -> 0,
+                        new Frame(List.of(report)))),
                 _ -> 1);
     }
 }

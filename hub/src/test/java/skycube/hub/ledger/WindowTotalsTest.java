@@ -14,26 +14,26 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Column;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
-import skycube.cube.Key;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
+import skycube.cube.PartialTotals;
 import skycube.cube.Span;
+import skycube.cube.ViewShape;
 import skycube.hub.MemoryStore;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.BlockTotals;
-import skycube.wire.Chain;
-import skycube.wire.Plain;
+import skycube.wire.FrameChainId;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
+import skycube.wire.StatelessValueCodec;
 
 final class WindowTotalsTest {
-    private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
+    private static final ViewShape SHAPE = new ViewShape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
     private static final WindowId ID = new WindowId(1, new Span(0, 60_000));
-    private static final Chain OLD = new Chain(1, 0);
-    private static final Chain NEW = new Chain(2, 0);
+    private static final FrameChainId OLD = new FrameChainId(1, 0);
+    private static final FrameChainId NEW = new FrameChainId(2, 0);
 
     private final MemoryStore disk = new MemoryStore();
     private final WindowTotals windowTotals = new WindowTotals(ID, SHAPE);
@@ -99,12 +99,12 @@ final class WindowTotalsTest {
                 .as("its cap still holds")
                 .isZero();
 
-        report(new Chain(3, 0), true, true, 60, Map.of("a", 102L));
+        report(new FrameChainId(3, 0), true, true, 60, Map.of("a", 102L));
         assertThat(windowTotals.siteTotals("fra").outdoneSources())
                 .as("b is known from it alone")
                 .isZero();
 
-        report(new Chain(3, 0), false, false, 7, Map.of("b", 44L));
+        report(new FrameChainId(3, 0), false, false, 7, Map.of("b", 44L));
         assertThat(windowTotals.siteTotals("fra").outdoneSources()).isEqualTo(2);
     }
 
@@ -118,7 +118,7 @@ final class WindowTotalsTest {
         assertThat(Stream.of("a", "b").map(key -> known(windowTotals, key))).containsExactly(102L, 40L);
         assertThat(furthest("b")).isEqualTo(60);
         assertThat(windowTotals.siteTotals("fra").sources())
-                .extracting(Source::chain)
+                .extracting(SourceFrames::chain)
                 .containsExactly(OLD, NEW);
 
         report(NEW, false, false, 7, 556, Map.of("b", 44L));
@@ -133,7 +133,7 @@ final class WindowTotalsTest {
     @Test
     void aCopyAboutTheSameRecordsNarrowsUpperBoundsUntilMoreRecordsCome() {
         beginAtTheOtherHub(5, 10, Map.of("b", 40L, "a", 100L));
-        report(new Chain(0, 0), true, true, 0, Map.of("c", 2L));
+        report(new FrameChainId(0, 0), true, true, 0, Map.of("c", 2L));
         report(NEW, true, true, 40, 50, Map.of("a", 100L));
 
         learn();
@@ -224,8 +224,8 @@ final class WindowTotalsTest {
 
     @Test
     void theTotalsOfAReleaseWithoutNullsGainTheirCountsAndKeepTheirBounds() {
-        var narrow = new Shape(SHAPE.keys(), List.of(Fold.COUNT, Fold.SUM), 0);
-        var wide = new Shape(SHAPE.keys(), List.of(Fold.COUNT, Fold.SUM, Fold.NULLS), 0);
+        var narrow = new ViewShape(SHAPE.keys(), List.of(Fold.COUNT, Fold.SUM), 0);
+        var wide = new ViewShape(SHAPE.keys(), List.of(Fold.COUNT, Fold.SUM, Fold.NULLS), 0);
         storeAsReleased(narrow);
 
         new WindowCache(disk, WorkerPool.NONE, 1 << 30, new Now(0, 0)).addNullCounts(_ -> Optional.of(wide));
@@ -241,38 +241,39 @@ final class WindowTotalsTest {
         assertThat(fra.isExact(row(restarted.find(ID), "a"))).isTrue();
     }
 
-    private void storeAsReleased(Shape shape) {
-        Partial block = Partial.empty(shape);
-        int row = block.groups().row(new Key().text("a"));
+    private void storeAsReleased(ViewShape shape) {
+        PartialTotals block = PartialTotals.empty(shape);
+        int row = block.groups().row(new GroupKeyBuilder().text("a"));
         block.groups().set(row, 0, 3);
         block.groups().set(row, 1, 700);
         var withheld = new Withheld(new long[] {2, 50}, new long[] {4, 90}, false, null);
         var status = new Status(ID.window(), true, Status.OPEN, 0, withheld, List.of());
-        var update = new Update("fra", OLD, 0, true, status, List.of(new BlockTotals.Named(block)));
+        var update = new WindowUpdate("fra", OLD, 0, true, status, List.of(new BlockTotals.Named(block)));
         new WindowTotals(ID, shape).apply(List.of(update), WorkerPool.NONE, this::write);
         var index = new ByteWriter().flag(false).flag(true);
-        Plain.write(shape, index);
+        StatelessValueCodec.write(shape, index);
         write(new Store.Put(
                 ID.key(StoreTable.WINDOW_INDEX).toArray(), index.flag(false).toArray()));
     }
 
     private void reportPressed(int site) {
-        Partial block = Partial.empty(SHAPE);
-        block.groups().set(block.groups().row(new Key().text("name" + site)), 0, 1);
+        PartialTotals block = PartialTotals.empty(SHAPE);
+        block.groups().set(block.groups().row(new GroupKeyBuilder().text("name" + site)), 0, 1);
         var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
         var status = new Status(ID.window(), true, Status.OPEN, 0, withheld, List.of());
-        apply(new Update("s" + site, OLD, 0, true, status, List.of(new BlockTotals.Named(block))));
+        apply(new WindowUpdate("s" + site, OLD, 0, true, status, List.of(new BlockTotals.Named(block))));
     }
 
-    private void report(Chain chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {
+    private void report(FrameChainId chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {
         report(chain, fresh, advances, cap, 10 * cap, counts);
     }
 
-    private void report(Chain chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
+    private void report(
+            FrameChainId chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
         apply(update(chain, fresh, advances, cap, held, counts));
     }
 
-    private void apply(Update update) {
+    private void apply(WindowUpdate update) {
         windowTotals.apply(List.of(update), WorkerPool.NONE, this::write);
         windowTotals.rewriteIfLong(Long.MAX_VALUE, this::write);
     }
@@ -303,13 +304,14 @@ final class WindowTotalsTest {
         return siteTotals;
     }
 
-    private static Update update(
-            Chain chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
-        Partial block = Partial.empty(SHAPE);
-        counts.forEach((key, count) -> block.groups().set(block.groups().row(new Key().text(key)), 0, count));
+    private static WindowUpdate update(
+            FrameChainId chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
+        PartialTotals block = PartialTotals.empty(SHAPE);
+        counts.forEach((key, count) ->
+                block.groups().set(block.groups().row(new GroupKeyBuilder().text(key)), 0, count));
         Withheld withheld = cap == 0 ? null : new Withheld(new long[] {cap}, new long[] {held}, false, null);
         var status = new Status(ID.window(), fresh, Status.OPEN, 0, withheld, List.of());
-        return new Update("fra", chain, 0, advances, status, List.of(new BlockTotals.Named(block)));
+        return new WindowUpdate("fra", chain, 0, advances, status, List.of(new BlockTotals.Named(block)));
     }
 
     private long furthest(String key) {
@@ -318,11 +320,11 @@ final class WindowTotalsTest {
     }
 
     private static int row(WindowTotals windowTotals, String key) {
-        return windowTotals.keys().find(new Key().text(key).toArray());
+        return windowTotals.keys().find(new GroupKeyBuilder().text(key).toArray());
     }
 
     private static long known(WindowTotals windowTotals, String key) {
-        Tally groups = windowTotals.siteTotals("fra").groups();
+        SiteTotalsByRow groups = windowTotals.siteTotals("fra").groups();
         return groups.known(groups.find(row(windowTotals, key)), 0);
     }
 }

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 
 final class BacklogPaceTest {
     private final AtomicLong freeDiskBytes = new AtomicLong(1L << 40);
-    private final BacklogPace pace = new BacklogPace(Capacity.USUAL.within(16L << 30), freeDiskBytes::get);
+    private final BacklogPace pace = new BacklogPace(HubCapacity.USUAL.within(16L << 30), freeDiskBytes::get);
     private long time;
 
     @Test

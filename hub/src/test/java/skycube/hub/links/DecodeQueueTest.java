@@ -7,15 +7,15 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
-import skycube.cube.Place;
 import skycube.cube.Schema;
-import skycube.wire.Chain;
+import skycube.cube.SiteLocation;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.FrameMessage.Role;
-import skycube.wire.Layout;
 
 final class DecodeQueueTest {
     private static final Now NOW = new Now(0, 0);
@@ -72,7 +72,7 @@ final class DecodeQueueTest {
     void aFrameOfAChainThatHasEndedMeanwhileDoesNotPassForTheNewChainsFirst() {
         SiteReceiver receiver = lineWithFrame("fra");
         assertThat(queue.takeDecoded(NOW)).isEmpty();
-        sendFirstFrame(receiver, new Chain(2, 0), EMPTY_FRAME);
+        sendFirstFrame(receiver, new FrameChainId(2, 0), EMPTY_FRAME);
 
         tasks.getFirst().run();
         assertThat(queue.takeDecoded(NOW)).isEmpty();
@@ -103,15 +103,15 @@ final class DecodeQueueTest {
     }
 
     private SiteReceiver lineWithFrame(String site, byte[] frame) {
-        var layout =
-                new Layout(Schema.CDN, List.of("east"), List.of(new Layout.Site(new Place(site, "europe"), "east")));
+        var layout = new ClusterLayout(
+                Schema.CDN, List.of("east"), List.of(new ClusterLayout.Site(new SiteLocation(site, "europe"), "east")));
         var receiver = new SiteReceiver(
-                Fleet.draft(layout, 1).site(site).orElseThrow(), PeerLog.NONE, FrameCodec.STANDARD, 0, NOW);
-        sendFirstFrame(receiver, new Chain(1, 0), frame);
+                Fleet.draft(layout, 1).site(site).orElseThrow(), PeerLogProgress.NONE, FrameCodec.STANDARD, 0, NOW);
+        sendFirstFrame(receiver, new FrameChainId(1, 0), frame);
         return receiver;
     }
 
-    private void sendFirstFrame(SiteReceiver receiver, Chain chain, byte[] frame) {
+    private void sendFirstFrame(SiteReceiver receiver, FrameChainId chain, byte[] frame) {
         receiver.onFrame(
                 new EncodedFrame(chain, 0, Role.LEAD, new Progress(0, 0, 0, 0, 0, 0), Optional.empty(), frame),
                 false,

@@ -7,23 +7,27 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
-import skycube.cube.Place;
-import skycube.cube.Shape;
+import skycube.cube.SiteLocation;
+import skycube.cube.ViewShape;
 import skycube.hub.MemoryStore;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.Chain;
+import skycube.wire.ClusterLayout;
 import skycube.wire.FleetSite;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage;
-import skycube.wire.Layout;
 
 class SiteReceiverTest {
     private static final Now NOW = new Now(0, 0);
 
     private final SiteReceiver receiver = new SiteReceiver(
-            FleetSite.of(new Layout.Site(new Place("fra", "eu"), "east")), PeerLog.NONE, FrameCodec.STANDARD, 0, NOW);
+            FleetSite.of(new ClusterLayout.Site(new SiteLocation("fra", "eu"), "east")),
+            PeerLogProgress.NONE,
+            FrameCodec.STANDARD,
+            0,
+            NOW);
 
     @Test
     void framesThatComeFasterThanTheyAreAppliedEndTheChain() {
@@ -31,7 +35,7 @@ class SiteReceiverTest {
         IntStream.range(0, 40).forEach(number -> receiver.onFrame(encoded(0, number, frame), false, 0, 0, NOW));
 
         assertThat(receiver.hasFrames()).isFalse();
-        assertThat(receiver.takeReplies(NOW)).contains(new FrameMessage.Lost(new Chain(1, 0)));
+        assertThat(receiver.takeReplies(NOW)).contains(new FrameMessage.Lost(new FrameChainId(1, 0)));
     }
 
     @Test
@@ -41,17 +45,18 @@ class SiteReceiverTest {
         IntStream.range(0, 3)
                 .forEach(number ->
                         receiver.onFrame(encoded(0, number, encoder.finish()), false, 0, 1_000L * number, later));
-        var limit = new FrameLimit(1 << 30, new WindowStore(new MemoryStore(), WorkerPool.NONE, Capacity.USUAL, NOW));
+        var limit = new FrameApplyCostLimit(
+                1 << 30, new WindowStore(new MemoryStore(), WorkerPool.NONE, HubCapacity.USUAL, NOW));
 
         assertThat(receiver.decoding(Runnable::run)).isDone();
         assertThat(receiver.takeDecoded(new NoViews(), limit, later)).hasSize(3);
 
-        receiver.acknowledge(new BacklogPace(Capacity.USUAL, () -> 0), later);
+        receiver.acknowledge(new BacklogPace(HubCapacity.USUAL, () -> 0), later);
         assertThat(receiver.takeReplies(later))
                 .containsExactly(
-                        new FrameMessage.Ack(new Chain(1, 0), 1, false, 3_000),
-                        new FrameMessage.Ack(new Chain(1, 0), 2, false, 2_000),
-                        new FrameMessage.Ack(new Chain(1, 0), 3, false, 1_000));
+                        new FrameMessage.Ack(new FrameChainId(1, 0), 1, false, 3_000),
+                        new FrameMessage.Ack(new FrameChainId(1, 0), 2, false, 2_000),
+                        new FrameMessage.Ack(new FrameChainId(1, 0), 3, false, 1_000));
     }
 
     @Test
@@ -89,7 +94,7 @@ class SiteReceiverTest {
 
     private static FrameMessage.EncodedFrame encoded(long chain, long number, byte[] frame) {
         return new FrameMessage.EncodedFrame(
-                new Chain(1, chain),
+                new FrameChainId(1, chain),
                 number,
                 FrameMessage.Role.LEAD,
                 new FrameMessage.Progress(0, 0, 0, 0, 0, 0),
@@ -99,7 +104,7 @@ class SiteReceiverTest {
 
     private static final class NoViews implements KnownViews {
         @Override
-        public Optional<Shape> shapeOf(long view) {
+        public Optional<ViewShape> shapeOf(long view) {
             return Optional.empty();
         }
 

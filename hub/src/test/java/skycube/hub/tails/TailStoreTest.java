@@ -8,7 +8,7 @@ import java.util.NoSuchElementException;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Span;
 import skycube.hub.MemoryStore;
-import skycube.hub.ledger.KnownLog;
+import skycube.hub.ledger.CountedLogPrefix;
 import skycube.hub.ledger.WindowId;
 import skycube.wire.LogHistory;
 import skycube.wire.TailMessage.TailPiece;
@@ -22,7 +22,7 @@ class TailStoreTest {
     private static final LogHistory HISTORY = LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false));
 
     private final MemoryStore disk = new MemoryStore();
-    private KnownLog log = new KnownLog(HISTORY, 9, 0);
+    private CountedLogPrefix log = new CountedLogPrefix(HISTORY, 9, 0);
     private TailStore store = new TailStore(disk, _ -> log);
 
     @Test
@@ -50,14 +50,14 @@ class TailStoreTest {
     void aPageOfALogThatTheHubDoesNotFollowIsRefused() {
         assertThat(append(START, new TailSeal(2, 7), 'b', true)).isFalse();
         assertThat(append(START, new TailSeal(1, 10), 'b', true)).isFalse();
-        log = new KnownLog(HISTORY.with(new LogHistory.Epoch(2, 6, 0, 0, false)), 9, 0);
+        log = new CountedLogPrefix(HISTORY.with(new LogHistory.Epoch(2, 6, 0, 0, false)), 9, 0);
         assertThat(append(START, SEAL, 'b', true)).isFalse();
     }
 
     @Test
     void aLossOfDataVoidsATailAlthoughTheWindowIsSealedAtTheSamePosition() {
         append(START, SEAL, 'b', false);
-        log = new KnownLog(HISTORY.with(new LogHistory.Epoch(2, 3, 0, 0, true)), 9, 2);
+        log = new CountedLogPrefix(HISTORY.with(new LogHistory.Epoch(2, 3, 0, 0, true)), 9, 2);
 
         assertThat(store.find(ID)).isEmpty();
         assertThat(append(key('b'), new TailSeal(2, 7), 'd', true)).isFalse();
@@ -79,7 +79,7 @@ class TailStoreTest {
     @Test
     void aStartDeletesTheRunsOfSortsAndKeepsTheTails() {
         append(START, SEAL, 'b', true);
-        StoredRun sorted = store.newScratchRun().with(SortedPage.EMPTY, change -> disk.write(List.of(change)));
+        StoredPageRun sorted = store.newScratchRun().with(SortedPage.EMPTY, change -> disk.write(List.of(change)));
         store = new TailStore(disk, _ -> log);
         store.deleteLeftovers();
 

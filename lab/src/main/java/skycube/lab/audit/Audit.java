@@ -11,13 +11,13 @@ import java.util.Optional;
 import java.util.SortedMap;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.lab.client.Api;
 import skycube.lab.client.Clients;
 import skycube.lab.client.Folders;
-import skycube.lab.client.Standing;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.load.Receipt;
 import skycube.lab.load.ReceiptFile;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /**
  * Audits the final answers of some queries for the windows inside one span.
@@ -26,49 +26,49 @@ import skycube.wire.Layout;
  * @param scratch where DuckDB may keep about 20 bytes a record meanwhile
  */
 public record Audit(
-        Clients clients, List<Standing> queries, Span span, Duration patience, Path scratch, Findings findings) {
+        Clients clients, List<RegisteredQuery> queries, Span span, Duration patience, Path scratch, Findings findings) {
     /**
      * In one step, with the records of all sites brought here.
      *
      * @param folder if it holds receipts or a recording, the records and the sampled answers are checked too
      */
     public void whole(Path folder) throws IOException, SQLException, InterruptedException {
-        Finals finals = finals(clients.hubs());
+        FinalsReader finals = finals(clients.hubs());
         finals.await(queries, span);
         SortedMap<String, List<Receipt>> receipts = ReceiptFile.readAll(folder);
-        try (var truth = new Truth(clients.topology().schema(), scratch)) {
+        try (var truth = new RawRecords(clients.topology().schema(), scratch)) {
             for (String site : clients.siteNames()) {
                 fetch(truth, site, Optional.ofNullable(receipts.get(site)));
             }
-            var answers = new Answers(truth, findings);
+            var answers = new AnswerChecker(truth, findings);
             finals.read(queries, span, answers::checkFinal);
-            if (Files.exists(folder.resolve(Event.FILE_NAME))) {
-                checkSamples(answers, folder.resolve(Event.FILE_NAME), receipts.values());
+            if (Files.exists(folder.resolve(RecordingEntry.FILE_NAME))) {
+                checkSamples(answers, folder.resolve(RecordingEntry.FILE_NAME), receipts.values());
             }
         }
-        requireSome(findings.counted(Answers.FINALS_CHECKED));
+        requireSome(findings.counted(AnswerChecker.FINALS_CHECKED));
     }
 
     /**
      * The first of two steps, at a site. It checks the receipts, if the folder has them, and leaves a
-     * {@link Reduction}.
+     * {@link SiteReduction}.
      */
     public void reduce(String site, Path folder) throws IOException, SQLException, InterruptedException {
-        Finals finals = finals(
+        FinalsReader finals = finals(
                 List.of(clients.node(clients.topology().site(site).layout().home())));
         finals.await(queries, span);
         Path receipts = folder.resolve(site + ReceiptFile.SUFFIX);
-        try (var truth = new Truth(clients.topology().schema(), scratch)) {
+        try (var truth = new RawRecords(clients.topology().schema(), scratch)) {
             fetch(truth, site, Files.exists(receipts) ? Optional.of(ReceiptFile.read(receipts)) : Optional.empty());
-            var reduction = new Reduction(truth, site);
+            var reduction = new SiteReduction(truth, site);
             finals.readFirstPages(queries, span, reduction::add);
-            reduction.write(Files.createDirectories(folder).resolve(site + Reduction.SUFFIX));
+            reduction.write(Files.createDirectories(folder).resolve(site + SiteReduction.SUFFIX));
         }
     }
 
-    /** The hubs' side of the first step. It compares their answers whole, and leaves a {@link ClaimFile}. */
+    /** The hubs' side of the first step. It compares their answers whole, and leaves a {@link ClaimedFinalsFile}. */
     public void claims(Path folder) throws IOException, SQLException, InterruptedException {
-        try (var file = new ClaimFile(folder.resolve(ClaimFile.NAME))) {
+        try (var file = new ClaimedFinalsFile(folder.resolve(ClaimedFinalsFile.NAME))) {
             finals(clients.hubs()).read(queries, span, file::add);
         }
     }
@@ -76,9 +76,9 @@ public record Audit(
     /** The second step, which needs only the files that the first left, anywhere under the folder. */
     public static void merge(Schema schema, Path folder, Path scratch, Findings findings)
             throws IOException, SQLException {
-        List<Claim> claims = ClaimFile.read(Folders.findOne(folder, ClaimFile.NAME));
-        try (var merger = new Merger(schema, folder, scratch, findings)) {
-            for (Claim claim : claims) {
+        List<ClaimedFinal> claims = ClaimedFinalsFile.read(Folders.findOne(folder, ClaimedFinalsFile.NAME));
+        try (var merger = new ReductionMerger(schema, folder, scratch, findings)) {
+            for (ClaimedFinal claim : claims) {
                 merger.check(claim);
             }
         }
@@ -87,13 +87,13 @@ public record Audit(
         }
     }
 
-    private Finals finals(List<Api> hubs) {
-        return new Finals(hubs, patience, findings);
+    private FinalsReader finals(List<NodeHttpClient> hubs) {
+        return new FinalsReader(hubs, patience, findings);
     }
 
-    private void fetch(Truth truth, String site, Optional<List<Receipt>> receipts)
+    private void fetch(RawRecords truth, String site, Optional<List<Receipt>> receipts)
             throws IOException, SQLException, InterruptedException {
-        Layout.Site layout = clients.topology().site(site).layout();
+        ClusterLayout.Site layout = clients.topology().site(site).layout();
         if (layout.existsIn(span)) {
             var existing = new Span(Math.max(span.start(), layout.since()), Math.min(span.end(), layout.until()));
             truth.fetch(layout.place(), clients.nodesOf(site), existing);
@@ -104,12 +104,12 @@ public record Audit(
     }
 
     /** A sample can be checked if all of its window that had any traffic lies in the span. */
-    private void checkSamples(Answers answers, Path recording, Collection<List<Receipt>> receipts)
+    private void checkSamples(AnswerChecker answers, Path recording, Collection<List<Receipt>> receipts)
             throws IOException, SQLException {
         List<Receipt> all = receipts.stream().flatMap(List::stream).toList();
         long first = all.stream().mapToLong(Receipt::firstBookedMillis).min().orElse(Long.MIN_VALUE);
         long last = all.stream().mapToLong(Receipt::lastBookedMillis).max().orElse(Long.MAX_VALUE);
-        for (OpenAnswer sample : OpenAnswer.readAll(recording)) {
+        for (RecordedOpenAnswer sample : RecordedOpenAnswer.readAll(recording)) {
             Span window = sample.window();
             if (span.contains(Math.max(window.start(), first)) && span.contains(Math.min(window.end() - 1, last))) {
                 answers.checkOpen(sample.query(), sample.answer());

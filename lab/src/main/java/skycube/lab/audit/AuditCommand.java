@@ -11,14 +11,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.topology.Topology;
 import skycube.cube.Span;
 import skycube.lab.client.Clients;
 import skycube.lab.client.Folders;
-import skycube.lab.client.Schedule;
-import skycube.lab.client.Standing;
+import skycube.lab.client.RegisteredQuery;
+import skycube.lab.client.RunScheduleOptions;
 
 @Command(
         name = "audit",
@@ -67,7 +67,7 @@ public final class AuditCommand implements Subcommand, Callable<Integer> {
     private Path scratch = Folders.TEMPORARY;
 
     @Mixin
-    private Schedule schedule = new Schedule();
+    private RunScheduleOptions schedule = new RunScheduleOptions();
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
@@ -78,7 +78,7 @@ public final class AuditCommand implements Subcommand, Callable<Integer> {
             case CLAIMS -> audit(findings).claims(out);
             case MERGE -> Audit.merge(Topology.load(topology).schema(), out, scratch, findings);
             case TIMING ->
-                Timing.of(out, schedule.faults(), schedule.startMillis(), findings)
+                FreshnessAudit.of(out, schedule.faults(), schedule.startMillis(), findings)
                         .print(System.out);
         }
         return findings.print(System.out);
@@ -86,10 +86,10 @@ public final class AuditCommand implements Subcommand, Callable<Integer> {
 
     private Audit audit(Findings findings) throws IOException, InterruptedException {
         if (fromMillis <= 0 || toMillis <= fromMillis) {
-            throw new Failure("say which windows to audit with --from and --to");
+            throw new CommandFailure("say which windows to audit with --from and --to");
         }
         Clients clients = Clients.of(topology);
-        List<Standing> queries = Standing.list(clients.hubs().getFirst()).stream()
+        List<RegisteredQuery> queries = RegisteredQuery.list(clients.hubs().getFirst()).stream()
                 .filter(query -> only.matcher(query.name()).matches())
                 .toList();
         return new Audit(

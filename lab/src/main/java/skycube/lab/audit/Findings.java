@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 
 /** Broken promises, and counts of what was checked. Any thread may add to them. */
 public final class Findings {
@@ -45,12 +45,12 @@ public final class Findings {
     /** Writes the file whole or not at all, so that its presence can mean that a machine is done. */
     public synchronized void write(Path file) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
-        Api.JSON.writeValue(draft.toFile(), new Saved(violations, counts, examples));
+        NodeHttpClient.JSON.writeValue(draft.toFile(), new Saved(violations, counts, examples));
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     public synchronized void addFrom(Path file) throws IOException {
-        Saved saved = Api.JSON.readValue(file.toFile(), Saved.class);
+        Saved saved = NodeHttpClient.JSON.readValue(file.toFile(), Saved.class);
         saved.violations().forEach((kind, count) -> violations.merge(kind, count, Long::sum));
         saved.counts().forEach(this::count);
         examples.addAll(saved.examples());

@@ -12,11 +12,11 @@ interface Oracle {
     Schema schema();
 
     /** @param covered a condition on {@code site}, {@code position} and {@code booked} that chooses the records */
-    Duck.Rows open(Select select, String covered) throws SQLException;
+    ScratchDatabase.Rows open(SelectClauses select, String covered) throws SQLException;
 
     /** What the query gives over the whole window. */
-    default List<JsonNode> rows(Select select, Span window) throws SQLException {
-        try (Duck.Rows rows = open(select, within(window))) {
+    default List<JsonNode> rows(SelectClauses select, Span window) throws SQLException {
+        try (ScratchDatabase.Rows rows = open(select, within(window))) {
             return rows.next(Integer.MAX_VALUE);
         }
     }
@@ -31,7 +31,7 @@ interface Oracle {
                 .propertyStream()
                 .map(site -> " OR site = %s AND position <= %d"
                         .formatted(
-                                Duck.quote(site.getKey()),
+                                ScratchDatabase.quote(site.getKey()),
                                 site.getValue().required("through").asLong()))
                 .collect(Collectors.joining("", within(window) + " AND (false", ")"));
     }

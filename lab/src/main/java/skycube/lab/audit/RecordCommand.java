@@ -10,9 +10,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import skycube.app.Subcommand;
 import skycube.lab.client.Clients;
-import skycube.lab.client.Standing;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.traffic.Profile;
-import skycube.lab.traffic.Queries;
+import skycube.lab.traffic.QueryMixGenerator;
 
 @Command(name = "record", description = "Lab: follow the standing queries at every hub, and record what came and when.")
 public final class RecordCommand implements Subcommand, Callable<Integer> {
@@ -36,14 +36,15 @@ public final class RecordCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Clients clients = Clients.of(topology);
-        Standing.register(clients.hubs(), Queries.mix(register, Profile.DEFAULT, clients.places()));
-        List<Standing> queries = Standing.list(clients.hubs().getFirst()).stream()
+        RegisteredQuery.register(clients.hubs(), QueryMixGenerator.mix(register, Profile.DEFAULT, clients.places()));
+        List<RegisteredQuery> queries = RegisteredQuery.list(clients.hubs().getFirst()).stream()
                 .filter(query -> only.matcher(query.name()).matches())
                 .toList();
         try (var _ = new Recorder(clients, queries, Duration.ofSeconds(1), out)) {
             Thread.sleep(Duration.ofSeconds(seconds));
         }
-        System.out.println("Followed " + queries.size() + " queries into " + out.resolve(Event.FILE_NAME) + ".");
+        System.out.println(
+                "Followed " + queries.size() + " queries into " + out.resolve(RecordingEntry.FILE_NAME) + ".");
         return 0;
     }
 }

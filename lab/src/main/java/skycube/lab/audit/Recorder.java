@@ -19,12 +19,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import skycube.lab.client.Api;
 import skycube.lab.client.Clients;
-import skycube.lab.client.LineFile;
-import skycube.lab.client.Standing;
+import skycube.lab.client.CompressedLineFile;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.client.Tasks;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /**
  * Follows queries at every hub, through the hubs' restarts, and records when each answer came and what it covered. Rows
@@ -40,21 +40,22 @@ public final class Recorder implements AutoCloseable {
 
     private static final long RECONNECT_MILLIS = 250;
 
-    private final List<Api> hubs;
-    private final List<Standing> queries;
-    private final List<Layout.Site> sites;
-    private final LineFile file;
+    private final List<NodeHttpClient> hubs;
+    private final List<RegisteredQuery> queries;
+    private final List<ClusterLayout.Site> sites;
+    private final CompressedLineFile file;
     private final Tasks tasks = new Tasks();
     private final Map<String, Integer> finalHashes = new ConcurrentHashMap<>();
-    private final Map<Event.State, Event.Seen> newest = new ConcurrentHashMap<>();
+    private final Map<RecordingEntry.State, RecordingEntry.Seen> newest = new ConcurrentHashMap<>();
 
     /** @param sampleEvery how often to fetch an open answer and keep it */
-    public Recorder(Clients clients, List<Standing> queries, Duration sampleEvery, Path folder) throws IOException {
+    public Recorder(Clients clients, List<RegisteredQuery> queries, Duration sampleEvery, Path folder)
+            throws IOException {
         this.queries = queries;
         hubs = clients.hubs();
         sites = clients.topology().layout().sites();
-        file = new LineFile(folder.resolve(Event.FILE_NAME));
-        add(new Event.Begun(hubs.stream().map(Api::name).toList(), queries, clients.siteNames()));
+        file = new CompressedLineFile(folder.resolve(RecordingEntry.FILE_NAME));
+        add(new RecordingEntry.Begun(hubs.stream().map(NodeHttpClient::name).toList(), queries, clients.siteNames()));
         for (int hub = 0; hub < hubs.size(); hub++) {
             for (int query = 0; query < queries.size(); query++) {
                 tasks.start(new Follower(hub, query)::follow);
@@ -68,20 +69,20 @@ public final class Recorder implements AutoCloseable {
     public void close() throws IOException {
         try (file) {
             tasks.close();
-            add(new Event.Ended(System.currentTimeMillis()));
+            add(new RecordingEntry.Ended(System.currentTimeMillis()));
         }
     }
 
-    private void add(Event event) throws IOException {
-        file.add(Api.JSON.writeValueAsString(event));
+    private void add(RecordingEntry event) throws IOException {
+        file.add(NodeHttpClient.JSON.writeValueAsString(event));
     }
 
     private void sample(Duration every) throws IOException, InterruptedException {
         for (int turn = 0; ; turn++) {
             Thread.sleep(every);
             // Degraded answers have more ways to be wrong, so they get two turns in three.
-            Event.Seen seen = turn % 3 == 0 ? null : newest.remove(Event.State.DEGRADED);
-            seen = seen == null ? newest.remove(Event.State.EXACT) : seen;
+            RecordingEntry.Seen seen = turn % 3 == 0 ? null : newest.remove(RecordingEntry.State.DEGRADED);
+            seen = seen == null ? newest.remove(RecordingEntry.State.EXACT) : seen;
             if (seen != null) {
                 JsonNode answer;
                 try {
@@ -89,23 +90,23 @@ public final class Recorder implements AutoCloseable {
                 } catch (IOException hubIsDown) {
                     continue;
                 }
-                add(new Event.Sample(seen.query(), answer));
+                add(new RecordingEntry.Sample(seen.query(), answer));
             }
         }
     }
 
     /** Asks for the newest window of each query in turn, as an operator who opens it would. */
-    private void timePages(Api hub) throws IOException, InterruptedException {
+    private void timePages(NodeHttpClient hub) throws IOException, InterruptedException {
         for (int turn = 0; !queries.isEmpty(); turn++) {
             Thread.sleep(TIMED_PAGE_PAUSE_MILLIS);
-            Standing query = queries.get(turn % queries.size());
+            RegisteredQuery query = queries.get(turn % queries.size());
             long millis = System.currentTimeMillis();
             try (InputStream page = hub.open(query.path(millis - millis % query.slideMillis(), TIMED_PAGE_ROWS))) {
                 page.readAllBytes();
             } catch (IOException downOrBeforeItsFirstWindow) {
                 continue;
             }
-            add(new Event.Paged(System.currentTimeMillis() - millis));
+            add(new RecordingEntry.Paged(System.currentTimeMillis() - millis));
         }
     }
 
@@ -114,8 +115,8 @@ public final class Recorder implements AutoCloseable {
         private final int hub;
         private final int number;
 
-        private final Standing query;
-        private final Select select;
+        private final RegisteredQuery query;
+        private final SelectClauses select;
         private final boolean filtersPlaces;
         /** Of a ranking or percentiles. The first page of any other listing holds small groups, by their names. */
         private final boolean measuresWidth;
@@ -129,10 +130,10 @@ public final class Recorder implements AutoCloseable {
             this.number = number;
 
             query = queries.get(number);
-            select = Select.parse(query.sql());
-            filtersPlaces = Select.namesPlace(select.where());
-            measuresWidth =
-                    select.ranking().isPresent() || select.aggregates().stream().anyMatch(Aggregate::isPercentile);
+            select = SelectClauses.parse(query.sql());
+            filtersPlaces = SelectClauses.namesPlace(select.where());
+            measuresWidth = select.ranking().isPresent()
+                    || select.aggregates().stream().anyMatch(TwoStepAggregate::isPercentile);
             oldestOpenMillis = query.fromMillis();
         }
 
@@ -144,7 +145,9 @@ public final class Recorder implements AutoCloseable {
                         new BufferedReader(new InputStreamReader(hubs.get(hub).follow(path, LONGEST_SILENCE), UTF_8))) {
                     for (String line; (line = lines.readLine()) != null; ) {
                         if (line.startsWith("data:")) {
-                            onAnswer(System.currentTimeMillis(), Api.JSON.readTree(line.substring("data:".length())));
+                            onAnswer(
+                                    System.currentTimeMillis(),
+                                    NodeHttpClient.JSON.readTree(line.substring("data:".length())));
                         }
                     }
                 } catch (IOException hubIsDown) {
@@ -157,28 +160,29 @@ public final class Recorder implements AutoCloseable {
         private void onAnswer(long millis, JsonNode answer) throws IOException {
             long start = answer.at("/window/start").asLong();
             String label = query.name() + "@" + start;
-            Event.Seen seen = summary(millis, start, answer);
+            RecordingEntry.Seen seen = summary(millis, start, answer);
             add(seen);
             newest.put(seen.state(), seen);
             JsonNode before = open.put(start, answer);
-            Optional<String> regress = before == null ? Optional.empty() : NoRegress.check(select, before, answer);
+            Optional<String> regress =
+                    before == null ? Optional.empty() : NoRegressionCheck.check(select, before, answer);
             if (regress.isPresent()) {
-                add(new Event.Broken(
+                add(new RecordingEntry.Broken(
                         "no-regress", label + " at " + hubs.get(hub).name() + ": " + regress.get()));
             }
-            if (seen.state() == Event.State.FINAL) {
+            if (seen.state() == RecordingEntry.State.FINAL) {
                 onFinal(label, seen, answer);
             } else if (start < oldestOpenMillis || finalStarts.contains(start)) {
-                add(new Event.Broken(
+                add(new RecordingEntry.Broken(
                         "final-changed",
                         label + " is no longer final at " + hubs.get(hub).name()));
             }
         }
 
-        private void onFinal(String label, Event.Seen seen, JsonNode answer) throws IOException {
+        private void onFinal(String label, RecordingEntry.Seen seen, JsonNode answer) throws IOException {
             int hash = Objects.hash(answer.path("rows"), answer.path("row_count"), Arrays.hashCode(seen.through()));
             if (finalHashes.computeIfAbsent(label, _ -> hash) != hash) {
-                add(new Event.Broken("final-changed", label + " is now " + answer));
+                add(new RecordingEntry.Broken("final-changed", label + " is now " + answer));
             }
             open.remove(seen.start());
             finalStarts.add(seen.start());
@@ -187,7 +191,7 @@ public final class Recorder implements AutoCloseable {
             }
         }
 
-        private Event.Seen summary(long millis, long start, JsonNode answer) {
+        private RecordingEntry.Seen summary(long millis, long start, JsonNode answer) {
             Set<String> missing =
                     answer.path("missing").valueStream().map(JsonNode::asText).collect(Collectors.toSet());
             // A site that an answer forgets is taken as missing, unless there can be a reason to leave it out.
@@ -198,13 +202,14 @@ public final class Recorder implements AutoCloseable {
                             .asLong(
                                     missing.contains(site.name())
                                                     || (!filtersPlaces && site.existsIn(query.window(start)))
-                                            ? Event.Seen.MISSING
-                                            : Event.Seen.RULED_OUT))
+                                            ? RecordingEntry.Seen.MISSING
+                                            : RecordingEntry.Seen.RULED_OUT))
                     .toArray();
-            Event.State state = answer.path("final").asBoolean()
-                    ? Event.State.FINAL
-                    : answer.path("exact").asBoolean() ? Event.State.EXACT : Event.State.DEGRADED;
-            return new Event.Seen(millis, hub, number, start, state, measuresWidth ? width(answer) : 0, through);
+            RecordingEntry.State state = answer.path("final").asBoolean()
+                    ? RecordingEntry.State.FINAL
+                    : answer.path("exact").asBoolean() ? RecordingEntry.State.EXACT : RecordingEntry.State.DEGRADED;
+            return new RecordingEntry.Seen(
+                    millis, hub, number, start, state, measuresWidth ? width(answer) : 0, through);
         }
 
         private static int width(JsonNode answer) {

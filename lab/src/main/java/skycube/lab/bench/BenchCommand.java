@@ -13,23 +13,23 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.topology.Times;
 import skycube.app.topology.Topology;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.lab.audit.Audit;
+import skycube.lab.audit.BaselineBytesEstimator;
 import skycube.lab.audit.Findings;
-import skycube.lab.audit.PlainPartials;
-import skycube.lab.audit.Truth;
-import skycube.lab.client.Api;
+import skycube.lab.audit.RawRecords;
 import skycube.lab.client.Clients;
 import skycube.lab.client.Folders;
-import skycube.lab.client.Standing;
-import skycube.lab.cluster.Blueprint;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Launcher;
+import skycube.lab.cluster.NodeLaunchSettings;
+import skycube.lab.cluster.TopologyBuilder;
 
 @Command(
         name = "bench",
@@ -58,26 +58,27 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
     private @Nullable String age;
 
     @Mixin
-    private Workload workload = new Workload();
+    private WorkloadOptions workload = new WorkloadOptions();
 
     private final Findings findings = new Findings();
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         Path out = Folders.fresh(named, "skycube-bench");
-        Blueprint blueprint = Blueprint.local(sites);
+        TopologyBuilder blueprint = TopologyBuilder.local(sites);
         Topology topology = blueprint.write(out.resolve(Cluster.TOPOLOGY));
         workload.faults(topology);
-        Launcher launcher = workload.sized(project == null ? Launcher.ofThisBuild() : Launcher.of(project));
+        NodeLaunchSettings launcher =
+                workload.sized(project == null ? NodeLaunchSettings.ofThisBuild() : NodeLaunchSettings.of(project));
         try (var cluster =
                 new Cluster(out.resolve(Cluster.TOPOLOGY), launcher, out.resolve("data"), out.resolve("logs"))) {
-            AgedStart aged = age == null ? null : new AgedStart(blueprint, workload, parseAge(age), out);
+            AgedClusterSetup aged = age == null ? null : new AgedClusterSetup(blueprint, workload, parseAge(age), out);
             long startMillis = run(cluster, aged, out);
             if (aged != null) {
                 aged.check(cluster.clients(), workload.span(startMillis), findings);
                 aged.print(System.out, workload.span(startMillis));
             }
-            var figures = new Figures(topology, workload, startMillis, out, findings);
+            var figures = new RunStatistics(topology, workload, startMillis, out, findings);
             figures.print(System.out);
             figures.writeSeconds(out);
             if (workload.isLight()) {
@@ -93,22 +94,23 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
 
     private Duration parseAge(String text) {
         if (workload.isLight() || project != null) {
-            throw new Failure(
+            throw new CommandFailure(
                     "--age writes this version's data folders, so it goes with neither --light nor --project");
         }
         try {
             return Duration.ofMillis(Times.duration(text));
         } catch (IllegalArgumentException e) {
-            throw new Failure("--age: " + e.getMessage());
+            throw new CommandFailure("--age: " + e.getMessage());
         }
     }
 
     /** Returns when the traffic started. */
-    private long run(Cluster cluster, @Nullable AgedStart aged, Path out) throws IOException, InterruptedException {
-        try (var share = new Share(cluster, workload, out)) {
+    private long run(Cluster cluster, @Nullable AgedClusterSetup aged, Path out)
+            throws IOException, InterruptedException {
+        try (var share = new MachineBenchRunner(cluster, workload, out)) {
             share.start(_ -> true);
-            try (var observer = new Observer(cluster.clients(), workload, out)) {
-                long startMillis = aged == null ? Workload.nextStartMillis() : aged.startMillis();
+            try (var observer = new QueryObserver(cluster.clients(), workload, out)) {
+                long startMillis = aged == null ? WorkloadOptions.nextStartMillis() : aged.startMillis();
                 System.err.printf("Traffic starts at %s. Files go to %s.%n", Instant.ofEpochMilli(startMillis), out);
                 share.run(startMillis);
                 observer.awaitEnd(startMillis, findings);
@@ -118,9 +120,9 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
         }
     }
 
-    private void auditAndCompare(Clients clients, long startMillis, Figures figures, Path out)
+    private void auditAndCompare(Clients clients, long startMillis, RunStatistics figures, Path out)
             throws IOException, SQLException, InterruptedException {
-        List<Standing> queries = Standing.list(clients.hubs().getFirst());
+        List<RegisteredQuery> queries = RegisteredQuery.list(clients.hubs().getFirst());
         new Audit(
                         clients,
                         workload.followed(clients, queries),
@@ -137,7 +139,7 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
 
     private static void runPeer(Path program, Clients clients, Span span, Path file)
             throws IOException, InterruptedException {
-        Api node = clients.nodesOf(clients.siteNames().getFirst()).getFirst();
+        NodeHttpClient node = clients.nodesOf(clients.siteNames().getFirst()).getFirst();
         try (InputStream records = node.open("/v1/records?from=" + span.start() + "&to=" + span.end())) {
             Files.copy(records, file);
         }
@@ -146,20 +148,21 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
                         .start()
                         .waitFor()
                 != 0) {
-            throw new Failure(program + " failed");
+            throw new CommandFailure(program + " failed");
         }
     }
 
     /** From the first site's records in the middle slice of the run. */
-    private static void printPlain(Clients clients, List<Standing> queries, Span span, Figures figures, Path scratch)
+    private static void printPlain(
+            Clients clients, List<RegisteredQuery> queries, Span span, RunStatistics figures, Path scratch)
             throws IOException, SQLException, InterruptedException {
         long sliceMillis = Span.sliceOf(span.start() + span.length() / 2);
-        Place place = clients.places().getFirst();
-        try (var truth = new Truth(clients.topology().schema(), scratch)) {
+        SiteLocation place = clients.places().getFirst();
+        try (var truth = new RawRecords(clients.topology().schema(), scratch)) {
             truth.fetch(place, clients.nodesOf(place.site()), new Span(sliceMillis, sliceMillis + Span.SLICE_MILLIS));
-            double kilobytes = PlainPartials.bytes(truth, queries) / 1e3 * (60_000 / Span.SLICE_MILLIS);
-            Figures.line(System.out, "plain partials kB per site-minute", kilobytes);
-            Figures.line(System.out, "saving over plain partials", kilobytes / figures.kilobytesPerSiteMinute());
+            double kilobytes = BaselineBytesEstimator.bytes(truth, queries) / 1e3 * (60_000 / Span.SLICE_MILLIS);
+            RunStatistics.line(System.out, "plain partials kB per site-minute", kilobytes);
+            RunStatistics.line(System.out, "saving over plain partials", kilobytes / figures.kilobytesPerSiteMinute());
         }
     }
 }

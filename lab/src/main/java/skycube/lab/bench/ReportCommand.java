@@ -18,17 +18,17 @@ import skycube.lab.client.Folders;
                 "Lab: finish the audit of a run across machines from their gathered files, and print its figures.")
 public final class ReportCommand implements Subcommand, Callable<Integer> {
     @Mixin
-    private SpreadRun run = new SpreadRun();
+    private MultiMachineOptions run = new MultiMachineOptions();
 
     @Override
     public Integer call() throws IOException, SQLException {
         Topology topology = Topology.load(run.topology);
         var findings = new Findings();
-        for (Path file : Folders.find(run.out, SpreadRun.FINDINGS)) {
+        for (Path file : Folders.find(run.out, MultiMachineOptions.FINDINGS)) {
             findings.addFrom(file);
             findings.count("machines that finished", 1);
         }
-        var figures = new Figures(topology, run.workload, run.startMillis, run.out, findings);
+        var figures = new RunStatistics(topology, run.workload, run.startMillis, run.out, findings);
         figures.print(System.out);
         figures.writeSeconds(run.out);
         if (!run.workload.isLight()) {

@@ -13,11 +13,11 @@ import skycube.app.Subcommand;
 import skycube.lab.audit.Audit;
 import skycube.lab.audit.Findings;
 import skycube.lab.client.Clients;
-import skycube.lab.client.Standing;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.client.Tasks;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Launcher;
+import skycube.lab.cluster.NodeLaunchSettings;
 
 @Command(
         name = "share",
@@ -44,14 +44,17 @@ public final class ShareCommand implements Subcommand, Callable<Integer> {
     private boolean observes;
 
     @Mixin
-    private SpreadRun run = new SpreadRun();
+    private MultiMachineOptions run = new MultiMachineOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         var findings = new Findings();
         try (var cluster = new Cluster(
-                        run.topology, run.workload.sized(Launcher.ofThisBuild()), data, data.resolve("logs"));
-                var share = new Share(cluster, run.workload, run.out)) {
+                        run.topology,
+                        run.workload.sized(NodeLaunchSettings.ofThisBuild()),
+                        data,
+                        data.resolve("logs"));
+                var share = new MachineBenchRunner(cluster, run.workload, run.out)) {
             try (var tasks = new Tasks()) {
                 tasks.start(() -> serve(share, cluster.clients(), findings));
                 if (observes) {
@@ -63,14 +66,14 @@ public final class ShareCommand implements Subcommand, Callable<Integer> {
                 findings.violation("aborted", host + ": " + failure.getMessage());
             }
             cluster.crashes().forEach(crash -> findings.violation("crash", crash));
-            findings.write(Files.createDirectories(run.out).resolve(SpreadRun.FINDINGS));
+            findings.write(Files.createDirectories(run.out).resolve(MultiMachineOptions.FINDINGS));
             findings.print(System.out);
             Thread.currentThread().join();
         }
         return 0;
     }
 
-    private void serve(Share share, Clients clients, Findings findings)
+    private void serve(MachineBenchRunner share, Clients clients, Findings findings)
             throws IOException, SQLException, InterruptedException {
         share.start(host::equals);
         announce("The nodes here are healthy");
@@ -88,7 +91,7 @@ public final class ShareCommand implements Subcommand, Callable<Integer> {
     }
 
     private void observe(Clients clients, Findings findings) throws IOException, SQLException, InterruptedException {
-        try (var observer = new Observer(clients, run.workload, run.out)) {
+        try (var observer = new QueryObserver(clients, run.workload, run.out)) {
             announce("The queries are registered");
             observer.awaitEnd(run.startMillis, findings);
         }
@@ -100,8 +103,8 @@ public final class ShareCommand implements Subcommand, Callable<Integer> {
     }
 
     private Audit audit(Clients clients, Findings findings) throws IOException, InterruptedException {
-        List<Standing> queries =
-                run.workload.followed(clients, Standing.list(clients.hubs().getFirst()));
+        List<RegisteredQuery> queries = run.workload.followed(
+                clients, RegisteredQuery.list(clients.hubs().getFirst()));
         return new Audit(
                 clients,
                 queries,

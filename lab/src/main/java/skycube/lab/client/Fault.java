@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 
 /**
  * Trouble that is planned for a run, written {@code TARGETS:KIND[=AMOUNT]@SECOND+SECONDS}, as in {@code
@@ -60,7 +60,7 @@ public record Fault(List<String> targets, Kind kind, double amount, long atMilli
         Kind kind = Stream.of(Kind.values())
                 .filter(any -> parts.matches() && any.word().equals(parts.group(2)))
                 .findFirst()
-                .orElseThrow(() -> new Failure("cannot read the fault \"" + text + "\"; expected " + HELP));
+                .orElseThrow(() -> new CommandFailure("cannot read the fault \"" + text + "\"; expected " + HELP));
         return new Fault(
                 List.of(parts.group(1).split(",")),
                 kind,

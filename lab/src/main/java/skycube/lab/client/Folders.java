@@ -11,7 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 
 /** The folders that runs leave their files in. */
 public final class Folders {
@@ -25,7 +25,7 @@ public final class Folders {
             return Files.createTempDirectory(prefix);
         }
         if (!find(named, "").isEmpty()) {
-            throw new Failure(named + " is not empty; name a new folder");
+            throw new CommandFailure(named + " is not empty; name a new folder");
         }
         return Files.createDirectories(named);
     }
@@ -57,7 +57,7 @@ public final class Folders {
     public static Path findOne(Path folder, String name) throws IOException {
         List<Path> found = find(folder, name);
         if (found.size() != 1) {
-            throw new Failure("expected one " + name + " under " + folder + ", found " + found);
+            throw new CommandFailure("expected one " + name + " under " + folder + ", found " + found);
         }
         return found.getFirst();
     }

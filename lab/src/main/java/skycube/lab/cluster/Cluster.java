@@ -19,8 +19,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
-import skycube.lab.client.Api;
 import skycube.lab.client.Clients;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.shaper.Link;
 
@@ -31,14 +31,14 @@ public final class Cluster implements AutoCloseable {
     private static final Duration START_PATIENCE = Duration.ofMinutes(3);
 
     private final Path topologyFile;
-    private final Launcher launcher;
+    private final NodeLaunchSettings launcher;
     private final Path data;
     private final Path logs;
     private final Map<String, NodeProcess> nodes = new ConcurrentSkipListMap<>();
     private final Map<String, Link> links = new ConcurrentHashMap<>();
 
     /** Starts nothing yet. The topology is read anew at each use, so it may be changed while the cluster runs. */
-    public Cluster(Path topologyFile, Launcher launcher, Path data, Path logs) throws IOException {
+    public Cluster(Path topologyFile, NodeLaunchSettings launcher, Path data, Path logs) throws IOException {
         this.topologyFile = topologyFile;
         this.launcher = launcher;
         this.data = Files.createDirectories(data);
@@ -48,11 +48,11 @@ public final class Cluster implements AutoCloseable {
     /**
      * For tests: all of a blueprint in one folder, with small nodes on links of 20 Mbit/s and 40 ms, ready to serve.
      */
-    public static Cluster start(Blueprint blueprint, Path folder) throws IOException, InterruptedException {
+    public static Cluster start(TopologyBuilder blueprint, Path folder) throws IOException, InterruptedException {
         blueprint.write(folder.resolve(TOPOLOGY));
         var cluster = new Cluster(
                 folder.resolve(TOPOLOGY),
-                Launcher.ofThisBuild().frugal(),
+                NodeLaunchSettings.ofThisBuild().frugal(),
                 folder.resolve("data"),
                 folder.resolve("logs"));
         try {
@@ -127,7 +127,8 @@ public final class Cluster implements AutoCloseable {
     /** The processes of a site or a hub that this machine has run. */
     public List<NodeProcess> nodesOf(String member) {
         Clients clients = clients();
-        List<Api> all = clients.hubNames().contains(member) ? List.of(clients.node(member)) : clients.nodesOf(member);
+        List<NodeHttpClient> all =
+                clients.hubNames().contains(member) ? List.of(clients.node(member)) : clients.nodesOf(member);
         return all.stream()
                 .map(node -> nodes.get(node.name()))
                 .filter(Objects::nonNull)
@@ -147,7 +148,7 @@ public final class Cluster implements AutoCloseable {
     public String leaderOf(String site) throws IOException, InterruptedException {
         var leader = new AtomicReference<String>();
         Wait.until(site + " to have a leader", START_PATIENCE, () -> {
-            for (Api node : clients().nodesOf(site)) {
+            for (NodeHttpClient node : clients().nodesOf(site)) {
                 node.role().filter("leader"::equals).ifPresent(_ -> leader.set(node.name()));
             }
             return leader.get() != null;
@@ -158,7 +159,7 @@ public final class Cluster implements AutoCloseable {
     /** Waits until every node that was started can serve, and throws as soon as one has crashed instead. */
     public void awaitHealthy() throws IOException, InterruptedException {
         for (var node : nodes.entrySet()) {
-            Api api = clients().node(node.getKey());
+            NodeHttpClient api = clients().node(node.getKey());
             Wait.until(
                     api + " to be healthy",
                     START_PATIENCE,

@@ -9,7 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 
 /**
  * Loopback ports that stay free while their node is down. They lie above the range that Linux gives to outgoing
@@ -34,7 +34,7 @@ public final class Ports {
             });
         }
         if (free.isEmpty()) {
-            throw new Failure("no port is free from " + FIRST + " on");
+            throw new CommandFailure("no port is free from " + FIRST + " on");
         }
         return free.remove();
     }

@@ -37,7 +37,8 @@ public final class TopologyCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         var used = new HashMap<String, Integer>();
-        var blueprint = new Blueprint(hubs, host -> firstPort - 1 + used.merge(host, 1, Integer::sum), !isUnshaped);
+        var blueprint =
+                new TopologyBuilder(hubs, host -> firstPort - 1 + used.merge(host, 1, Integer::sum), !isUnshaped);
         sites.forEach(hosts -> blueprint.addSite(List.of(hosts.split(","))));
         System.out.println("Wrote " + out + " and " + blueprint.write(out).secrets() + ".");
         return 0;

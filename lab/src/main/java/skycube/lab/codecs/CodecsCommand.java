@@ -8,17 +8,17 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
-import skycube.lab.codecs.Script.Role;
+import skycube.lab.codecs.FrameGenerator.Role;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Replay;
-import skycube.lab.traffic.Source;
+import skycube.lab.traffic.RequestSource;
 import skycube.lab.traffic.Traffic;
 import skycube.wire.Frame;
 import skycube.wire.FrameCodec;
-import skycube.wire.PlainCodec;
 import skycube.wire.Report;
+import skycube.wire.StatelessFrameCodec;
 import skycube.wire.codec.LearningCodec;
 
 @Command(
@@ -27,7 +27,7 @@ import skycube.wire.codec.LearningCodec;
         description = "Compare the link's codecs on the same frames, for one view of each sort.")
 public final class CodecsCommand implements Subcommand, Callable<Integer> {
     private static final List<Map.Entry<String, FrameCodec>> CODECS = List.of(
-            Map.entry("plain", new PlainCodec()),
+            Map.entry("plain", new StatelessFrameCodec()),
             Map.entry("columns", new ColumnCodec()),
             Map.entry("learning", new LearningCodec()));
 
@@ -61,23 +61,23 @@ public final class CodecsCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         if (recording != null) {
-            playBack(Recording.read(recording));
+            playBack(RecordingCodec.read(recording));
             return 0;
         }
         if (minutes < 2 || rate < 1) {
-            throw new Failure("--minutes must be 2 or more, and --rate 1 or more");
+            throw new CommandFailure("--minutes must be 2 or more, and --rate 1 or more");
         }
-        List<Role> roles = Roles.all();
-        var script = new Script(source(), rate, roles);
-        List<List<Trial>> trials = roles.stream()
+        List<Role> roles = SampleViews.all();
+        var script = new FrameGenerator(source(), rate, roles);
+        List<List<CodecTrial>> trials = roles.stream()
                 .map(role -> CODECS.stream()
-                        .map(codec -> new Trial(codec.getValue()))
+                        .map(codec -> new CodecTrial(codec.getValue()))
                         .toList())
                 .toList();
-        for (long frame = 0; frame <= minutes * 60_000 / Script.REPORT_MILLIS; frame++) {
+        for (long frame = 0; frame <= minutes * 60_000 / FrameGenerator.REPORT_MILLIS; frame++) {
             List<Report> reports = script.next();
             for (int view = 0; view < roles.size(); view++) {
-                for (Trial trial : trials.get(view)) {
+                for (CodecTrial trial : trials.get(view)) {
                     trial.send(reports.get(view));
                 }
             }
@@ -87,12 +87,12 @@ public final class CodecsCommand implements Subcommand, Callable<Integer> {
     }
 
     private static void playBack(List<Frame> frames) {
-        System.out.printf("%-9s %s%n", "codec", Playback.HEADER);
-        CODECS.forEach(
-                codec -> System.out.printf("%-9s %s%n", codec.getKey(), Playback.measure(codec.getValue(), frames)));
+        System.out.printf("%-9s %s%n", "codec", RecordingBenchmark.HEADER);
+        CODECS.forEach(codec ->
+                System.out.printf("%-9s %s%n", codec.getKey(), RecordingBenchmark.measure(codec.getValue(), frames)));
     }
 
-    private Source source() throws IOException {
+    private RequestSource source() throws IOException {
         if (replay != null) {
             return Replay.of(replay, 0);
         }
@@ -102,7 +102,7 @@ public final class CodecsCommand implements Subcommand, Callable<Integer> {
         return traffic;
     }
 
-    private static void print(List<Role> roles, List<List<Trial>> trials) {
+    private static void print(List<Role> roles, List<List<CodecTrial>> trials) {
         String row = "%-22s %-9s %s%n";
         System.out.printf(row, "view", "codec", "  first KB  KB/minute  encode ms  decode ms");
         for (int view = 0; view < roles.size(); view++) {

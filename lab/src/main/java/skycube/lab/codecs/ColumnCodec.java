@@ -12,14 +12,14 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Cells;
-import skycube.cube.Keys;
-import skycube.cube.Partial;
+import skycube.cube.KeyedTotals;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.PartialTotals;
 import skycube.wire.Frame;
 import skycube.wire.FrameCodec;
-import skycube.wire.Plain;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
+import skycube.wire.StatelessValueCodec;
 
 /**
  * The codec that lost to the learning one. Each key crosses once, and gets a number within its view. After that a
@@ -34,14 +34,14 @@ final class ColumnCodec implements FrameCodec {
     @Override
     public Encoder encoder() {
         return new Encoder() {
-            private final Map<Table, Keys> dictionaries = new HashMap<>();
+            private final Map<Table, NumberedKeySet> dictionaries = new HashMap<>();
             private ByteWriter frame = new ByteWriter();
 
             @Override
             public int add(Report report) {
                 int before = frame.size();
                 var header = new ByteWriter();
-                Plain.write(withoutCells(report), header);
+                StatelessValueCodec.write(withoutCells(report), header);
                 frame.bytes(header.toArray());
                 forEachTable(report, dictionaries, (cells, known) -> write(cells, known, frame));
                 return frame.size() - before;
@@ -58,12 +58,12 @@ final class ColumnCodec implements FrameCodec {
 
     @Override
     public Decoder decoder() {
-        var dictionaries = new HashMap<Table, Keys>();
+        var dictionaries = new HashMap<Table, NumberedKeySet>();
         return frame -> {
             var reports = new ArrayList<Report>();
             var in = new ByteReader(frame);
             while (in.remaining() > 0) {
-                reports.add(Plain.readReport(new ByteReader(in.bytes())));
+                reports.add(StatelessValueCodec.readReport(new ByteReader(in.bytes())));
                 forEachTable(reports.getLast(), dictionaries, (cells, known) -> read(cells, known, in));
             }
             return new Frame(reports);
@@ -72,7 +72,7 @@ final class ColumnCodec implements FrameCodec {
 
     private static Report withoutCells(Report report) {
         List<Block> blocks = report.blocks().stream()
-                .map(block -> new Block(block.windows(), Partial.empty(report.shape())))
+                .map(block -> new Block(block.windows(), PartialTotals.empty(report.shape())))
                 .toList();
         return new Report(
                 report.view(),
@@ -84,19 +84,20 @@ final class ColumnCodec implements FrameCodec {
                 report.statuses());
     }
 
-    private static void forEachTable(Report report, Map<Table, Keys> dictionaries, BiConsumer<Cells, Keys> action) {
+    private static void forEachTable(
+            Report report, Map<Table, NumberedKeySet> dictionaries, BiConsumer<KeyedTotals, NumberedKeySet> action) {
         for (Block block : report.blocks()) {
             var tables = new ArrayList<>(block.totals().histograms());
             tables.addFirst(block.totals().groups());
             for (int index = 0; index < tables.size(); index++) {
                 action.accept(
                         tables.get(index),
-                        dictionaries.computeIfAbsent(new Table(report.view(), index), table -> new Keys()));
+                        dictionaries.computeIfAbsent(new Table(report.view(), index), table -> new NumberedKeySet()));
             }
         }
     }
 
-    private static void write(Cells cells, Keys known, ByteWriter out) {
+    private static void write(KeyedTotals cells, NumberedKeySet known, ByteWriter out) {
         writeNewKeys(cells, known, out);
         var rowsByNumber = new TreeMap<Integer, Integer>();
         for (int row = 0; row < cells.size(); row++) {
@@ -115,9 +116,9 @@ final class ColumnCodec implements FrameCodec {
     }
 
     /** The largest get the lowest numbers, so that neighbours in a column are alike. */
-    private static void writeNewKeys(Cells cells, Keys known, ByteWriter out) {
+    private static void writeNewKeys(KeyedTotals cells, NumberedKeySet known, ByteWriter out) {
         List<byte[]> newKeys = IntStream.range(0, cells.size())
-                .filter(row -> known.find(cells.keys().get(row)) == Keys.ABSENT)
+                .filter(row -> known.find(cells.keys().get(row)) == NumberedKeySet.ABSENT)
                 .boxed()
                 .sorted(Comparator.<Integer>comparingLong(row -> Long.numberOfLeadingZeros(cells.get(row, 0)))
                         .thenComparing(cells.keys()::compare))
@@ -128,12 +129,12 @@ final class ColumnCodec implements FrameCodec {
         out.bytes(Zstd.compress(names.list(newKeys, names::bytes).toArray(), ZSTD_LEVEL));
     }
 
-    private static void read(Cells cells, Keys known, ByteReader in) {
-        var names = new ByteReader(Plain.decompress(in.bytes()));
+    private static void read(KeyedTotals cells, NumberedKeySet known, ByteReader in) {
+        var names = new ByteReader(StatelessValueCodec.decompress(in.bytes()));
         names.list(names::bytes).forEach(known::add);
-        BitSet.valueOf(Plain.decompress(in.bytes())).stream().forEach(number -> cells.row(known, number));
+        BitSet.valueOf(StatelessValueCodec.decompress(in.bytes())).stream().forEach(number -> cells.row(known, number));
         for (int measure = 0; measure < cells.width(); measure++) {
-            var column = new ByteReader(Plain.decompress(in.bytes()));
+            var column = new ByteReader(StatelessValueCodec.decompress(in.bytes()));
             for (int row = 0; row < cells.size(); row++) {
                 cells.set(row, measure, column.varint());
             }

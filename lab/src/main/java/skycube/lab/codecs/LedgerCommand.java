@@ -15,10 +15,10 @@ import skycube.app.Subcommand;
 import skycube.app.hub.RocksStore;
 import skycube.cube.Now;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.model.Capacity;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.Chain;
 import skycube.wire.Frame;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.LogHistory;
@@ -51,22 +51,22 @@ public final class LedgerCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        List<Coded> frames = encode(Recording.read(recording));
+        List<Coded> frames = encode(RecordingCodec.read(recording));
         var decoders =
                 Stream.generate(FrameCodec.STANDARD::decoder).limit(sites).toList();
         try (var store = RocksStore.open(Files.createDirectory(folder))) {
-            var windows = new WindowStore(store, WorkerPool.NONE, Capacity.USUAL, new Now(0, 0));
+            var windows = new WindowStore(store, WorkerPool.NONE, HubCapacity.USUAL, new Now(0, 0));
             int first = frames.size() / 3;
             play(frames, 0, first, decoders, windows);
             decodeNanos = 0;
-            long thread = Playback.cpuNanos();
+            long thread = RecordingBenchmark.cpuNanos();
             long process = processNanos();
             play(frames, first, frames.size(), decoders, windows);
             double nanos = 1e9 * (frames.getLast().second - frames.get(first).second);
             System.out.printf(
                     "cores: %.3f to decode, %.3f to apply and store, %.3f for the whole process%n",
                     decodeNanos / nanos,
-                    (Playback.cpuNanos() - thread - decodeNanos) / nanos,
+                    (RecordingBenchmark.cpuNanos() - thread - decodeNanos) / nanos,
                     (processNanos() - process) / nanos);
         }
         return 0;
@@ -96,13 +96,19 @@ public final class LedgerCommand implements Subcommand, Callable<Integer> {
     }
 
     private WindowStore.Arrival arrival(String site, int number, Coded coded, FrameCodec.Decoder decoder) {
-        decodeNanos -= Playback.cpuNanos();
+        decodeNanos -= RecordingBenchmark.cpuNanos();
         Frame frame = decoder.decode(coded.frame);
-        decodeNanos += Playback.cpuNanos();
+        decodeNanos += RecordingBenchmark.cpuNanos();
         long time = 1_000 * coded.second;
         var progress = new Progress(coded.second, 0, time, time, 0, 0);
         return new WindowStore.Arrival(
-                site, new Chain(1, 0), number, progress, Optional.of(LOG).filter(_ -> number == 0), _ -> time, frame);
+                site,
+                new FrameChainId(1, 0),
+                number,
+                progress,
+                Optional.of(LOG).filter(_ -> number == 0),
+                _ -> time,
+                frame);
     }
 
     private static List<Coded> encode(List<Frame> frames) {

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.Schema;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.site.ingest.BinaryBody;
 
 /** A named producer that sends ten batches a second. One that has fallen behind sends up to half a second's records at once. */
@@ -23,14 +23,20 @@ final class PacedProducer {
     private static final int MAX_BATCH_RECORDS = 20_000;
 
     /** What all producers of a phase have in common. The run ends at the first reply that is not a full receipt. */
-    record Shared(Phase phase, List<Api> nodes, RecordPool pool, int rate, LongAdder saved, Queue<Long> receiptNanos) {}
+    record Shared(
+            SendingPhase phase,
+            List<NodeHttpClient> nodes,
+            RecordPool pool,
+            int rate,
+            LongAdder saved,
+            Queue<Long> receiptNanos) {}
 
     private final Shared shared;
     private final String name;
     private final int index;
     private final long rate;
     private final ByteBuffer body;
-    private Api node;
+    private NodeHttpClient node;
     /** It goes on above the numbers of the phase before. */
     private long sequence = System.currentTimeMillis();
 
@@ -94,7 +100,7 @@ final class PacedProducer {
             if (shared.phase.followsLeader()) {
                 moveTo(call.getHeaderField("Skycube-Leader"));
             }
-            return Api.JSON.readTree(reply.readAllBytes());
+            return NodeHttpClient.JSON.readTree(reply.readAllBytes());
         }
     }
 

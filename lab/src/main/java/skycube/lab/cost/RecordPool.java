@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Request;
-import skycube.lab.traffic.Source;
+import skycube.lab.traffic.RequestSource;
 import skycube.lab.traffic.Traffic;
 
 /**
@@ -48,7 +48,7 @@ final class RecordPool {
     }
 
     /** The records repeat, so any number names one. */
-    Source from(long number) {
+    RequestSource from(long number) {
         var next = new AtomicLong(number);
         return _ -> requests[(int) (next.getAndIncrement() % RECORDS)];
     }
@@ -66,7 +66,7 @@ final class RecordPool {
     }
 
     private static String ignoredMembers(SplittableRandom random) {
-        ObjectNode line = Api.JSON
+        ObjectNode line = NodeHttpClient.JSON
                 .createObjectNode()
                 .put(
                         "client",

@@ -20,18 +20,18 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skycube.app.Subcommand;
 import skycube.cube.Span;
-import skycube.lab.client.Api;
 import skycube.lab.client.Folders;
-import skycube.lab.client.Standing;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.client.Tasks;
-import skycube.lab.cluster.Blueprint;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Launcher;
+import skycube.lab.cluster.NodeLaunchSettings;
 import skycube.lab.cluster.NodeProcess;
+import skycube.lab.cluster.TopologyBuilder;
 import skycube.lab.shaper.Link;
 import skycube.lab.traffic.Profile;
-import skycube.lab.traffic.Queries;
 import skycube.lab.traffic.Query;
+import skycube.lab.traffic.QueryMixGenerator;
 
 @Command(name = "site-cost", description = "Lab: measure the CPU that a record costs the three nodes of one warm site.")
 public final class SiteCostCommand implements Subcommand, Callable<Integer> {
@@ -82,17 +82,17 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        List<Phase> phases = phaseNames.stream().map(Phase::parse).toList();
+        List<SendingPhase> phases = phaseNames.stream().map(SendingPhase::parse).toList();
         System.setProperty("http.maxConnections", "10000"); // Each producer keeps its connection.
         Path out = Folders.fresh(named, "skycube-site-cost");
         try (Cluster cluster = newCluster(out)) {
             long startMillis = System.currentTimeMillis();
             start(cluster);
             var pool = new RecordPool(!hasShortLines);
-            for (Phase phase : phases) {
+            for (SendingPhase phase : phases) {
                 System.out.println("warm-up " + measure(cluster, pool, phase, warmUpSeconds / phases.size()));
             }
-            for (Phase phase : phases) {
+            for (SendingPhase phase : phases) {
                 System.out.println("phase " + measure(cluster, pool, phase, seconds));
             }
             int exitCode = checkCount(cluster, startMillis);
@@ -105,10 +105,11 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
     }
 
     private Cluster newCluster(Path out) throws IOException {
-        Blueprint blueprint = Blueprint.local(1);
+        TopologyBuilder blueprint = TopologyBuilder.local(1);
         blueprint.root().put("https", !isPlain);
         blueprint.write(out.resolve(Cluster.TOPOLOGY));
-        Launcher launcher = project == null ? Launcher.ofThisBuild() : Launcher.of(project);
+        NodeLaunchSettings launcher =
+                project == null ? NodeLaunchSettings.ofThisBuild() : NodeLaunchSettings.of(project);
         return new Cluster(
                 out.resolve(Cluster.TOPOLOGY),
                 launcher.withHeaps(2_048, 4_096),
@@ -125,15 +126,15 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
                 "started in %.1f s, with %.1f CPU-s at the site%n",
                 (System.currentTimeMillis() - startMillis) / 1e3,
                 cpuMillis(cluster) / 1e3);
-        List<Query> mix =
-                Queries.mix(queries, Profile.DEFAULT, cluster.clients().places());
-        Standing.register(
+        List<Query> mix = QueryMixGenerator.mix(
+                queries, Profile.DEFAULT, cluster.clients().places());
+        RegisteredQuery.register(
                 cluster.clients().hubs(),
-                Stream.concat(mix.stream(), Queries.oneForEachCustomer(customers, Profile.DEFAULT).stream())
+                Stream.concat(mix.stream(), QueryMixGenerator.oneForEachCustomer(customers, Profile.DEFAULT).stream())
                         .toList());
     }
 
-    private String measure(Cluster cluster, RecordPool pool, Phase phase, int forSeconds)
+    private String measure(Cluster cluster, RecordPool pool, SendingPhase phase, int forSeconds)
             throws IOException, InterruptedException {
         var shared = new PacedProducer.Shared(
                 phase, cluster.clients().ingestAt(SITE), pool, rate, saved, new ConcurrentLinkedQueue<>());
@@ -174,8 +175,8 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
 
     /** Returns the exit code: 0 if the site counts exactly the records that have receipts. */
     private int checkCount(Cluster cluster, long startMillis) throws IOException, InterruptedException {
-        Api leader = cluster.clients().node(cluster.leaderOf(SITE));
-        String query = Api.JSON
+        NodeHttpClient leader = cluster.clients().node(cluster.leaderOf(SITE));
+        String query = NodeHttpClient.JSON
                 .createObjectNode()
                 .put("sql", "SELECT count(*) AS n FROM requests")
                 .put("from", Span.sliceOf(startMillis))

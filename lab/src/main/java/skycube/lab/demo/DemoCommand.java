@@ -13,26 +13,26 @@ import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import skycube.app.Subcommand;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.lab.client.Clients;
 import skycube.lab.client.Folders;
-import skycube.lab.client.Standing;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.client.Wait;
-import skycube.lab.cluster.Blueprint;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Launcher;
-import skycube.lab.cluster.Member;
-import skycube.lab.load.Load;
+import skycube.lab.cluster.FaultTarget;
+import skycube.lab.cluster.NodeLaunchSettings;
+import skycube.lab.cluster.TopologyBuilder;
+import skycube.lab.load.SiteLoadGenerator;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.shaper.Link;
-import skycube.lab.traffic.Queries;
+import skycube.lab.traffic.QueryMixGenerator;
 
 @Command(
         name = "demo",
         description = "Run three sites and two hubs on this machine, and show the headline queries live.")
 public final class DemoCommand implements Subcommand, Callable<Integer> {
-    private static final List<Place> PLACES =
-            List.of(new Place("fra", "europe"), new Place("gru", "americas"), new Place("sin", "asia"));
+    private static final List<SiteLocation> PLACES = List.of(
+            new SiteLocation("fra", "europe"), new SiteLocation("gru", "americas"), new SiteLocation("sin", "asia"));
     private static final Map<String, Integer> ROUND_TRIPS_MILLIS = Map.of("fra", 30, "gru", 180, "sin", 300);
 
     /**
@@ -62,12 +62,15 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
         Path folder = Folders.fresh(null, "skycube-demo");
         Thread main = Thread.currentThread();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUpAfter(main)));
-        var blueprint = Blueprint.local(0);
+        var blueprint = TopologyBuilder.local(0);
         PLACES.forEach(blueprint::addSite);
         blueprint.write(folder.resolve(Cluster.TOPOLOGY));
         System.out.println("Starting 3 sites of 3 nodes and 2 hubs in " + folder + " ...");
         try (var cluster = new Cluster(
-                folder.resolve(Cluster.TOPOLOGY), Launcher.ofThisBuild().frugal(), folder, folder)) {
+                folder.resolve(Cluster.TOPOLOGY),
+                NodeLaunchSettings.ofThisBuild().frugal(),
+                folder,
+                folder)) {
             cluster.startOn(_ -> true, DemoCommand::link);
             cluster.awaitHealthy();
             run(cluster, folder);
@@ -83,9 +86,9 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
 
     private void run(Cluster cluster, Path folder) throws IOException, InterruptedException {
         Clients clients = cluster.clients();
-        List<Standing> queries = Standing.register(
+        List<RegisteredQuery> queries = RegisteredQuery.register(
                 clients.hubs(),
-                Queries.HEADLINE.stream()
+                QueryMixGenerator.HEADLINE.stream()
                         .map(query ->
                                 query.withWindow(WINDOW_SECONDS, WINDOW_SECONDS).withRefresh(2))
                         .toList());
@@ -97,19 +100,19 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
                 .put("/v1/queries/failing", Map.of("sql", rule, "window", WINDOW_SECONDS + "s", "alert", Map.of()));
         long startMillis = Wait.next(1_000);
         long endMillis = startMillis + 1000L * seconds;
-        var loads = new TreeMap<String, Load>();
-        var sites = new TreeMap<String, Member>();
+        var loads = new TreeMap<String, SiteLoadGenerator>();
+        var sites = new TreeMap<String, FaultTarget>();
         try {
             for (String site : clients.siteNames()) {
-                Load load = TrafficOptions.of(rate, DOMAINS, 1).load(clients, site, folder);
+                SiteLoadGenerator load = TrafficOptions.of(rate, DOMAINS, 1).load(clients, site, folder);
                 loads.put(site, load.start(startMillis, endMillis));
-                sites.put(site, new Member(cluster, site, Optional.of(load)));
+                sites.put(site, new FaultTarget(cluster, site, Optional.of(load)));
             }
-            try (var controls = new Controls(clients, sites)) {
+            try (var controls = new FaultControlServer(clients, sites)) {
                 new Screen(cluster, loads, sites, queries, controls.consoleLink()).showUntil(endMillis);
             }
         } finally {
-            for (Load load : loads.values()) {
+            for (SiteLoadGenerator load : loads.values()) {
                 load.close();
             }
         }

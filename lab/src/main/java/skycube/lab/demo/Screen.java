@@ -9,14 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
-import skycube.app.Failure;
-import skycube.lab.client.Api;
+import skycube.app.CommandFailure;
 import skycube.lab.client.Fault;
-import skycube.lab.client.Standing;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Member;
-import skycube.lab.load.Load;
+import skycube.lab.cluster.FaultTarget;
+import skycube.lab.load.SiteLoadGenerator;
 
 /** The demo's view in the terminal: redrawn every second or, where the output is not a terminal, printed every five. */
 final class Screen {
@@ -31,17 +31,17 @@ final class Screen {
     private static final int BUSY_REQUESTS = 100;
 
     private final Cluster cluster;
-    private final SortedMap<String, Load> loads;
-    private final Map<String, Member> sites;
-    private final List<Standing> queries;
+    private final SortedMap<String, SiteLoadGenerator> loads;
+    private final Map<String, FaultTarget> sites;
+    private final List<RegisteredQuery> queries;
     private final String consoleLink;
-    private final List<Api> hubs;
+    private final List<NodeHttpClient> hubs;
 
     Screen(
             Cluster cluster,
-            SortedMap<String, Load> loads,
-            Map<String, Member> sites,
-            List<Standing> queries,
+            SortedMap<String, SiteLoadGenerator> loads,
+            Map<String, FaultTarget> sites,
+            List<RegisteredQuery> queries,
             String consoleLink) {
         this.cluster = cluster;
         this.loads = loads;
@@ -57,7 +57,8 @@ final class Screen {
         while (true) {
             System.out.print((isTerminal ? CLEAR : "\n") + draw());
             if (!cluster.crashes().isEmpty()) {
-                throw new Failure(Failure.BROKEN, cluster.crashes().getFirst());
+                throw new CommandFailure(
+                        CommandFailure.BROKEN, cluster.crashes().getFirst());
             }
             if (System.currentTimeMillis() >= endMillis) {
                 return;
@@ -79,14 +80,14 @@ final class Screen {
                                 .map(Fault.Kind::word)
                                 .collect(Collectors.joining(" ")))));
         for (int index = 0; index < queries.size(); index++) {
-            Api hub = hubs.get(index % hubs.size());
+            NodeHttpClient hub = hubs.get(index % hubs.size());
             text.append("\n%s at hub %s, %s"
                     .formatted(queries.get(index).name(), hub.name(), answer(hub, queries.get(index))));
         }
         return text.toString();
     }
 
-    private static String answer(Api hub, Standing query) throws InterruptedException {
+    private static String answer(NodeHttpClient hub, RegisteredQuery query) throws InterruptedException {
         long millis = System.currentTimeMillis() - YOUNG_MILLIS;
         long start = Math.max(query.fromMillis(), millis - millis % query.slideMillis());
         try {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 
 @Command(
@@ -37,16 +37,16 @@ public final class DistinctCommand implements Subcommand, Runnable {
     @Override
     public void run() {
         if (sites < 1 || clients < 20 || perNetwork < 1 || perNetwork > 256) {
-            throw new Failure("--sites must be 1 or more, --clients 20 or more, and --per-network 1 to 256");
+            throw new CommandFailure("--sites must be 1 or more, --clients 20 or more, and --per-network 1 to 256");
         }
         System.out.println("design                minute    clients  kB a site  live width");
-        print("every value, live", new EveryValue(sites, true));
-        print("every value, at seal", new EveryValue(sites, false));
-        print("only strays", new OnlyStrays(sites));
+        print("every value, live", new SendAllAddressesDesign(sites, true));
+        print("every value, at seal", new SendAllAddressesDesign(sites, false));
+        print("only strays", new HomeSiteCountDesign(sites));
     }
 
-    private void print(String name, Design design) {
-        var visitors = new Visitors(sites, clients, perNetwork, strayShare, new SplittableRandom(1));
+    private void print(String name, DistinctCountDesign design) {
+        var visitors = new VisitorGenerator(sites, clients, perNetwork, strayShare, new SplittableRandom(1));
         for (int number = 1; number <= minutes; number++) {
             Minute minute = play(design, visitors);
             String width = minute.widest > sites ? "no limit" : "%.1f%%".formatted(100 * minute.widest);
@@ -56,23 +56,23 @@ public final class DistinctCommand implements Subcommand, Runnable {
     }
 
     /** @throws IllegalStateException if a bound does not hold, or the final count is wrong */
-    static Minute play(Design design, Visitors visitors) {
+    static Minute play(DistinctCountDesign design, VisitorGenerator visitors) {
         long bytesBefore = design.bytes();
         var truth = new IntOpenHashSet();
         double widest = 0;
         for (int refresh = 0; refresh < REFRESHES_PER_MINUTE; refresh++) {
             List<Int2IntMap> hits = visitors.next();
             hits.forEach(atSite -> truth.addAll(atSite.keySet()));
-            Design.Bounds bounds = design.refresh(hits);
+            DistinctCountDesign.Bounds bounds = design.refresh(hits);
             requireWithin(bounds, truth.size());
             widest = Math.max(widest, (double) (bounds.high() - bounds.low()) / truth.size());
         }
         long count = design.seal();
-        requireWithin(new Design.Bounds(count, count), truth.size());
+        requireWithin(new DistinctCountDesign.Bounds(count, count), truth.size());
         return new Minute(design.bytes() - bytesBefore, count, widest);
     }
 
-    private static void requireWithin(Design.Bounds bounds, long truth) {
+    private static void requireWithin(DistinctCountDesign.Bounds bounds, long truth) {
         if (truth < bounds.low() || truth > bounds.high()) {
             throw new IllegalStateException("there are " + truth + " clients, but the hub says " + bounds);
         }

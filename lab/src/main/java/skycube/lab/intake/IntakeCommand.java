@@ -16,14 +16,14 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.cube.Batch;
 import skycube.cube.BatchCodec;
 import skycube.cube.Schema;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Replay;
-import skycube.lab.traffic.Source;
+import skycube.lab.traffic.RequestSource;
 import skycube.lab.traffic.Traffic;
 import skycube.site.ingest.NdjsonReader;
 
@@ -59,9 +59,9 @@ public final class IntakeCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         if (batchSize < 1 || records < batchSize) {
-            throw new Failure("--batch must be 1 or more, and --records no less");
+            throw new CommandFailure("--batch must be 1 or more, and --records no less");
         }
-        Source source = replay != null ? Replay.of(replay, 0) : new Traffic(Profile.DEFAULT, "fra");
+        RequestSource source = replay != null ? Replay.of(replay, 0) : new Traffic(Profile.DEFAULT, "fra");
         List<byte[]> bodies = LongStream.range(0, records / batchSize)
                 .map(index -> NOW - BATCH_MILLIS * (records / batchSize - index))
                 .mapToObj(from -> source.lines(batchSize, from, from + BATCH_MILLIS))
@@ -98,8 +98,8 @@ public final class IntakeCommand implements Subcommand, Callable<Integer> {
         measure(
                 "byte planes, each under zstd",
                 batches,
-                PlaneCodec::encode,
-                bytes -> PlaneCodec.decode(Schema.CDN, bytes));
+                BytePlaneBatchCodec::encode,
+                bytes -> BytePlaneBatchCodec.decode(Schema.CDN, bytes));
         measure("the lines under zstd, not parsed", bodies, body -> Zstd.compress(body, 1), Zstd::decompress);
         try (var parquet = new ParquetTrial(bodies)) {
             print("Parquet, about a batch to a group", parquet.measure(batchSize));
@@ -112,13 +112,13 @@ public final class IntakeCommand implements Subcommand, Callable<Integer> {
         List<byte[]> encoded = inputs.stream().map(encode).toList();
         print(
                 name,
-                new Cost(
+                new CostPerRecord(
                         bytesPerRecord(encoded),
                         nanosPerRecord(inputs, encode::apply),
                         nanosPerRecord(encoded, decode)));
     }
 
-    private static void print(String name, Cost cost) {
+    private static void print(String name, CostPerRecord cost) {
         System.out.printf("%-34s %5.1f %10.0f %10.0f%n", name, cost.bytes(), cost.encodeNanos(), cost.decodeNanos());
     }
 

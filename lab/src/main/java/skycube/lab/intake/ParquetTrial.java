@@ -30,11 +30,11 @@ final class ParquetTrial implements AutoCloseable {
         run("CREATE TABLE records AS FROM read_ndjson('%s')".formatted(file));
     }
 
-    Cost measure(int rowsInGroup) throws IOException, SQLException {
+    CostPerRecord measure(int rowsInGroup) throws IOException, SQLException {
         String options = "FORMAT parquet, PARQUET_VERSION v2, COMPRESSION zstd, COMPRESSION_LEVEL 1, ROW_GROUP_SIZE ";
         double write = nanosPerRecord("COPY records TO '%s' (%s)".formatted(file, options + rowsInGroup));
         double read = nanosPerRecord("SELECT max(COLUMNS(*)) FROM read_parquet('%s')".formatted(file));
-        return new Cost((double) Files.size(file) / records, write, read);
+        return new CostPerRecord((double) Files.size(file) / records, write, read);
     }
 
     @Override

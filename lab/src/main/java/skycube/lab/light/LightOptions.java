@@ -3,7 +3,7 @@ package skycube.lab.light;
 import java.time.Duration;
 import java.util.Arrays;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 
 /** The settings that only light sites have, as a picocli mixin. */
 public final class LightOptions {
@@ -35,7 +35,7 @@ public final class LightOptions {
 
     void validate() {
         if (thinning < 1 || Arrays.stream(sizes).anyMatch(size -> size < 1)) {
-            throw new Failure("--sizes and --thin-floods take whole numbers from 1");
+            throw new CommandFailure("--sizes and --thin-floods take whole numbers from 1");
         }
     }
 
@@ -48,8 +48,8 @@ public final class LightOptions {
     }
 
     /** The order of the topology's site with that index. There are few orders, since each costs its own cuts. */
-    Playlist.Order order(int site) {
+    BatchSchedule.Order order(int site) {
         int orders = sizes.length * Math.ceilDiv(LEAST_ORDERS, sizes.length);
-        return new Playlist.Order("order " + site % orders, sizes[site % sizes.length]);
+        return new BatchSchedule.Order("order " + site % orders, sizes[site % sizes.length]);
     }
 }

@@ -15,34 +15,34 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
-import skycube.app.Clock;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
+import skycube.app.SystemClock;
 import skycube.app.link.LinkLoop;
 import skycube.app.security.Identity;
 import skycube.app.topology.Topology;
-import skycube.cube.Demand;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.hub.Demands;
-import skycube.lab.load.Feed;
+import skycube.cube.ViewDemand;
+import skycube.hub.SiteDemands;
 import skycube.lab.load.Receipt;
 import skycube.lab.load.ReceiptFile;
-import skycube.site.ControlLog;
+import skycube.lab.load.SiteRecordSource;
+import skycube.site.CatalogAndVoteLog;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.FrameCodec;
-import skycube.wire.LinkBudget;
+import skycube.wire.LinkCongestionController;
 import skycube.wire.LogHistory;
 import skycube.wire.Report;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.Votes;
-import skycube.wire.vote.LogMark;
-import skycube.wire.vote.LogTrail;
+import skycube.wire.VoterState;
+import skycube.wire.vote.SealDigest;
+import skycube.wire.vote.SealDigestHistory;
 
 /** The uplinks of some of a topology's sites, each on its own thread as in a real leader, with what they can share. */
 public final class LightSites implements AutoCloseable {
@@ -55,7 +55,7 @@ public final class LightSites implements AutoCloseable {
 
     private final List<LinkLoop> loops = new ArrayList<>();
 
-    private final Map<String, LightCube> cubes = new HashMap<>();
+    private final Map<String, PlaybackCube> cubes = new HashMap<>();
 
     /** Totals the traffic ahead of time, which takes seconds, so that no uplink waits for it. */
     public LightSites(Topology topology, LightTraffic traffic) {
@@ -71,11 +71,11 @@ public final class LightSites implements AutoCloseable {
     /** Starts a site's uplink under the name of its first node. */
     public void start(Topology.Site site, Path data) {
         String name = site.nodes().getFirst().name();
-        var cube = new LightCube(traffic.playlist(site.name()), loader, System::currentTimeMillis);
+        var cube = new PlaybackCube(traffic.playlist(site.name()), loader, System::currentTimeMillis);
         var loop = new LinkLoop();
         loops.add(loop);
         LogHistory history = LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false));
-        var keeper = new Keeper(cube, new Demands(traffic::plan, site.name()));
+        var keeper = new Keeper(cube, new SiteDemands(traffic::plan, site.name()));
         loop.start(new Uplink(new Uplink.Parts(
                 topology.layout(),
                 site.layout(),
@@ -84,21 +84,21 @@ public final class LightSites implements AutoCloseable {
                 () -> keeper.demands,
                 () -> OptionalLong.of(1),
                 () -> history,
-                Node.open(topology, Identity.Role.SITE, name, data.resolve(name), null)
+                NodeSetup.open(topology, Identity.Role.SITE, name, data.resolve(name), null)
                         .dialer(loop),
                 Collections.emptySortedMap(),
                 FrameCodec.STANDARD,
-                new LinkBudget(),
+                new LinkCongestionController(),
                 new SecureRandom(),
                 UPLINK_MEMORY_BYTES,
                 OutboxBudget.UNLIMITED,
-                Clock::elapsed)));
+                SystemClock::elapsed)));
         cubes.put(site.name(), cube);
     }
 
     /** Gives a started site records in a span that lies ahead, and writes the receipts that they will earn. */
-    public Feed play(String site, Span span, Path folder) throws IOException {
-        LightCube cube = requireNonNull(cubes.get(site));
+    public SiteRecordSource play(String site, Span span, Path folder) throws IOException {
+        PlaybackCube cube = requireNonNull(cubes.get(site));
         try (var file = new ReceiptFile(folder.resolve(site + ReceiptFile.SUFFIX))) {
             for (Receipt receipt : cube.play(span)) {
                 file.add(receipt);
@@ -114,9 +114,9 @@ public final class LightSites implements AutoCloseable {
 
     /** Sixty threads in code that is still being profiled fight over its counters, and stall for many seconds. */
     private void warmUp(List<Plan> plans) {
-        Place place = topology.layout().sites().getFirst().place();
-        var cube = new LightCube(
-                new Playlist(traffic.reel(), place, new Playlist.Order("warm-up", 1)),
+        SiteLocation place = topology.layout().sites().getFirst().place();
+        var cube = new PlaybackCube(
+                new BatchSchedule(traffic.reel(), place, new BatchSchedule.Order("warm-up", 1)),
                 loader,
                 System::currentTimeMillis);
         cube.play(new Span(0, WARM_UP_MILLIS));
@@ -137,14 +137,14 @@ public final class LightSites implements AutoCloseable {
         }
     }
 
-    private static final class Keeper implements ControlLog {
-        private final LightCube cube;
-        private final Demands compiler;
-        private final Votes votes = new Votes();
-        private List<Demand> demands = List.of();
+    private static final class Keeper implements CatalogAndVoteLog {
+        private final PlaybackCube cube;
+        private final SiteDemands compiler;
+        private final VoterState votes = new VoterState();
+        private List<ViewDemand> demands = List.of();
         private Catalog catalog = Catalog.EMPTY;
 
-        Keeper(LightCube cube, Demands compiler) {
+        Keeper(PlaybackCube cube, SiteDemands compiler) {
             this.cube = cube;
             this.compiler = compiler;
         }
@@ -166,14 +166,14 @@ public final class LightSites implements AutoCloseable {
                             ? new VoteReply.LogRead(
                                     read.id(),
                                     0,
-                                    new LogTrail(read.times().stream()
+                                    new SealDigestHistory(read.times().stream()
                                             .map(Keeper::markAt)
                                             .toList()))
                             : votes.apply(request, catalog.fleet()));
         }
 
         @Override
-        public LogMark newestMark() {
+        public SealDigest newestMark() {
             return markAt(cube.sealedBefore());
         }
 
@@ -183,14 +183,14 @@ public final class LightSites implements AutoCloseable {
         }
 
         /** A light site has only one history. */
-        private static LogMark markAt(long time) {
-            return new LogMark(time, 1);
+        private static SealDigest markAt(long time) {
+            return new SealDigest(time, 1);
         }
 
         private void show(Catalog next) {
             catalog = next;
             demands = compiler.of(catalog);
-            cube.keep(demands.stream().map(Demand::view).collect(Collectors.toSet()));
+            cube.keep(demands.stream().map(ViewDemand::view).collect(Collectors.toSet()));
         }
     }
 }

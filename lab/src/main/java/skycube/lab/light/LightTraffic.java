@@ -19,20 +19,20 @@ import skycube.app.topology.Topology;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.cube.aggregate.Binding;
+import skycube.cube.aggregate.ViewLocationSpecializer;
+import skycube.lab.audit.LightSiteRecords;
 import skycube.lab.audit.PlayedBatch;
-import skycube.lab.audit.PlayedTruth;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.traffic.Query;
 import skycube.sql.Plan;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /** The traffic of all the light sites of a run. It follows from the run's arguments, so any machine can audit it. */
 public final class LightTraffic {
     private final Schema schema;
-    private final Reel reel;
+    private final TotalledBatches reel;
     private final double thinFloodPart;
-    private final Map<String, Playlist> playlists = new LinkedHashMap<>();
+    private final Map<String, BatchSchedule> playlists = new LinkedHashMap<>();
     private final Map<String, Plan> plans = new ConcurrentHashMap<>();
     private final List<Plan> asked;
     private final Set<View> listedInFull;
@@ -40,10 +40,10 @@ public final class LightTraffic {
     public LightTraffic(Topology topology, TrafficOptions traffic, LightOptions options, List<Query> queries) {
         options.validate();
         schema = topology.schema();
-        reel = new Reel(traffic.profile(), "reel", (int) Math.ceil(traffic.rate() / options.meanSize()));
+        reel = new TotalledBatches(traffic.profile(), "reel", (int) Math.ceil(traffic.rate() / options.meanSize()));
         thinFloodPart = options.thinFloodPart();
-        for (Layout.Site site : topology.layout().sites()) {
-            playlists.put(site.name(), new Playlist(reel, site.place(), options.order(playlists.size())));
+        for (ClusterLayout.Site site : topology.layout().sites()) {
+            playlists.put(site.name(), new BatchSchedule(reel, site.place(), options.order(playlists.size())));
         }
         asked = queries.stream().map(query -> plan(query.sql())).distinct().toList();
         listedInFull = asked.stream()
@@ -52,12 +52,12 @@ public final class LightTraffic {
                 .collect(Collectors.toSet());
     }
 
-    public Playlist playlist(String site) {
+    public BatchSchedule playlist(String site) {
         return requireNonNull(playlists.get(site));
     }
 
     /** Makes the records again that the sites have played in that span, which must be all of their traffic. */
-    public PlayedTruth truth(Span span, Path scratch) throws IOException, SQLException {
+    public LightSiteRecords truth(Span span, Path scratch) throws IOException, SQLException {
         List<PlayedBatch> batches = reelBatches(span);
         for (double part : Set.copyOf(List.of(1.0, thinFloodPart))) {
             seconds(span)
@@ -65,7 +65,7 @@ public final class LightTraffic {
                             .filter(playlist -> playlist.floodRecords(second, part) > 0)
                             .forEach(playlist -> batches.add(floodBatch(playlist, second, part))));
         }
-        return new PlayedTruth(schema, batches, this::floodPart, scratch);
+        return new LightSiteRecords(schema, batches, this::floodPart, scratch);
     }
 
     /** Totals the reel for the run's queries, which takes seconds, and returns their plans. */
@@ -74,7 +74,7 @@ public final class LightTraffic {
         return asked;
     }
 
-    Reel reel() {
+    TotalledBatches reel() {
         return reel;
     }
 
@@ -83,10 +83,10 @@ public final class LightTraffic {
     }
 
     private List<PlayedBatch> reelBatches(Span span) {
-        List<PlayedBatch> batches = IntStream.range(0, Reel.BATCHES)
+        List<PlayedBatch> batches = IntStream.range(0, TotalledBatches.BATCHES)
                 .mapToObj(batch -> new PlayedBatch(() -> reel.source(batch), reel.batchRecords(), 0, new ArrayList<>()))
                 .collect(Collectors.toCollection(ArrayList::new));
-        for (Playlist playlist : playlists.values()) {
+        for (BatchSchedule playlist : playlists.values()) {
             seconds(span)
                     .forEach(second -> playlist.batches(second)
                             .forEach(batch -> batches.get(batch).plays().add(play(playlist, second))));
@@ -94,7 +94,7 @@ public final class LightTraffic {
         return batches;
     }
 
-    private PlayedBatch floodBatch(Playlist playlist, long second, double part) {
+    private PlayedBatch floodBatch(BatchSchedule playlist, long second, double part) {
         return new PlayedBatch(
                 () -> reel.flood(playlist.place().site(), second),
                 playlist.floodRecords(second, part),
@@ -102,7 +102,7 @@ public final class LightTraffic {
                 List.of(play(playlist, second)));
     }
 
-    private static PlayedBatch.Play play(Playlist playlist, long second) {
+    private static PlayedBatch.Play play(BatchSchedule playlist, long second) {
         return new PlayedBatch.Play(playlist.place(), second + 1, 1000 * second);
     }
 
@@ -120,8 +120,8 @@ public final class LightTraffic {
 
     private Stream<View> viewsOf(Plan plan) {
         return playlists.values().stream()
-                .map(Playlist::place)
+                .map(BatchSchedule::place)
                 .filter(plan::covers)
-                .map(place -> Binding.bind(plan.view(), place));
+                .map(place -> ViewLocationSpecializer.bind(plan.view(), place));
     }
 }

@@ -9,7 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skycube.app.Subcommand;
 import skycube.lab.client.Clients;
-import skycube.lab.client.Schedule;
+import skycube.lab.client.RunScheduleOptions;
 import skycube.lab.client.Tasks;
 
 @Command(name = "load", description = "Lab: send a site seeded, skewed, open-loop traffic, and keep the receipts.")
@@ -30,12 +30,12 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
     private TrafficOptions traffic = new TrafficOptions();
 
     @Mixin
-    private Schedule schedule = new Schedule();
+    private RunScheduleOptions schedule = new RunScheduleOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         long startMillis = schedule.startMillis();
-        try (Load load = traffic.load(Clients.of(topology), site, out);
+        try (SiteLoadGenerator load = traffic.load(Clients.of(topology), site, out);
                 var floods = new Tasks()) {
             schedule.faults().stream()
                     .filter(fault -> fault.hits(site, false))

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 
 /** A named sender: one batch at a time, each sent to one node after another until it has a receipt. */
 final class Producer {
@@ -16,11 +16,11 @@ final class Producer {
     private static final long PAUSE_MILLIS = 100;
 
     private final String name;
-    private final List<Api> nodes;
+    private final List<NodeHttpClient> nodes;
     private final LongAdder retries;
     private int node;
 
-    Producer(String name, List<Api> nodes, int firstNode, LongAdder retries) {
+    Producer(String name, List<NodeHttpClient> nodes, int firstNode, LongAdder retries) {
         this.name = name;
         this.nodes = nodes;
         this.retries = retries;
@@ -31,7 +31,7 @@ final class Producer {
     JsonNode send(long sequence, byte[] lines) throws IOException, InterruptedException {
         for (int attempt = 0; ; attempt++) {
             long patienceMillis = Math.min(FIRST_PATIENCE_MILLIS + attempt * 500L, MAX_PATIENCE_MILLIS);
-            Optional<Api.Reply> reply =
+            Optional<NodeHttpClient.Reply> reply =
                     offer(sequence, lines, patienceMillis).filter(any -> any.status() < 500 && any.status() != 429);
             if (reply.isPresent()) {
                 if (!reply.get().isOk()) {
@@ -45,8 +45,9 @@ final class Producer {
         }
     }
 
-    private Optional<Api.Reply> offer(long sequence, byte[] lines, long patienceMillis) throws InterruptedException {
-        Api api = nodes.get(node);
+    private Optional<NodeHttpClient.Reply> offer(long sequence, byte[] lines, long patienceMillis)
+            throws InterruptedException {
+        NodeHttpClient api = nodes.get(node);
         try {
             return Optional.of(api.send(api.request("/v1/records")
                     .timeout(Duration.ofMillis(patienceMillis))

@@ -10,11 +10,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import skycube.lab.client.CompressedLineFile;
 import skycube.lab.client.Folders;
-import skycube.lab.client.LineFile;
 
 /**
- * One site's receipts, in about four bytes each: a {@link LineFile} whose lines hold the fields of {@link Receipt} in
+ * One site's receipts, in about four bytes each: a {@link CompressedLineFile} whose lines hold the fields of {@link Receipt} in
  * their order, each as its difference from the line before.
  */
 public final class ReceiptFile implements AutoCloseable {
@@ -22,11 +22,11 @@ public final class ReceiptFile implements AutoCloseable {
 
     private static final int FIELDS = 8;
 
-    private final LineFile lines;
+    private final CompressedLineFile lines;
     private long[] previous = new long[FIELDS];
 
     public ReceiptFile(Path file) throws IOException {
-        lines = new LineFile(file);
+        lines = new CompressedLineFile(file);
     }
 
     public synchronized void add(Receipt receipt) throws IOException {
@@ -44,7 +44,7 @@ public final class ReceiptFile implements AutoCloseable {
     public static List<Receipt> read(Path file) throws IOException {
         var receipts = new ArrayList<Receipt>();
         long[] sum = new long[FIELDS];
-        LineFile.read(file, line -> {
+        CompressedLineFile.read(file, line -> {
             String[] differences = line.split(" ");
             Arrays.setAll(sum, field -> sum[field] + Long.parseLong(differences[field]));
             receipts.add(new Receipt(sum[0], sum[1], sum[2], sum[3], sum[4], sum[5], sum[6], sum[7]));

@@ -5,11 +5,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.lab.client.Clients;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Replay;
-import skycube.lab.traffic.Source;
+import skycube.lab.traffic.RequestSource;
 import skycube.lab.traffic.Traffic;
 
 /** What a site is sent, as a picocli mixin. */
@@ -55,16 +55,16 @@ public final class TrafficOptions {
     }
 
     /** A site's load, not yet started, whose receipts go to a file in that folder. */
-    public Load load(Clients clients, String site, Path folder) throws IOException {
-        var sources = new ArrayList<Load.Lines>();
+    public SiteLoadGenerator load(Clients clients, String site, Path folder) throws IOException {
+        var sources = new ArrayList<SiteLoadGenerator.Lines>();
         for (int stream = 0; stream < producers; stream++) {
             sources.add(new Padded(
                     replay == null ? new Traffic(profile(), site, stream) : Replay.of(replay, stream), lineBytes));
         }
-        return new Load(clients.ingestAt(site), sources, rate, folder.resolve(site + ReceiptFile.SUFFIX));
+        return new SiteLoadGenerator(clients.ingestAt(site), sources, rate, folder.resolve(site + ReceiptFile.SUFFIX));
     }
 
-    private record Padded(Source source, int lineBytes) implements Load.Lines {
+    private record Padded(RequestSource source, int lineBytes) implements SiteLoadGenerator.Lines {
         @Override
         public byte[] next(int count, long fromMillis, long toMillis) {
             return source.lines(count, fromMillis, toMillis, lineBytes);
@@ -73,7 +73,7 @@ public final class TrafficOptions {
         @Override
         public void flood(double share) {
             if (!(source instanceof Traffic traffic)) {
-                throw new Failure("a replay cannot be flooded");
+                throw new CommandFailure("a replay cannot be flooded");
             }
             traffic.flood(share);
         }

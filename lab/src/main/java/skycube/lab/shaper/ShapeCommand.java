@@ -10,7 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skycube.app.Subcommand;
 import skycube.app.topology.Address;
-import skycube.lab.client.Schedule;
+import skycube.lab.client.RunScheduleOptions;
 import skycube.lab.client.Tasks;
 import skycube.lab.client.Wait;
 
@@ -38,7 +38,7 @@ public final class ShapeCommand implements Subcommand, Callable<Integer> {
     private int seconds = Integer.MAX_VALUE;
 
     @Mixin
-    private Schedule schedule = new Schedule();
+    private RunScheduleOptions schedule = new RunScheduleOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {

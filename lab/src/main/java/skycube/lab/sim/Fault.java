@@ -1,6 +1,6 @@
 package skycube.lab.sim;
 
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /**
  * Something that goes wrong for a while.
@@ -106,7 +106,7 @@ public record Fault(Kind kind, int target, long from, long to, int amount) {
 
     @Override
     public String toString() {
-        return kind + " " + target + " from " + Timeline.format(from) + " to " + Timeline.format(to)
-                + (amount == 0 ? "" : " by " + amount);
+        return kind + " " + target + " from " + VirtualTimeScheduler.format(from) + " to "
+                + VirtualTimeScheduler.format(to) + (amount == 0 ? "" : " by " + amount);
     }
 }

@@ -4,10 +4,10 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import skycube.lab.sim.judge.History;
-import skycube.lab.sim.judge.Hit;
 import skycube.lab.sim.judge.LeaseJudge;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.judge.LoggedRequest;
+import skycube.lab.sim.judge.SiteReceiptHistory;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
 
@@ -21,19 +21,20 @@ final class LeasedProducer {
     private static final int MAX_BATCH_RECORDS = 40;
     private static final long[] WAITS_MILLIS = {40_000, 100_000, 900_000};
 
-    private final Timeline timeline;
-    private final History history;
-    private final Load load;
+    private final VirtualTimeScheduler timeline;
+    private final SiteReceiptHistory history;
+    private final TrafficSettings load;
     private final SplittableRandom random;
     private final LeaseJudge judge;
-    private final ArrayDeque<Hit> unsent = new ArrayDeque<>();
+    private final ArrayDeque<LoggedRequest> unsent = new ArrayDeque<>();
     private final long downFrom;
     private final long downUntil;
     private long sequence;
     private boolean hasLease;
 
     /** @param random its own, so that the other events of a seed stay as they are */
-    LeasedProducer(Timeline timeline, History history, Load load, SplittableRandom random) {
+    LeasedProducer(
+            VirtualTimeScheduler timeline, SiteReceiptHistory history, TrafficSettings load, SplittableRandom random) {
         this.timeline = timeline;
         this.history = history;
         this.load = load;
@@ -41,7 +42,7 @@ final class LeasedProducer {
         long waitMillis = WAITS_MILLIS[random.nextInt(WAITS_MILLIS.length)];
         history.site().setProducerWait(waitMillis);
         judge = new LeaseJudge(history, waitMillis);
-        downFrom = Timeline.EPOCH + random.nextLong(10_000, 60_000);
+        downFrom = VirtualTimeScheduler.EPOCH + random.nextLong(10_000, 60_000);
         downUntil = downFrom + (random.nextInt(4) == 0 ? 0 : random.nextLong(5_000, 180_000));
         timeline.every(LOOK_MILLIS, this::look);
     }
@@ -71,9 +72,12 @@ final class LeasedProducer {
     }
 
     private void send(long now) {
-        List<Hit> hits = unsent.stream().limit(MAX_BATCH_RECORDS).toList();
-        long through =
-                unsent.stream().skip(hits.size()).findFirst().map(Hit::time).orElse(now);
+        List<LoggedRequest> hits = unsent.stream().limit(MAX_BATCH_RECORDS).toList();
+        long through = unsent.stream()
+                .skip(hits.size())
+                .findFirst()
+                .map(LoggedRequest::time)
+                .orElse(now);
         var renewal = new LeaseRequest.Renew(NAME, sequence, through, "edge", now);
         if (hits.isEmpty() ? history.site().changeLease(renewal) : save(hits, renewal)) {
             hasLease = true;
@@ -84,7 +88,7 @@ final class LeasedProducer {
         }
     }
 
-    private boolean save(List<Hit> hits, LeaseRequest.Renew renewal) {
+    private boolean save(List<LoggedRequest> hits, LeaseRequest.Renew renewal) {
         var submission = new SiteLog.Submission(
                 new SiteLog.Sender(NAME, sequence, sequence), Producer.batch(hits), List.of(), 0);
         Optional<SiteLog.Receipt> receipt = history.site().save(submission.withRenewal(renewal));

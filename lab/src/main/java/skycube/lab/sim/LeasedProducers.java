@@ -3,15 +3,15 @@ package skycube.lab.sim;
 import java.util.List;
 import java.util.SplittableRandom;
 import skycube.hub.model.Answer;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /** Gives each site of a simulation a {@link LeasedProducer}, and has their promises checked. */
 final class LeasedProducers {
     /** What a fault or a backlog left undone may still be in the way for this long. */
     private static final long AFTERMATH_MILLIS = 45_000;
 
-    private final Timeline timeline;
-    private final Excuses excuses;
+    private final VirtualTimeScheduler timeline;
+    private final DeadlineExemptions excuses;
     private final List<LeasedProducer> bySite;
 
     LeasedProducers(Simulation simulation, Scenario scenario) {

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import skycube.lab.sim.judge.Violation;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /**
  * How a simulation went.
@@ -31,7 +31,7 @@ public record Outcome(
         return violation.map(broken -> "%s at %s: %s\n  %s%s"
                 .formatted(
                         broken.promise(),
-                        Timeline.format(endedAt),
+                        VirtualTimeScheduler.format(endedAt),
                         broken.getMessage(),
                         scenario,
                         diary.stream().map(line -> "\n    " + line).collect(Collectors.joining())));

@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
-import skycube.cube.Place;
 import skycube.cube.Schema;
-import skycube.lab.sim.judge.History;
-import skycube.lab.sim.judge.Hit;
+import skycube.cube.SiteLocation;
+import skycube.lab.sim.judge.LoggedRequest;
 import skycube.lab.sim.judge.Promise;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.judge.SiteReceiptHistory;
 import skycube.lab.sim.world.SimulatedSite;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 import skycube.site.SiteLog;
 
@@ -28,13 +28,13 @@ import skycube.site.SiteLog;
 final class Producer {
     private static final long BATCH_MILLIS = 500;
 
-    private final Timeline timeline;
-    private final Seams seams;
+    private final VirtualTimeScheduler timeline;
+    private final TestHooks seams;
     private final SplittableRandom random;
-    private final Load load;
-    private final History history;
-    private final Place place;
-    private final ArrayDeque<List<Hit>> backlog = new ArrayDeque<>();
+    private final TrafficSettings load;
+    private final SiteReceiptHistory history;
+    private final SiteLocation place;
+    private final ArrayDeque<List<LoggedRequest>> backlog = new ArrayDeque<>();
     private long sequence;
     /** The receipt for the oldest batch, if it was saved but the reply was lost. */
     private SiteLog.@Nullable Receipt unheard;
@@ -44,18 +44,18 @@ final class Producer {
     /** A log that takes another's place does not know how far this producer is, so this backlog may be late. */
     private boolean isBehindNewLog;
 
-    Producer(World world, SimulatedSite site, Load load) {
+    Producer(World world, SimulatedSite site, TrafficSettings load) {
         this.timeline = world.timeline();
         this.random = world.random();
         this.load = load;
-        this.history = new History(site);
+        this.history = new SiteReceiptHistory(site);
         this.place = site.layout().place();
         this.seams = world.seams();
         // The site has no seal, and so takes no records, before its first election.
         timeline.after(1_000 + random.nextInt(500), () -> timeline.every(BATCH_MILLIS, this::produce));
     }
 
-    History history() {
+    SiteReceiptHistory history() {
         return history;
     }
 
@@ -83,7 +83,7 @@ final class Producer {
         if (isQuiet || seams.isIdle(place.site(), timeline.now())) {
             return;
         }
-        var hits = new ArrayList<Hit>();
+        var hits = new ArrayList<LoggedRequest>();
         LongSupplier time = () -> timeline.now() - random.nextLong(BATCH_MILLIS);
         IntStream.range(0, count(load.recordsPerSecond()))
                 .forEach(_ -> hits.add(load.hit(time.getAsLong(), place, random)));
@@ -93,7 +93,7 @@ final class Producer {
             send();
         }
         if (random.nextInt(40) == 0) {
-            List<Hit> strays = random.longs(3, -60_000, 40_000)
+            List<LoggedRequest> strays = random.longs(3, -60_000, 40_000)
                     .mapToObj(off -> load.hit(timeline.now() + off, place, random))
                     .toList();
             history.site().save(null, batch(strays)).ifPresent(receipt -> history.add(receipt, strays, timeline.now()));
@@ -105,7 +105,7 @@ final class Producer {
     }
 
     private void send() {
-        List<Hit> hits = backlog.element();
+        List<LoggedRequest> hits = backlog.element();
         var receipt = history.site().save(new SiteLog.Sender("edge", sequence, sequence), batch(hits));
         receipt.ifPresent(it -> onSaved(it, hits));
         if (receipt.isEmpty() || random.nextInt(100) == 0) {
@@ -122,7 +122,7 @@ final class Producer {
         }
     }
 
-    private void onSaved(SiteLog.Receipt receipt, List<Hit> hits) {
+    private void onSaved(SiteLog.Receipt receipt, List<LoggedRequest> hits) {
         if (unheard == null) {
             history.add(receipt, hits, timeline.now());
             unheard = receipt;
@@ -133,7 +133,7 @@ final class Producer {
                 receipt.late() == 0 || isBehindNewLog, "%s gave %s", place.site(), receipt);
     }
 
-    static Batch batch(List<Hit> hits) {
+    static Batch batch(List<LoggedRequest> hits) {
         var builder = new BatchBuilder(Schema.CDN);
         hits.forEach(hit -> builder.add(hit.time(), hit.domain(), hit.path(), hit.status(), 0, hit.latency()));
         Batch batch = builder.build();

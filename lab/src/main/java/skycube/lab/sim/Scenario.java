@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import skycube.cube.Place;
 import skycube.cube.Schema;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.world.Timeline;
-import skycube.wire.Layout;
+import skycube.cube.SiteLocation;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.wire.ClusterLayout;
 
 /**
  * All that is decided before a simulation runs. Its queries are named q0, q1 and so on, and its sites s0, s1.
@@ -20,12 +20,12 @@ import skycube.wire.Layout;
 public record Scenario(
         long seed,
         int sites,
-        Load load,
+        TrafficSettings load,
         long memoryBytes,
         List<StandingQuery> queries,
-        List<Question> lookBacks,
+        List<QueryModel> lookBacks,
         List<Fault> faults,
-        List<Action> actions) {
+        List<OperatorAction> actions) {
     /** In the seeds above this, single nodes also lose their way to the hubs. */
     static final long SEEDS_WITHOUT_NODE_CUTS = 1_000_000;
 
@@ -36,10 +36,10 @@ public record Scenario(
     public Scenario(
             long seed,
             int sites,
-            Load load,
+            TrafficSettings load,
             long memoryBytes,
             List<StandingQuery> queries,
-            List<Question> lookBacks,
+            List<QueryModel> lookBacks,
             List<Fault> faults) {
         this(seed, sites, load, memoryBytes, queries, lookBacks, faults, List.of());
     }
@@ -47,28 +47,30 @@ public record Scenario(
     /** The scenario that a seed stands for. */
     public static Scenario of(long seed) {
         if (seed > SEEDS_WITHOUT_NODE_CUTS) {
-            return new Lottery(seed).withNodesCutOff();
+            return new ScenarioGenerator(seed).withNodesCutOff();
         }
-        return seed % 4 == 0 ? new Lottery(seed).storm() : new Lottery(seed).scenario();
+        return seed % 4 == 0 ? new ScenarioGenerator(seed).storm() : new ScenarioGenerator(seed).scenario();
     }
 
     /** The scenario that a seed stands for when an operator acts too. It has nothing to do with {@link #of} that seed. */
     public static Scenario operated(long seed) {
-        return seed > SEEDS_WITH_FEW_SITES ? new QuorumLottery(seed).scenario() : new Lottery(seed).operated();
+        return seed > SEEDS_WITH_FEW_SITES
+                ? new QuorumScenarioGenerator(seed).scenario()
+                : new ScenarioGenerator(seed).operated();
     }
 
     /** An odd seed gives a leader another site's certificate. An even one empties all sites, and not the hubs. */
     public static Scenario slipped(long seed) {
-        return new Lottery(seed).slipped();
+        return new ScenarioGenerator(seed).slipped();
     }
 
     /** Three sites to which nothing happens. */
-    public static Scenario calm(Load load, StandingQuery... queries) {
+    public static Scenario calm(TrafficSettings load, StandingQuery... queries) {
         return new Scenario(0, 3, load, 64 << 20, List.of(queries), List.of(), List.of());
     }
 
     public Scenario with(Fault.Kind kind, int target, int fromSecond, int seconds, int amount) {
-        long from = Timeline.EPOCH + 1_000L * fromSecond;
+        long from = VirtualTimeScheduler.EPOCH + 1_000L * fromSecond;
         var fault = new Fault(kind, target, from, from + 1_000L * seconds, amount);
         return new Scenario(
                 seed,
@@ -81,13 +83,14 @@ public record Scenario(
                 actions);
     }
 
-    Layout layout() {
+    ClusterLayout layout() {
         List<String> hubs = List.of("east", "west");
-        return new Layout(
+        return new ClusterLayout(
                 Schema.CDN,
                 hubs,
                 IntStream.range(0, sites)
-                        .mapToObj(site -> new Layout.Site(new Place("s" + site, "r" + site / 2), hubs.get(site % 2)))
+                        .mapToObj(site -> new ClusterLayout.Site(
+                                new SiteLocation("s" + site, "r" + site / 2), hubs.get(site % 2)))
                         .toList());
     }
 
@@ -101,8 +104,8 @@ public record Scenario(
                                 .sorted(Comparator.comparingLong(Fault::from))
                                 .map(Fault::toString),
                         actions.stream()
-                                .sorted(Comparator.comparingLong(Action::at))
-                                .map(Action::toString))
+                                .sorted(Comparator.comparingLong(OperatorAction::at))
+                                .map(OperatorAction::toString))
                 .flatMap(lines -> lines)
                 .collect(Collectors.joining("\n  "));
     }

@@ -12,15 +12,15 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.hub.model.Answer;
 import skycube.lab.client.Folders;
 import skycube.lab.sim.judge.Violation;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.year.LongRun;
-import skycube.lab.sim.year.Schedule;
+import skycube.lab.sim.year.LongRunSettings;
 
 @Command(
         name = "simulate",
@@ -79,10 +79,10 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         }
         var range = SEEDS.matcher(seeds);
         if (!range.matches()) {
-            throw new Failure("--seeds takes a number, or two such as 1..1000");
+            throw new CommandFailure("--seeds takes a number, or two such as 1..1000");
         }
         if (operators ? slips || leases : slips && leases) {
-            throw new Failure("give at most one of --operators, --slips and --leases");
+            throw new CommandFailure("give at most one of --operators, --slips and --leases");
         }
         long first = Long.parseLong(range.group(1));
         long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
@@ -101,7 +101,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
                 "%,d seeds, %,d virtual minutes, %,d answers checked (%,d degraded); violations: %s%n",
                 outcomes.size(),
                 outcomes.stream()
-                                .mapToLong(outcome -> outcome.endedAt() - Timeline.EPOCH)
+                                .mapToLong(outcome -> outcome.endedAt() - VirtualTimeScheduler.EPOCH)
                                 .sum()
                         / 60_000,
                 outcomes.stream().mapToLong(Outcome::answers).sum(),
@@ -112,12 +112,14 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
 
     private int runFor(int count) throws IOException {
         if (count < 360 || operators || slips || leases || trace) {
-            throw new Failure("--days takes 360 or more, since retention must turn over first, and no other option");
+            throw new CommandFailure(
+                    "--days takes 360 or more, since retention must turn over first, and no other option");
         }
         System.setProperty("org.slf4j.simpleLogger.log.skycube", "error");
         Path folder = Files.createTempDirectory("skycube-year");
         try {
-            List<String> failures = LongRun.run(Schedule.ofDays(count), folder, Seams.UNTOUCHED, System.out::println);
+            List<String> failures =
+                    LongRun.run(LongRunSettings.ofDays(count), folder, TestHooks.UNTOUCHED, System.out::println);
             failures.forEach(failure -> System.out.println("FAILED: " + failure));
             System.out.println("failures " + failures.size());
             return failures.isEmpty() ? 0 : 1;
@@ -128,14 +130,14 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
 
     private Outcome run(long seed) {
         Scenario drawn = slips ? Scenario.slipped(seed) : operators ? Scenario.operated(seed) : Scenario.of(seed);
-        Scenario scenario = panes ? SlidingListings.in(drawn) : drawn;
+        Scenario scenario = panes ? SlidingQueryScenarios.in(drawn) : drawn;
         if (trace) {
             System.out.println(scenario);
         }
         Simulation.Audience audience = trace ? SimulateCommand::print : (_, _, _) -> {};
         Outcome outcome = leases
-                ? Simulation.runWithLeases(scenario, Seams.UNTOUCHED, audience)
-                : Simulation.run(scenario, Seams.UNTOUCHED, audience);
+                ? Simulation.runWithLeases(scenario, TestHooks.UNTOUCHED, audience)
+                : Simulation.run(scenario, TestHooks.UNTOUCHED, audience);
         if (trace && outcome.violation().isEmpty()) {
             outcome.diary().forEach(System.out::println);
         }
@@ -149,9 +151,9 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
                 .collect(Collectors.joining(" "));
         System.out.printf(
                 "%s %s from %s: %s, %d rows, %s, missing %s%n",
-                Timeline.format(now),
+                VirtualTimeScheduler.format(now),
                 query,
-                Timeline.format(answer.window().start()),
+                VirtualTimeScheduler.format(answer.window().start()),
                 answer.isFinal() ? "final" : answer.exact() ? "exact" : "degraded",
                 answer.rows().count(),
                 sites,

@@ -12,13 +12,13 @@ import java.util.stream.Stream;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.lab.sim.judge.FleetJudge;
-import skycube.lab.sim.judge.History;
 import skycube.lab.sim.judge.Promise;
+import skycube.lab.sim.judge.SiteReceiptHistory;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.Bottleneck;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedSite;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 
 /** Runs a scenario: checks the promises at every step while its faults come and go, then waits for every window. */
@@ -38,49 +38,50 @@ public final class Simulation {
 
     private final Scenario scenario;
     private final World world;
-    private final Excuses excuses;
+    private final DeadlineExemptions excuses;
     private final Audience audience;
     private final FleetJudge judge;
-    private final Administrator administrator;
+    private final FleetActionRunner administrator;
     private final List<Producer> producers = new ArrayList<>();
-    private final List<History> histories = new ArrayList<>();
-    private final List<Operator> operators;
+    private final List<SiteReceiptHistory> histories = new ArrayList<>();
+    private final List<SimulatedQueryOwner> operators;
     private Optional<LeasedProducers> leases = Optional.empty();
     private long answers;
     private long degradedAnswers;
     private long lastOwedAt;
 
-    private Simulation(Scenario scenario, Seams seams, Audience audience) {
+    private Simulation(Scenario scenario, TestHooks seams, Audience audience) {
         this.scenario = scenario;
         this.world = new World(scenario.layout(), scenario.memoryBytes(), new SplittableRandom(scenario.seed()), seams);
-        this.excuses = new Excuses(world.timeline(), scenario.faults());
+        this.excuses = new DeadlineExemptions(world.timeline(), scenario.faults());
         this.audience = audience;
         this.judge = new FleetJudge(world, histories);
         world.sites().forEach(this::addProducer);
         this.operators = IntStream.range(0, scenario.queries().size())
-                .mapToObj(i -> new Operator(this, "q" + i, scenario.queries().get(i)))
+                .mapToObj(i -> new SimulatedQueryOwner(
+                        this, "q" + i, scenario.queries().get(i)))
                 .toList();
         if (!scenario.lookBacks().isEmpty()) {
-            new Historian(this, scenario.lookBacks()).start();
+            new OneTimeQuestioner(this, scenario.lookBacks()).start();
         }
         if (!scenario.actions().isEmpty() && scenario.seed() % 5 == 3) {
-            new NameClash(world, scenario.seed()).start();
+            new QueryNameClashScenario(world, scenario.seed()).start();
         }
-        this.administrator = new Administrator(this, scenario);
-        var saboteur = new Saboteur(world, producers, this::onDiskLost, administrator::needsDiskOf);
+        this.administrator = new FleetActionRunner(this, scenario);
+        var saboteur = new FaultInjector(world, producers, this::onDiskLost, administrator::needsDiskOf);
         scenario.faults().forEach(saboteur::schedule);
     }
 
     public static Outcome run(Scenario scenario) {
-        return run(scenario, Seams.UNTOUCHED, (_, _, _) -> {});
+        return run(scenario, TestHooks.UNTOUCHED, (_, _, _) -> {});
     }
 
-    public static Outcome run(Scenario scenario, Seams seams, Audience audience) {
+    public static Outcome run(Scenario scenario, TestHooks seams, Audience audience) {
         return run(new Simulation(scenario, seams, audience));
     }
 
     /** As {@link #run}, and each site also has a producer with a lease that is down for a while. No operator may change the fleet. */
-    public static Outcome runWithLeases(Scenario scenario, Seams seams, Audience audience) {
+    public static Outcome runWithLeases(Scenario scenario, TestHooks seams, Audience audience) {
         var simulation = new Simulation(scenario, seams, audience);
         simulation.leases = Optional.of(new LeasedProducers(simulation, scenario));
         return run(simulation);
@@ -88,7 +89,7 @@ public final class Simulation {
 
     /** @param client is given the simulation before it runs, to schedule requests of its own */
     static Outcome runWith(Scenario scenario, Consumer<Simulation> client) {
-        var simulation = new Simulation(scenario, Seams.UNTOUCHED, (_, _, _) -> {});
+        var simulation = new Simulation(scenario, TestHooks.UNTOUCHED, (_, _, _) -> {});
         client.accept(simulation);
         return run(simulation);
     }
@@ -108,11 +109,11 @@ public final class Simulation {
         return world;
     }
 
-    Excuses excuses() {
+    DeadlineExemptions excuses() {
         return excuses;
     }
 
-    List<History> histories() {
+    List<SiteReceiptHistory> histories() {
         return histories;
     }
 
@@ -130,24 +131,24 @@ public final class Simulation {
         return producers.getLast();
     }
 
-    List<Watched> standingQueries() {
+    List<AcknowledgedQuery> standingQueries() {
         return operators.stream()
                 .flatMap(operator -> operator.watched().stream())
                 .toList();
     }
 
     Stream<Span> openWindows() {
-        return operators.stream().flatMap(Operator::openWindows);
+        return operators.stream().flatMap(SimulatedQueryOwner::openWindows);
     }
 
     void onDiskLost() {
-        operators.forEach(Operator::onDiskLost);
+        operators.forEach(SimulatedQueryOwner::onDiskLost);
     }
 
     /** The start of the last window that must become final. */
     long horizon() {
         return Math.max(
-                Timeline.EPOCH + SHORTEST_MILLIS,
+                VirtualTimeScheduler.EPOCH + SHORTEST_MILLIS,
                 Math.max(excuses.healedAt(), administrator.busyUntil()) + EPILOGUE_MILLIS);
     }
 
@@ -174,7 +175,7 @@ public final class Simulation {
     }
 
     private Optional<Violation> runToEnd() {
-        Timeline timeline = world.timeline();
+        VirtualTimeScheduler timeline = world.timeline();
         while (true) {
             timeline.runFor(1_000);
             long queued = world.network().longestQueueBytes();

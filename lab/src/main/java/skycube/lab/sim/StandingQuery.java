@@ -2,8 +2,8 @@ package skycube.lab.sim;
 
 import java.util.OptionalLong;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /**
  * A query, and what its operator does with it.
@@ -12,7 +12,7 @@ import skycube.lab.sim.world.Timeline;
  * @param streamed whether it is read as a stream rather than polled
  */
 public record StandingQuery(
-        Question question,
+        QueryModel question,
         long windowMillis,
         long slideMillis,
         long refreshMillis,
@@ -22,14 +22,14 @@ public record StandingQuery(
         OptionalLong deleteAt,
         boolean streamed) {
     /** Put at the start, kept to the end, and read as a stream. */
-    public static StandingQuery of(Question question, int windowSeconds) {
+    public static StandingQuery of(QueryModel question, int windowSeconds) {
         return new StandingQuery(
                 question,
                 windowSeconds * 1_000L,
                 windowSeconds * 1_000L,
                 5_000,
                 false,
-                Timeline.EPOCH,
+                VirtualTimeScheduler.EPOCH,
                 OptionalLong.empty(),
                 OptionalLong.empty(),
                 true);
@@ -60,8 +60,8 @@ public record StandingQuery(
                         refreshMillis / 1_000,
                         bounded ? ", bounded" : "",
                         streamed ? "streamed" : "polled",
-                        Timeline.format(putAt),
-                        since.isEmpty() ? "" : " since " + Timeline.format(since.getAsLong()),
-                        deleteAt.isEmpty() ? "" : ", deleted at " + Timeline.format(deleteAt.getAsLong()));
+                        VirtualTimeScheduler.format(putAt),
+                        since.isEmpty() ? "" : " since " + VirtualTimeScheduler.format(since.getAsLong()),
+                        deleteAt.isEmpty() ? "" : ", deleted at " + VirtualTimeScheduler.format(deleteAt.getAsLong()));
     }
 }

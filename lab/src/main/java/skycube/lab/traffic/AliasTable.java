@@ -32,6 +32,6 @@ final class AliasTable {
 
     int draw(long roll) {
         int column = (int) ((roll >>> 32) * keep.length >>> 32);
-        return Dice.unit(roll << 32) < keep[column] ? column : alias[column];
+        return HashedRandom.unit(roll << 32) < keep[column] ? column : alias[column];
     }
 }

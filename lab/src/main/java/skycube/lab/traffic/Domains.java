@@ -36,28 +36,29 @@ public final class Domains {
 
     /** The median size of the domain's objects. */
     public double typicalBytes(int domain) {
-        return 30_000 * StrictMath.exp(1.2 * Dice.normal(trait(domain, 2)));
+        return 30_000 * StrictMath.exp(1.2 * HashedRandom.normal(trait(domain, 2)));
     }
 
     public double typicalLatencyMicros(int domain) {
-        return 9_000 * StrictMath.exp(0.5 * Dice.normal(trait(domain, 3)));
+        return 9_000 * StrictMath.exp(0.5 * HashedRandom.normal(trait(domain, 3)));
     }
 
     /** The share of 5xx replies. In any two minutes, one domain in 200 has an incident at its origin. */
     public double errorRate(int domain, long timeMillis) {
         long roll = trait(domain, 4);
         long spell = (timeMillis + (roll & 0xffff)) / 120_000;
-        boolean hasIncident = Dice.unit(Dice.roll(roll, spell)) < 0.005;
-        return hasIncident ? 0.25 : 0.012 * Dice.unit(roll) * Dice.unit(roll);
+        boolean hasIncident = HashedRandom.unit(HashedRandom.roll(roll, spell)) < 0.005;
+        return hasIncident ? 0.25 : 0.012 * HashedRandom.unit(roll) * HashedRandom.unit(roll);
     }
 
     /** How popular the domain is at one site and time, in no particular unit. */
     public double weight(int domain, String site, long timeMillis) {
-        long roll = Dice.roll(trait(domain, 5), site.hashCode());
-        double periodMillis = 300_000 + 1_500_000 * Dice.unit(roll << 24);
-        double swing = StrictMath.sin(2 * Math.PI * (timeMillis / periodMillis % 1 + Dice.unit(roll << 44)));
-        return StrictMath.exp(
-                0.5 * Dice.normal(roll) + profile.drift() * swing - profile.skew() * StrictMath.log(domain + 3));
+        long roll = HashedRandom.roll(trait(domain, 5), site.hashCode());
+        double periodMillis = 300_000 + 1_500_000 * HashedRandom.unit(roll << 24);
+        double swing = StrictMath.sin(2 * Math.PI * (timeMillis / periodMillis % 1 + HashedRandom.unit(roll << 44)));
+        return StrictMath.exp(0.5 * HashedRandom.normal(roll)
+                + profile.drift() * swing
+                - profile.skew() * StrictMath.log(domain + 3));
     }
 
     private int customers() {
@@ -65,7 +66,7 @@ public final class Domains {
     }
 
     private long trait(int domain, int which) {
-        return Dice.roll(profile.seed() * 8 + which, domain);
+        return HashedRandom.roll(profile.seed() * 8 + which, domain);
     }
 
     private static void syllable(StringBuilder name, int number) {

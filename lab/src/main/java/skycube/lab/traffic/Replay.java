@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The requests of an NDJSON file in their order, over and over, at whatever times they are asked for. */
-public final class Replay implements Source {
+public final class Replay implements RequestSource {
     private final List<Request> requests;
     private int next;
 

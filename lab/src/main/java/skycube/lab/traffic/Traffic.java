@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One site's made-up traffic. Popularity follows the records' times, so a virtual clock drifts it as a real one does.
  */
-public final class Traffic implements Source {
+public final class Traffic implements RequestSource {
     /** The parent of every domain in a flood. */
     public static final String VICTIM = "victim.example";
 
@@ -44,11 +44,11 @@ public final class Traffic implements Source {
     public Traffic(Profile profile, String site, int stream) {
         this.profile = profile;
         this.site = site;
-        long roll = Dice.roll(profile.seed(), site.hashCode());
+        long roll = HashedRandom.roll(profile.seed(), site.hashCode());
         domains = new Domains(profile);
-        random = new SplittableRandom(Dice.roll(roll, stream));
+        random = new SplittableRandom(HashedRandom.roll(roll, stream));
         traits = new Traits[profile.domains()];
-        slowness = 0.7 + Dice.unit(roll);
+        slowness = 0.7 + HashedRandom.unit(roll);
         logPaths = StrictMath.log(profile.pathsPerDomain() + 1);
     }
 
@@ -67,7 +67,7 @@ public final class Traffic implements Source {
             previous = table.draw(random.nextLong());
         }
         Traits domain = traitsOf(previous);
-        long object = Dice.roll(previous, (long) StrictMath.exp(logPaths * random.nextDouble()));
+        long object = HashedRandom.roll(previous, (long) StrictMath.exp(logPaths * random.nextDouble()));
         int status = status(timeMillis);
         return new Request(
                 domain.name(), path(previous, object), status, bytes(domain, object, status), latency(domain, status));
@@ -109,7 +109,7 @@ public final class Traffic implements Source {
     }
 
     private long bytes(Traits domain, long object, int status) {
-        double whole = domain.bytes() * StrictMath.exp(1.1 * Dice.normal(object << 36));
+        double whole = domain.bytes() * StrictMath.exp(1.1 * HashedRandom.normal(object << 36));
         int headers = 280 + random.nextInt(120);
         return headers + (long) (status == 200 ? whole : status == 206 ? whole * random.nextDouble() : 0);
     }
@@ -117,7 +117,7 @@ public final class Traffic implements Source {
     /** One request in twelve misses the cache, and it and every error wait for the origin. */
     private long latency(Traits domain, int status) {
         int origin = status >= 500 || random.nextInt(12) == 0 ? 14 : 1;
-        return (long) (domain.latencyMicros() * origin * StrictMath.exp(0.6 * Dice.normal(random.nextLong())));
+        return (long) (domain.latencyMicros() * origin * StrictMath.exp(0.6 * HashedRandom.normal(random.nextLong())));
     }
 
     private Request floodRequest() {

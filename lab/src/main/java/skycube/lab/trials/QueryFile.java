@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.lab.traffic.Query;
 
 /** Reads a trial's queries from lines of the form {@code NAME WINDOW[/SLIDE] SQL}, with the times in seconds. */
@@ -22,7 +22,7 @@ final class QueryFile {
                     .map(QueryFile::parse)
                     .toList();
         } catch (IOException e) {
-            throw new Failure(
+            throw new CommandFailure(
                     "there is no set of queries named " + file + ", and no such file can be read; see --help");
         }
     }
@@ -30,7 +30,7 @@ final class QueryFile {
     private static Query parse(String line) {
         Matcher parts = LINE.matcher(line);
         if (!parts.matches()) {
-            throw new Failure("expected NAME WINDOW[/SLIDE] SQL, found " + line);
+            throw new CommandFailure("expected NAME WINDOW[/SLIDE] SQL, found " + line);
         }
         int window = Integer.parseInt(parts.group(2));
         int slide = parts.group(3) == null ? window : Integer.parseInt(parts.group(3));

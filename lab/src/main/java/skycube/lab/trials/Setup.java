@@ -7,18 +7,18 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.cube.aggregate.Binding;
+import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.lab.client.Fault;
-import skycube.lab.light.LightCube;
-import skycube.lab.light.Playlist;
-import skycube.lab.light.Reel;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.light.BatchSchedule;
+import skycube.lab.light.PlaybackCube;
+import skycube.lab.light.TotalledBatches;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.traffic.Query;
 import skycube.sql.Plan;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /**
  * All that decides a trial's outcome.
@@ -29,24 +29,25 @@ import skycube.wire.Layout;
  */
 record Setup(
         String name,
-        Design design,
-        Layout layout,
-        List<Reel> reels,
+        DesignVariant design,
+        ClusterLayout layout,
+        List<TotalledBatches> reels,
         List<Query> queries,
         List<Fault> faults,
         long linkBytesPerSecond,
         int seconds,
         long seed) {
     /** When the traffic starts: where windows of five minutes do. */
-    static final long START = Timeline.EPOCH + 300_000;
+    static final long START = VirtualTimeScheduler.EPOCH + 300_000;
 
-    static Layout layout(int sites) {
+    static ClusterLayout layout(int sites) {
         List<String> hubs = List.of("east", "west");
-        return new Layout(
+        return new ClusterLayout(
                 Schema.CDN,
                 hubs,
                 IntStream.range(0, sites)
-                        .mapToObj(site -> new Layout.Site(new Place("s" + site, "r" + site % 6), hubs.get(site % 2)))
+                        .mapToObj(site -> new ClusterLayout.Site(
+                                new SiteLocation("s" + site, "r" + site % 6), hubs.get(site % 2)))
                         .toList());
     }
 
@@ -78,14 +79,14 @@ record Setup(
                                 .orElse(1_000L * seconds));
     }
 
-    Reel reel(Layout.Site site) {
+    TotalledBatches reel(ClusterLayout.Site site) {
         return reels.get(layout.sites().indexOf(site) % reels.size());
     }
 
     /** A cube of that site, floods and holds included. All that it makes hold the same records. */
-    LightCube cube(Layout.Site site, Executor loader, LongSupplier clockMillis) {
-        var playlist = new Playlist(reel(site), site.place(), new Playlist.Order(site.name(), 1));
-        var cube = new LightCube(playlist, loader, clockMillis);
+    PlaybackCube cube(ClusterLayout.Site site, Executor loader, LongSupplier clockMillis) {
+        var playlist = new BatchSchedule(reel(site), site.place(), new BatchSchedule.Order(site.name(), 1));
+        var cube = new PlaybackCube(playlist, loader, clockMillis);
         cube.play(traffic());
         for (Fault fault : faults) {
             if (fault.kind() == Fault.Kind.FLOOD && fault.hits(site.name(), false)) {
@@ -101,13 +102,13 @@ record Setup(
 
     /** Totals the reels for all views in one pass each. */
     void prepare(Function<Query, Plan> plans) {
-        for (Reel reel : reels) {
+        for (TotalledBatches reel : reels) {
             reel.prepare(layout.sites().stream()
                     .filter(site -> reel(site) == reel)
                     .flatMap(site -> queries.stream()
                             .map(plans)
                             .filter(plan -> plan.covers(site.place()))
-                            .map(plan -> Binding.bind(plan.view(), site.place())))
+                            .map(plan -> ViewLocationSpecializer.bind(plan.view(), site.place())))
                     .toList());
         }
     }

@@ -9,17 +9,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import skycube.cube.Demand;
+import skycube.cube.ViewDemand;
 import skycube.hub.Hub;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.audit.Findings;
-import skycube.lab.light.LightCube;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.light.PlaybackCube;
 import skycube.lab.sim.world.SimulatedHub;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 import skycube.lab.traffic.Query;
-import skycube.site.ControlLog;
+import skycube.site.CatalogAndVoteLog;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
@@ -28,10 +28,10 @@ import skycube.wire.FrameCodec;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.vote.LogMark;
+import skycube.wire.vote.SealDigest;
 
 /** Runs one {@link Setup} until all its windows are final. */
-final class Trial implements Seams {
+final class Trial implements TestHooks {
     private static final long HUB_MEMORY_BYTES = 1 << 30;
     private static final long UPLINK_MEMORY_BYTES = 256 << 20;
     private static final long BACKFILL_MILLIS = 20 * 60_000;
@@ -41,10 +41,10 @@ final class Trial implements Seams {
     private final UnaryOperator<FrameCodec> firstSitesCodec;
     private final Map<String, Plan> plans = new HashMap<>();
 
-    private final ByteAccount account;
+    private final LinkBytesBreakdown account;
     private final World world;
-    private final Timeline timeline;
-    private final Watch watch;
+    private final VirtualTimeScheduler timeline;
+    private final AnswerWatcher watch;
     private final Map<String, Hub> followed = new HashMap<>();
 
     Trial(Setup setup, Findings findings) {
@@ -52,13 +52,13 @@ final class Trial implements Seams {
     }
 
     Trial(Setup setup, Findings findings, UnaryOperator<FrameCodec> firstSitesCodec, boolean keepsAccount) {
-        account = new ByteAccount(setup.layout().sites().getFirst().name(), setup.measured(), this::now);
+        account = new LinkBytesBreakdown(setup.layout().sites().getFirst().name(), setup.measured(), this::now);
         this.firstSitesCodec = keepsAccount ? codec -> account.metering(firstSitesCodec.apply(codec)) : firstSitesCodec;
         this.setup = setup;
         this.findings = findings;
         world = new World(setup.layout(), HUB_MEMORY_BYTES, new SplittableRandom(setup.seed()), this);
         timeline = world.timeline();
-        watch = new Watch(setup, timeline, findings);
+        watch = new AnswerWatcher(setup, timeline, findings);
         if (keepsAccount) {
             world.network().addTap(account);
         }
@@ -77,13 +77,13 @@ final class Trial implements Seams {
         return timeline.now();
     }
 
-    Score run() {
+    TrialMetricsCollector run() {
         setup.prepare(this::plan);
-        var weather = new Weather(world, setup);
+        var weather = new TrialFaults(world, setup);
         timeline.runFor(Setup.START - 8_000 - timeline.now());
         register(world.hubs().getFirst());
         timeline.runFor(8_000);
-        var score = new Score(setup, world, watch, weather);
+        var score = new TrialMetricsCollector(setup, world, watch, weather);
         while (watch.unfinished().isPresent()
                 && timeline.now() < setup.traffic().end() + BACKFILL_MILLIS) {
             world.hubs().forEach(this::follow);
@@ -96,8 +96,8 @@ final class Trial implements Seams {
     /** Puts a light cube under the uplink. The simulated log still holds the catalog and elects the leader. */
     @Override
     public Uplink.Parts uplink(Uplink.Parts parts) {
-        LightCube cube = setup.cube(parts.site(), task -> timeline.after(10, task), timeline::now);
-        Supplier<List<Demand>> demands =
+        PlaybackCube cube = setup.cube(parts.site(), task -> timeline.after(10, task), timeline::now);
+        Supplier<List<ViewDemand>> demands =
                 () -> parts.demands().get().stream().map(setup.design()::demand).toList();
         return new Uplink.Parts(
                 parts.layout(),
@@ -155,13 +155,13 @@ final class Trial implements Seams {
         });
     }
 
-    private static final class Keeper implements ControlLog {
-        private final ControlLog log;
-        private final LightCube cube;
-        private final Supplier<List<Demand>> demands;
+    private static final class Keeper implements CatalogAndVoteLog {
+        private final CatalogAndVoteLog log;
+        private final PlaybackCube cube;
+        private final Supplier<List<ViewDemand>> demands;
         private Catalog kept = Catalog.EMPTY;
 
-        Keeper(ControlLog log, LightCube cube, Supplier<List<Demand>> demands) {
+        Keeper(CatalogAndVoteLog log, PlaybackCube cube, Supplier<List<ViewDemand>> demands) {
             this.log = log;
             this.cube = cube;
             this.demands = demands;
@@ -171,7 +171,7 @@ final class Trial implements Seams {
         public Catalog catalog() {
             if (kept != log.catalog()) {
                 kept = log.catalog();
-                cube.keep(demands.get().stream().map(Demand::view).collect(Collectors.toSet()));
+                cube.keep(demands.get().stream().map(ViewDemand::view).collect(Collectors.toSet()));
             }
             return kept;
         }
@@ -187,7 +187,7 @@ final class Trial implements Seams {
         }
 
         @Override
-        public LogMark newestMark() {
+        public SealDigest newestMark() {
             return log.newestMark();
         }
 

@@ -15,17 +15,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.lab.audit.Findings;
 import skycube.lab.client.Fault;
-import skycube.lab.codecs.Recording;
-import skycube.lab.light.Reel;
+import skycube.lab.codecs.RecordingCodec;
+import skycube.lab.light.TotalledBatches;
 import skycube.lab.traffic.Profile;
-import skycube.lab.traffic.Queries;
 import skycube.lab.traffic.Query;
+import skycube.lab.traffic.QueryMixGenerator;
+import skycube.wire.ClusterLayout;
 import skycube.wire.FrameCodec;
-import skycube.wire.Layout;
 
 @Command(
         name = "trial",
@@ -121,7 +121,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     public Integer call() {
         var findings = new Findings();
         List<Setup> setups = setups();
-        System.out.println(Score.HEADER);
+        System.out.println(TrialMetricsCollector.HEADER);
         setups.stream()
                 .gather(Gatherers.mapConcurrent(atOnce, setup -> runAndReport(setup, findings)))
                 .forEachOrdered(System.out::print);
@@ -129,12 +129,12 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     }
 
     private FrameCodec recorded(FrameCodec codec) {
-        return recording == null ? codec : new Recording(codec, recording);
+        return recording == null ? codec : new RecordingCodec(codec, recording);
     }
 
     private String runAndReport(Setup setup, Findings findings) {
         var trial = new Trial(setup, findings, this::recorded, showsAccount);
-        Score score = trial.run();
+        TrialMetricsCollector score = trial.run();
         if (out != null) {
             try {
                 score.writeSeconds(
@@ -149,9 +149,9 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
 
     private List<Setup> setups() {
         Profile profile = Profile.DEFAULT.withSeed(seed).withSkew(skew).withDomains(domains);
-        Layout layout = Setup.layout(sites);
-        List<Reel> reels = IntStream.range(0, reelCount)
-                .mapToObj(reel -> new Reel(profile, "reel-" + reel, rate))
+        ClusterLayout layout = Setup.layout(sites);
+        List<TotalledBatches> reels = IntStream.range(0, reelCount)
+                .mapToObj(reel -> new TotalledBatches(profile, "reel-" + reel, rate))
                 .toList();
         var setups = new ArrayList<Setup>();
         for (String set : querySets) {
@@ -175,24 +175,25 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
         return setups;
     }
 
-    private static Design design(String word) {
-        return Stream.of(Design.values())
+    private static DesignVariant design(String word) {
+        return Stream.of(DesignVariant.values())
                 .filter(design -> design.word().equals(word))
                 .findFirst()
-                .orElseThrow(() -> new Failure("there is no design named " + word + "; see --help"));
+                .orElseThrow(() -> new CommandFailure("there is no design named " + word + "; see --help"));
     }
 
-    private static List<Query> queries(String set, Profile profile, Layout layout) {
+    private static List<Query> queries(String set, Profile profile, ClusterLayout layout) {
         return switch (set) {
-            case "domains" -> List.of(Queries.TOP);
+            case "domains" -> List.of(QueryMixGenerator.TOP);
             case "paths" -> List.of(PATHS);
-            case "bounded" -> Queries.HEADLINE.stream().map(Query::bounded).toList();
+            case "bounded" ->
+                QueryMixGenerator.HEADLINE.stream().map(Query::bounded).toList();
             case String size
             when size.matches("\\d{1,5}") ->
-                Queries.mix(
+                QueryMixGenerator.mix(
                         Integer.parseInt(size),
                         profile,
-                        layout.sites().stream().map(Layout.Site::place).toList());
+                        layout.sites().stream().map(ClusterLayout.Site::place).toList());
             default -> QueryFile.read(Path.of(set));
         };
     }
@@ -207,7 +208,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     }
 
     /** About ten of them, evenly spaced. */
-    private static String describe(List<Score.Forecast> forecasts) {
+    private static String describe(List<TrialMetricsCollector.Forecast> forecasts) {
         return IntStream.iterate(0, index -> index < forecasts.size(), index -> index + 1 + forecasts.size() / 10)
                 .mapToObj(forecasts::get)
                 .map(forecast -> String.format(

@@ -12,20 +12,20 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skycube.app.Subcommand;
-import skycube.cube.Buckets;
-import skycube.cube.Name;
-import skycube.cube.Range;
+import skycube.cube.DistributionValueRange;
+import skycube.cube.GroupKey;
+import skycube.cube.HistogramBuckets;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.Aggregator;
-import skycube.cube.aggregate.Binding;
+import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.lab.traffic.Profile;
-import skycube.lab.traffic.Queries;
+import skycube.lab.traffic.QueryMixGenerator;
 import skycube.lab.traffic.Traffic;
 import skycube.site.Cube;
 import skycube.site.views.CubeSettings;
-import skycube.site.views.SpanReader;
+import skycube.site.views.SpanSnapshotReader;
 import skycube.sql.Plan;
 
 @Command(
@@ -67,7 +67,7 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
     public Integer call() throws IOException {
         var traffic = new Traffic(Profile.DEFAULT, Workload.PLACE.site());
         traffic.flood(flood);
-        var tape = new Tape(traffic, rate);
+        var tape = new LoopedLog(traffic, rate);
         for (int queries : queryCounts) {
             Workload workload = Workload.of(queries, extraSql);
             for (Trial trial : trials) {
@@ -80,7 +80,7 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
         return 0;
     }
 
-    private void run(Trial trial, Tape tape, Workload workload) throws IOException {
+    private void run(Trial trial, LoopedLog tape, Workload workload) throws IOException {
         switch (trial) {
             case follower -> steady("no cuts", tape, workload, withoutRollUp(), 0);
             case leader -> {
@@ -90,7 +90,7 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
             case rollup -> steady("no cuts, with the standing roll-up", tape, workload, CubeSettings.defaults(), 0);
             case index -> {
                 aggregate("with the index", tape, workload, view -> view);
-                aggregate("testing each view", tape, workload, EachViewTests::hideFromIndex);
+                aggregate("testing each view", tape, workload, UnindexedFilterBaseline::hideFromIndex);
             }
             case takeover -> {
                 takeOver("a follower that aggregated", tape, workload, true);
@@ -104,9 +104,9 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
         }
     }
 
-    private void steady(String name, Tape tape, Workload workload, CubeSettings settings, int cutsPerSlice)
+    private void steady(String name, LoopedLog tape, Workload workload, CubeSettings settings, int cutsPerSlice)
             throws IOException {
-        try (var rig = new Rig(tape, settings, true)) {
+        try (var rig = new CubeHarness(tape, settings, true)) {
             rig.cube().keepFor(workload.demands());
             rig.play(SLICES_PER_MINUTE + 1, cutsPerSlice);
             long paneBytes = rig.cube().stats().paneBytes();
@@ -123,19 +123,19 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
     }
 
     /** The aggregator alone, for the best of three slices. */
-    private static void aggregate(String name, Tape tape, Workload workload, UnaryOperator<View> change) {
+    private static void aggregate(String name, LoopedLog tape, Workload workload, UnaryOperator<View> change) {
         var aggregator = new Aggregator(
                 workload.views().stream()
-                        .map(view -> Binding.bind(view, Workload.PLACE))
+                        .map(view -> ViewLocationSpecializer.bind(view, Workload.PLACE))
                         .distinct()
                         .map(change)
                         .toList(),
                 Span.SLICE_MILLIS);
-        LongSupplier cpu = () -> Tape.threadCpuNanos() - tape.decodingNanos();
+        LongSupplier cpu = () -> LoopedLog.threadCpuNanos() - tape.decodingNanos();
         long best = Long.MAX_VALUE;
         for (int round = 0; round < 3; round++) {
             long began = cpu.getAsLong();
-            IntStream.rangeClosed(1, Tape.BATCHES_PER_SLICE)
+            IntStream.rangeClosed(1, LoopedLog.BATCHES_PER_SLICE)
                     .forEach(at -> aggregator.add(tape.batchAt(at), Aggregator.ALL_TIME));
             aggregator.drain();
             best = Math.min(best, cpu.getAsLong() - began);
@@ -144,8 +144,9 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
     }
 
     /** At the worst moment: just before the five-minute windows end. */
-    private static void takeOver(String name, Tape tape, Workload workload, boolean hasAggregated) throws IOException {
-        try (var rig = new Rig(tape, withoutRollUp(), false)) {
+    private static void takeOver(String name, LoopedLog tape, Workload workload, boolean hasAggregated)
+            throws IOException {
+        try (var rig = new CubeHarness(tape, withoutRollUp(), false)) {
             rig.cube().keepFor(hasAggregated ? workload.demands() : List.of());
             rig.play(5 * SLICES_PER_MINUTE, 0);
             System.out.printf("  %s:%n", name);
@@ -153,8 +154,8 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
         }
     }
 
-    private void returnFromOutage(Tape tape, Workload workload) throws IOException {
-        try (var rig = new Rig(tape, withoutRollUp(), false)) {
+    private void returnFromOutage(LoopedLog tape, Workload workload) throws IOException {
+        try (var rig = new CubeHarness(tape, withoutRollUp(), false)) {
             rig.cube().keepFor(workload.demands());
             for (int minute = 1; minute <= minutes; minute++) {
                 rig.play(SLICES_PER_MINUTE, 0);
@@ -173,19 +174,20 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
     }
 
     /** One bucket of the site's latencies over a minute, for the best of five rounds. */
-    private static void split(String name, Tape tape, boolean isKept) throws IOException {
-        View view = Plan.compile(Schema.CDN, Queries.LATENCY.sql()).view();
-        int bucket = Buckets.of(9_000);
-        var ranges = List.of(new Range(0, new Name(new byte[0]), Buckets.low(bucket), Buckets.high(bucket)));
-        try (var rig = new Rig(tape, withoutRollUp(), true)) {
+    private static void split(String name, LoopedLog tape, boolean isKept) throws IOException {
+        View view = Plan.compile(Schema.CDN, QueryMixGenerator.LATENCY.sql()).view();
+        int bucket = HistogramBuckets.of(9_000);
+        var ranges = List.of(new DistributionValueRange(
+                0, new GroupKey(new byte[0]), HistogramBuckets.low(bucket), HistogramBuckets.high(bucket)));
+        try (var rig = new CubeHarness(tape, withoutRollUp(), true)) {
             rig.cube().keepFor(isKept ? Workload.of(3, List.of()).demands() : List.of());
             rig.play(SLICES_PER_MINUTE + 1, 0);
-            SpanReader look = rig.cube().look(view, new Span(Tape.START, Tape.START + 60_000));
+            SpanSnapshotReader look = rig.cube().look(view, new Span(LoopedLog.START, LoopedLog.START + 60_000));
             long best = Long.MAX_VALUE;
             for (int round = 0; round < 5; round++) {
-                long began = Tape.threadCpuNanos();
+                long began = LoopedLog.threadCpuNanos();
                 look.split(ranges).join();
-                best = Math.min(best, Tape.threadCpuNanos() - began);
+                best = Math.min(best, LoopedLog.threadCpuNanos() - began);
             }
             System.out.printf(
                     "  %s: %.1f CPU-ms a round, panes %d KB%n",
@@ -194,7 +196,7 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
     }
 
     /** Here the decoding of records counts, since only the cube's scans cause it. */
-    private static void timeLoads(String kind, Tape tape, Rig rig, IntSupplier loads) {
+    private static void timeLoads(String kind, LoopedLog tape, CubeHarness rig, IntSupplier loads) {
         long cpu = rig.cpuNanos() + tape.decodingNanos();
         long began = System.nanoTime();
         int windows = loads.getAsInt();

@@ -16,36 +16,37 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.lab.client.Api;
-import skycube.lab.client.Standing;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.load.Receipt;
 import skycube.lab.traffic.Profile;
-import skycube.lab.traffic.Queries;
 import skycube.lab.traffic.Query;
+import skycube.lab.traffic.QueryMixGenerator;
 import skycube.lab.traffic.Traffic;
 
 /** The audit is trusted to judge, so each of its ways must pass right answers and catch planted wrong ones. */
 class AuditTest {
     private static final Profile PROFILE = Profile.DEFAULT.withDomains(3_000);
-    private static final List<Place> PLACES =
-            List.of(new Place("fra", "europe"), new Place("ams", "europe"), new Place("gru", "americas"));
+    private static final List<SiteLocation> PLACES = List.of(
+            new SiteLocation("fra", "europe"), new SiteLocation("ams", "europe"), new SiteLocation("gru", "americas"));
     private static final Span WINDOW = new Span(1_800_000_000_000L, 1_800_000_060_000L);
-    private static final Standing ERRORS = new Standing("errors", Queries.ERRORS.sql(), 60_000, 60_000, 0);
+    private static final RegisteredQuery ERRORS =
+            new RegisteredQuery("errors", QueryMixGenerator.ERRORS.sql(), 60_000, 60_000, 0);
 
     @TempDir
     static Path folder;
 
-    private static Truth truth;
+    private static RawRecords truth;
 
     private final Findings findings = new Findings();
 
     @BeforeAll
     static void loadRecords() throws Exception {
-        truth = new Truth(Schema.CDN, folder);
-        for (Place place : PLACES) {
+        truth = new RawRecords(Schema.CDN, folder);
+        for (SiteLocation place : PLACES) {
             String lines =
                     new String(new Traffic(PROFILE, place.site()).lines(30_000, WINDOW.start(), WINDOW.end()), UTF_8);
             truth.add(
@@ -62,8 +63,8 @@ class AuditTest {
 
     @Test
     void twoStepsAgreeWithOneOnTheOperatorsQueries() throws Exception {
-        var claims = new ArrayList<Claim>();
-        for (Query query : Queries.mix(80, PROFILE, PLACES)) {
+        var claims = new ArrayList<ClaimedFinal>();
+        for (Query query : QueryMixGenerator.mix(80, PROFILE, PLACES)) {
             claims.add(claim(query.name(), query.sql()));
         }
         claims.add(
@@ -74,28 +75,28 @@ class AuditTest {
         inTwoSteps(claims);
 
         assertThat(findings.examples()).isEmpty();
-        assertThat(findings.counted(Merger.CHECKED_WHOLE)).isGreaterThan(70);
-        assertThat(findings.counted(Merger.CHECKED_BY_SAMPLE)).isPositive();
+        assertThat(findings.counted(ReductionMerger.CHECKED_WHOLE)).isGreaterThan(70);
+        assertThat(findings.counted(ReductionMerger.CHECKED_BY_SAMPLE)).isPositive();
     }
 
     @Test
     void bothWaysCatchAWrongValueAMissingLeaderAndAPercentileThatIsOffByOne() throws Exception {
-        Claim errors = claim("errors", Queries.ERRORS.sql());
-        Claim leaders = claim("leaders", Queries.TOP.sql().replace("100", "101"));
-        List<Claim> wrong = List.of(
+        ClaimedFinal errors = claim("errors", QueryMixGenerator.ERRORS.sql());
+        ClaimedFinal leaders = claim("leaders", QueryMixGenerator.TOP.sql().replace("100", "101"));
+        List<ClaimedFinal> wrong = List.of(
                 changed(errors, "requests"),
-                new Claim(
+                new ClaimedFinal(
                         "top",
-                        Queries.TOP.sql(),
+                        QueryMixGenerator.TOP.sql(),
                         WINDOW,
                         leaders.sites(),
                         leaders.rows().subList(1, 101)),
-                changed(claim("latency", Queries.LATENCY.sql()), "p99"));
+                changed(claim("latency", QueryMixGenerator.LATENCY.sql()), "p99"));
 
         inTwoSteps(wrong);
         var inOneStep = new Findings();
-        for (Claim claim : wrong) {
-            new Answers(truth, inOneStep).checkFinal(claim);
+        for (ClaimedFinal claim : wrong) {
+            new AnswerChecker(truth, inOneStep).checkFinal(claim);
         }
 
         assertThat(findings.examples()).hasSize(3).allMatch(example -> example.startsWith("final-wrong"));
@@ -106,7 +107,7 @@ class AuditTest {
     void boundsPassOnlyIfTheyHoldTheTruth() throws Exception {
         JsonNode row = claim("errors", ERRORS.sql()).rows().getFirst();
         long requests = row.path("requests").asLong();
-        var answers = new Answers(truth, findings);
+        var answers = new AnswerChecker(truth, findings);
 
         answers.checkOpen(ERRORS, degraded(row, requests, 90_000));
         assertThat(findings.examples()).isEmpty();
@@ -123,7 +124,7 @@ class AuditTest {
         ObjectNode page =
                 (ObjectNode) degraded(claim("errors", ERRORS.sql()).rows().get(1), 1, 0);
 
-        new Answers(truth, findings).checkOpen(ERRORS, page.put("cursor", "more"));
+        new AnswerChecker(truth, findings).checkOpen(ERRORS, page.put("cursor", "more"));
 
         assertThat(findings.examples()).singleElement().asString().startsWith("unlisted");
     }
@@ -134,7 +135,7 @@ class AuditTest {
         ObjectNode page = ((ObjectNode) degraded(rows.getFirst(), 1, 0))
                 .put("exact", true)
                 .put("cursor", "more");
-        var answers = new Answers(truth, findings);
+        var answers = new AnswerChecker(truth, findings);
 
         answers.checkOpen(ERRORS, page.put("row_count", rows.size()));
         assertThat(findings.examples()).isEmpty();
@@ -160,33 +161,37 @@ class AuditTest {
     private static JsonNode degraded(JsonNode row, long lowestRequests, long unlistedRequests) throws IOException {
         ObjectNode bounded = row.deepCopy();
         bounded.withObject("_bounds").withArray("requests").add(lowestRequests).addNull();
-        return Api.JSON.readTree("""
+        return NodeHttpClient.JSON.readTree("""
                 {"window": {"start": %d}, "sites": {"fra": {"through": 5}, "ams": {"through": 5}, "gru": {"through": 5}},
                  "rows": [%s], "unlisted": {"requests": [1, %d]}}""".formatted(WINDOW.start(), bounded, unlistedRequests));
     }
 
-    private static Claim claim(String name, String sql) throws SQLException {
-        return new Claim(
-                name, sql, WINDOW, PLACES.stream().map(Place::site).toList(), truth.rows(Select.parse(sql), WINDOW));
+    private static ClaimedFinal claim(String name, String sql) throws SQLException {
+        return new ClaimedFinal(
+                name,
+                sql,
+                WINDOW,
+                PLACES.stream().map(SiteLocation::site).toList(),
+                truth.rows(SelectClauses.parse(sql), WINDOW));
     }
 
-    private static Claim changed(Claim claim, String column) {
+    private static ClaimedFinal changed(ClaimedFinal claim, String column) {
         ObjectNode row = (ObjectNode) claim.rows().getFirst();
         row.put(column, row.path(column).asLong() + 1);
         return claim;
     }
 
-    private void inTwoSteps(List<Claim> claims) throws Exception {
+    private void inTwoSteps(List<ClaimedFinal> claims) throws Exception {
         Path files = Files.createTempDirectory(folder, "run");
-        for (Place place : PLACES) {
-            var reduction = new Reduction(truth, place.site());
-            for (Claim claim : claims) {
+        for (SiteLocation place : PLACES) {
+            var reduction = new SiteReduction(truth, place.site());
+            for (ClaimedFinal claim : claims) {
                 reduction.add(claim);
             }
-            reduction.write(files.resolve(place.site() + Reduction.SUFFIX));
+            reduction.write(files.resolve(place.site() + SiteReduction.SUFFIX));
         }
-        try (var file = new ClaimFile(files.resolve(ClaimFile.NAME))) {
-            for (Claim claim : claims) {
+        try (var file = new ClaimedFinalsFile(files.resolve(ClaimedFinalsFile.NAME))) {
+            for (ClaimedFinal claim : claims) {
                 file.add(claim);
             }
         }

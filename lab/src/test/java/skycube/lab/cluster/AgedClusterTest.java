@@ -12,9 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.topology.Times;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
-import skycube.lab.history.History;
+import skycube.lab.history.GeneratedHistory;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.traffic.Query;
 
@@ -31,8 +31,8 @@ class AgedClusterTest {
     @Test
     @Timeout(180)
     void hubsHaveEveryFinalAndSitesAnswerForExpiredRecordsFromTheRollUp() throws Exception {
-        Blueprint blueprint = Blueprint.local(1);
-        History history = History.write(
+        TopologyBuilder blueprint = TopologyBuilder.local(1);
+        GeneratedHistory history = GeneratedHistory.write(
                 blueprint.write(folder.resolve(Cluster.TOPOLOGY)),
                 folder.resolve("data"),
                 Duration.ofHours(4),
@@ -43,7 +43,7 @@ class AgedClusterTest {
         long early = history.beganMillis() + 10 * MINUTE;
 
         try (Cluster cluster = Cluster.start(blueprint, folder)) {
-            for (Api hub : cluster.clients().hubs()) {
+            for (NodeHttpClient hub : cluster.clients().hubs()) {
                 for (long start = early; start < history.startMillis() - 10 * MINUTE; start += MINUTE) {
                     boolean isFull = history.expiring().contains(start)
                             || history.rollingUp().contains(start);
@@ -54,17 +54,18 @@ class AgedClusterTest {
                     assertThat(answer.at("/rows/0/n").asInt()).isEqualTo(isFull ? 60 * RATE : LIGHT_PER_MINUTE);
                 }
             }
-            String lookBack = Api.JSON.writeValueAsString(Map.of("sql", SQL, "from", early, "to", early + 60 * MINUTE));
-            for (Api node : cluster.clients().nodesOf("s0")) {
+            String lookBack = NodeHttpClient.JSON.writeValueAsString(
+                    Map.of("sql", SQL, "from", early, "to", early + 60 * MINUTE));
+            for (NodeHttpClient node : cluster.clients().nodesOf("s0")) {
                 assertThat(node.get("/v1/records?from=" + early + "&to=" + (early + MINUTE))
                                 .status())
                         .isEqualTo(410);
-                Api.Reply reply = node.send(node.request("/v1/sql")
+                NodeHttpClient.Reply reply = node.send(node.request("/v1/sql")
                         .header("Content-Type", "application/json")
                         .POST(HttpRequest.BodyPublishers.ofString(lookBack)));
                 assertThat(reply.body().at("/rows/0/n").asInt()).isEqualTo(60 * LIGHT_PER_MINUTE);
             }
-            for (Api hub : cluster.clients().hubs()) {
+            for (NodeHttpClient hub : cluster.clients().hubs()) {
                 Wait.until(
                         hub + " to hear the site",
                         Duration.ofSeconds(30),

@@ -16,25 +16,25 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.lab.audit.Answers;
+import skycube.lab.audit.AnswerChecker;
 import skycube.lab.audit.Audit;
-import skycube.lab.audit.Event;
-import skycube.lab.audit.Finals;
+import skycube.lab.audit.FinalsReader;
 import skycube.lab.audit.Findings;
 import skycube.lab.audit.Recorder;
-import skycube.lab.client.Api;
+import skycube.lab.audit.RecordingEntry;
 import skycube.lab.client.Clients;
-import skycube.lab.client.Standing;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.client.Wait;
-import skycube.lab.load.Load;
 import skycube.lab.load.ReceiptFile;
+import skycube.lab.load.SiteLoadGenerator;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.shaper.Link;
-import skycube.lab.traffic.Queries;
 import skycube.lab.traffic.Query;
+import skycube.lab.traffic.QueryMixGenerator;
 
 /**
  * Real processes under load, judged by the audit. How fast answers came is not judged, since the machine may be busy.
@@ -54,21 +54,24 @@ class ClusterTest {
 
     @Test
     void killingALeaderAndAHubAndThenRestartingEveryNodeCostsNoRightAnswer() throws Exception {
-        try (Cluster cluster = Cluster.start(Blueprint.local(2), folder)) {
+        try (Cluster cluster = Cluster.start(TopologyBuilder.local(2), folder)) {
             Clients clients = cluster.clients();
-            List<Standing> queries = register(clients, Queries.mix(24, TRAFFIC.profile(), clients.places()));
+            List<RegisteredQuery> queries =
+                    register(clients, QueryMixGenerator.mix(24, TRAFFIC.profile(), clients.places()));
             long startMillis = Wait.next(1_000);
             Span span;
             try (var _ = new Recorder(clients, queries, Duration.ofMillis(300), folder);
-                    Load first = TRAFFIC.load(clients, "s0", folder).start(startMillis, FOREVER);
-                    Load second = TRAFFIC.load(clients, "s1", folder).start(startMillis, FOREVER)) {
+                    SiteLoadGenerator first =
+                            TRAFFIC.load(clients, "s0", folder).start(startMillis, FOREVER);
+                    SiteLoadGenerator second =
+                            TRAFFIC.load(clients, "s1", folder).start(startMillis, FOREVER)) {
                 Wait.until(queries.getFirst().fromMillis() + 3_000);
                 Wait.until("some records to be saved", PATIENCE, () -> first.savedRecords() > 4_000);
                 crashAndReturn(cluster, cluster.leaderOf("s0"), "east");
                 second.flood(0.3);
                 rollingRestart(cluster, "s1-1", "s1-2", "s1-3", "west");
                 span = new Span(Span.sliceOf(startMillis), finish(first, second));
-                new Finals(clients.hubs(), PATIENCE, findings).require(queries, span);
+                new FinalsReader(clients.hubs(), PATIENCE, findings).require(queries, span);
             }
             var audit = new Audit(clients, queries, span, PATIENCE, folder, findings);
             audit.whole(folder);
@@ -76,24 +79,25 @@ class ClusterTest {
             audit.reduce("s1", folder);
             audit.claims(folder);
             Audit.merge(Schema.CDN, folder, folder, findings);
-            Event.read(
-                    folder.resolve(Event.FILE_NAME), event -> assertThat(event).isNotInstanceOf(Event.Broken.class));
+            RecordingEntry.read(
+                    folder.resolve(RecordingEntry.FILE_NAME),
+                    event -> assertThat(event).isNotInstanceOf(RecordingEntry.Broken.class));
 
             assertThat(cluster.crashes()).isEmpty();
             assertThat(findings.examples()).isEmpty();
-            assertThat(findings.counted(Answers.OPEN_CHECKED)).isPositive();
+            assertThat(findings.counted(AnswerChecker.OPEN_CHECKED)).isPositive();
         }
     }
 
     @Test
     void aClusterWithAnotherSchemaGainsASiteAndRetiresOneWithoutStopping() throws Exception {
-        Blueprint blueprint = Blueprint.local(1);
-        blueprint.root().set("schema", Api.JSON.readTree("""
+        TopologyBuilder blueprint = TopologyBuilder.local(1);
+        blueprint.root().set("schema", NodeHttpClient.JSON.readTree("""
                 {"table": "hits", "measures": ["bytes"],
                  "dimensions": [{"name": "cache_status"},
                                 {"name": "country", "levels": [{"name": "continent", "after_first": "."}]}]}"""));
         try (Cluster cluster = Cluster.start(blueprint, folder)) {
-            List<Standing> queries = register(
+            List<RegisteredQuery> queries = register(
                     cluster.clients(),
                     List.of(
                             new Query(
@@ -107,9 +111,9 @@ class ClusterTest {
             long startMillis = Wait.next(1_000);
             long handOverMillis =
                     Math.max(Wait.next(WINDOW_MILLIS), queries.getLast().fromMillis()) + WINDOW_MILLIS;
-            try (Load old = hits(cluster, "s0").start(startMillis, handOverMillis)) {
+            try (SiteLoadGenerator old = hits(cluster, "s0").start(startMillis, handOverMillis)) {
                 ((ObjectNode) blueprint.root().at("/sites/0")).put("until", handOverMillis);
-                blueprint.addSite(new Place("s1", "asia")).put("since", handOverMillis);
+                blueprint.addSite(new SiteLocation("s1", "asia")).put("since", handOverMillis);
                 blueprint.write(folder.resolve(Cluster.TOPOLOGY));
                 rollingRestart(cluster, "east", "west");
                 cluster.startOn(_ -> true, _ -> new Link(20, Duration.ofMillis(40)));
@@ -118,7 +122,8 @@ class ClusterTest {
             }
             var before = new Span(Span.sliceOf(startMillis), handOverMillis);
             Span after;
-            try (Load young = hits(cluster, "s1").start(Math.max(handOverMillis, Wait.next(1_000)), FOREVER)) {
+            try (SiteLoadGenerator young =
+                    hits(cluster, "s1").start(Math.max(handOverMillis, Wait.next(1_000)), FOREVER)) {
                 new Audit(cluster.clients(), queries, before, PATIENCE, folder, findings).whole(folder.resolve("s0"));
                 cluster.nodesOf("s0").forEach(NodeProcess::kill);
                 after = new Span(handOverMillis, finish(young));
@@ -131,8 +136,8 @@ class ClusterTest {
         }
     }
 
-    private static List<Standing> register(Clients clients, List<Query> queries) throws Exception {
-        return Standing.register(
+    private static List<RegisteredQuery> register(Clients clients, List<Query> queries) throws Exception {
+        return RegisteredQuery.register(
                 clients.hubs(),
                 queries.stream()
                         .map(query -> query.withWindow(
@@ -160,19 +165,19 @@ class ClusterTest {
     }
 
     /** Lets the loads run to the end of a window, and returns it. */
-    private static long finish(Load... loads) throws Exception {
+    private static long finish(SiteLoadGenerator... loads) throws Exception {
         long endMillis = Math.ceilDiv(System.currentTimeMillis() + 2_000, WINDOW_MILLIS) * WINDOW_MILLIS;
         Stream.of(loads).forEach(load -> load.endAt(endMillis));
-        for (Load load : loads) {
+        for (SiteLoadGenerator load : loads) {
             load.join();
         }
         return endMillis;
     }
 
-    private Load hits(Cluster cluster, String site) throws IOException {
+    private SiteLoadGenerator hits(Cluster cluster, String site) throws IOException {
         var random = new SplittableRandom(site.hashCode());
         List<String> countries = List.of("de.west.europe", "fr.west.europe", "jp.east.asia", "br.south.america");
-        Load.Lines lines = (count, fromMillis, toMillis) -> IntStream.range(0, count)
+        SiteLoadGenerator.Lines lines = (count, fromMillis, toMillis) -> IntStream.range(0, count)
                 .mapToObj(index -> "{\"ts\":%d,\"cache_status\":\"%s\",\"country\":\"%s\",\"bytes\":%d}\n"
                         .formatted(
                                 fromMillis + (toMillis - fromMillis) * index / count,
@@ -181,7 +186,7 @@ class ClusterTest {
                                 random.nextInt(1_000_000)))
                 .collect(Collectors.joining())
                 .getBytes(UTF_8);
-        return new Load(
+        return new SiteLoadGenerator(
                 cluster.clients().ingestAt(site),
                 List.of(lines),
                 500,

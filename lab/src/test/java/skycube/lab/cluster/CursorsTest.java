@@ -15,12 +15,12 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.cube.Disk;
-import skycube.lab.client.Api;
+import skycube.cube.FileOperations;
 import skycube.lab.client.Clients;
-import skycube.lab.client.Standing;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.client.Wait;
-import skycube.lab.load.Load;
+import skycube.lab.load.SiteLoadGenerator;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.traffic.Query;
 
@@ -33,20 +33,20 @@ class CursorsTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     /** @param lookBack the body for {@code /v1/sql}, or empty for a window */
-    private record Request(Api node, String path, String lookBack) {
-        Api.Reply send() throws IOException, InterruptedException {
+    private record Request(NodeHttpClient node, String path, String lookBack) {
+        NodeHttpClient.Reply send() throws IOException, InterruptedException {
             return lookBack.isEmpty()
                     ? node.get(path)
                     : node.send(node.request(path).POST(HttpRequest.BodyPublishers.ofString(lookBack)));
         }
 
         /** The first reply that does not invite a retry. */
-        Api.Reply settle() throws IOException, InterruptedException {
+        NodeHttpClient.Reply settle() throws IOException, InterruptedException {
             Wait.until(path + " to be served", PATIENCE, () -> send().status() != 503);
             return send();
         }
 
-        Request at(Api other) {
+        Request at(NodeHttpClient other) {
             return new Request(other, path, lookBack);
         }
 
@@ -62,21 +62,22 @@ class CursorsTest {
 
     @Test
     void aCursorContinuesItsRevisionAfterItsNodeIsKilledAndNeverAnother(@TempDir Path folder) throws Exception {
-        try (Cluster cluster = Cluster.start(Blueprint.local(1), folder);
-                Load _ = TrafficOptions.of(2_000, 1_000, 2)
+        try (Cluster cluster = Cluster.start(TopologyBuilder.local(1), folder);
+                SiteLoadGenerator _ = TrafficOptions.of(2_000, 1_000, 2)
                         .load(cluster.clients(), "s0", folder)
                         .start(Wait.next(1_000), Long.MAX_VALUE / 2)) {
             Clients clients = cluster.clients();
-            Api east = clients.node("east");
-            Standing brief = register(clients, new Query("brief", COUNTS, 5));
+            NodeHttpClient east = clients.node("east");
+            RegisteredQuery brief = register(clients, new Query("brief", COUNTS, 5));
             long start = Math.max(brief.fromMillis(), Wait.next(5_000));
-            String lookBack = Api.JSON.writeValueAsString(Map.of("sql", COUNTS, "from", start, "to", start + 5_000));
+            String lookBack =
+                    NodeHttpClient.JSON.writeValueAsString(Map.of("sql", COUNTS, "from", start, "to", start + 5_000));
             Request ofFinal = new Request(east, brief.path(start, LIMIT), "").secondPage(true);
             Request atHub = new Request(east, "/v1/sql?limit=" + LIMIT, lookBack).secondPage(true);
             Request atSite = new Request(clients.node("s0-1"), "/v1/sql?limit=" + LIMIT, lookBack).secondPage(true);
             Request open = openWindow(east, start).secondPage(false);
             List<Request> requests = List.of(open, atSite, atHub, ofFinal);
-            var before = new ArrayList<Api.Reply>();
+            var before = new ArrayList<NodeHttpClient.Reply>();
             for (Request request : requests) {
                 before.add(request.send());
             }
@@ -111,7 +112,7 @@ class CursorsTest {
             assertThat(withoutBody.settle()).isEqualTo(before.get(requests.indexOf(atHub)));
 
             cluster.node("east").kill();
-            for (Path file : Disk.list(cluster.node("east").data().resolve("cursors"))) {
+            for (Path file : FileOperations.list(cluster.node("east").data().resolve("cursors"))) {
                 Files.delete(file);
             }
             cluster.node("east").start();
@@ -120,18 +121,18 @@ class CursorsTest {
         }
     }
 
-    private static Standing register(Clients clients, Query query) throws Exception {
-        return Standing.register(clients.hubs(), List.of(query)).getFirst();
+    private static RegisteredQuery register(Clients clients, Query query) throws Exception {
+        return RegisteredQuery.register(clients.hubs(), List.of(query)).getFirst();
     }
 
     /** An hour that has just begun, so that it stays open and is revised all through the test. */
-    private static Request openWindow(Api hub, long millis) throws Exception {
+    private static Request openWindow(NodeHttpClient hub, long millis) throws Exception {
         long start = millis - millis % 60_000;
         put(hub, "long", Map.of("sql", COUNTS, "window", "1h", "slide", "1m", "refresh", "1s", "since", start));
         return new Request(hub, "/v1/queries/long/windows/" + start + "?limit=" + LIMIT, "");
     }
 
-    private static void put(Api hub, String name, Map<String, Object> definition) throws Exception {
+    private static void put(NodeHttpClient hub, String name, Map<String, Object> definition) throws Exception {
         assertThat(hub.put("/v1/queries/" + name, definition).status()).isEqualTo(201);
     }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.shaper.Link;
 
@@ -87,17 +87,17 @@ class CutOffLeaderTest {
     }
 
     private Cluster start() throws Exception {
-        Blueprint blueprint = Blueprint.local(1);
+        TopologyBuilder blueprint = TopologyBuilder.local(1);
         Path file = folder.resolve(Cluster.TOPOLOGY);
         blueprint.write(file);
-        Launcher quiet = Launcher.ofThisBuild().frugal();
+        NodeLaunchSettings quiet = NodeLaunchSettings.ofThisBuild().frugal();
         // The tests' class path turns these lines off.
         String logging =
                 " -Dorg.slf4j.simpleLogger.log.skycube=info -Dorg.slf4j.simpleLogger.log.skycube.wire.Dialing=info";
-        var launcher = new Launcher(quiet.command(), quiet.siteOptions() + logging, quiet.hubOptions());
+        var launcher = new NodeLaunchSettings(quiet.command(), quiet.siteOptions() + logging, quiet.hubOptions());
         var cluster = new Cluster(file, launcher, folder.resolve("data"), folder.resolve("logs"));
         cluster.startLinksAndHubsOn(_ -> true, _ -> new Link(20, Duration.ofMillis(40)));
-        for (String hub : Blueprint.HUBS) {
+        for (String hub : TopologyBuilder.HUBS) {
             // A leader that finds no hub would try the followers, which are to send nothing at first.
             Wait.until(
                     hub,
@@ -106,7 +106,7 @@ class CutOffLeaderTest {
         }
         for (String node : NODES) {
             var via = (ObjectNode) blueprint.root().at("/sites/0/via");
-            Blueprint.HUBS.forEach(hub -> via.put(hub, new Address("127.0.0.1", Ports.take()).toString()));
+            TopologyBuilder.HUBS.forEach(hub -> via.put(hub, new Address("127.0.0.1", Ports.take()).toString()));
             Path own = folder.resolve(node + ".yaml");
             Topology topology = blueprint.write(own);
             links.put(node, new Link(20, Duration.ofMillis(300)));
@@ -138,15 +138,15 @@ class CutOffLeaderTest {
 
     /** Saves a record, and waits until both hubs have counted it. */
     private void assertCoveredInTime(Cluster cluster) throws Exception {
-        Api node = cluster.clients().ingestAt("s0").getFirst();
-        Api.Reply receipt = node.send(node.request("/v1/records")
+        NodeHttpClient node = cluster.clients().ingestAt("s0").getFirst();
+        NodeHttpClient.Reply receipt = node.send(node.request("/v1/records")
                 .header("Content-Type", "application/x-ndjson")
                 .POST(HttpRequest.BodyPublishers.ofString(RECORD.formatted(System.currentTimeMillis()))));
         assertThat(receipt.isOk()).isTrue();
         long position = receipt.body().get("position").asLong();
         Wait.until("both hubs to cover position " + position, PROMISE, () -> {
             long now = System.currentTimeMillis();
-            for (Api hub : cluster.clients().hubs()) {
+            for (NodeHttpClient hub : cluster.clients().hubs()) {
                 if (hub.get("/v1/queries/all/windows/"
                                         + (now - now % Duration.ofHours(1).toMillis()))
                                 .body()

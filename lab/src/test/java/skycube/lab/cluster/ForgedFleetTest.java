@@ -14,20 +14,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Node;
+import skycube.app.NodeSetup;
 import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
 import skycube.app.security.Identity;
 import skycube.app.topology.Topology;
 import skycube.cube.Now;
 import skycube.cube.Schema;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.Session;
 import skycube.wire.SignedEntry;
 
@@ -40,7 +40,7 @@ class ForgedFleetTest {
 
     @Test
     void theSiteGoesOnSavingAndReportsAgainOnceAHubHasHadItDropped() throws Exception {
-        try (Cluster cluster = Cluster.start(Blueprint.local(1), folder)) {
+        try (Cluster cluster = Cluster.start(TopologyBuilder.local(1), folder)) {
             List<NodeProcess> site = cluster.nodesOf("s0");
             Wait.until("the nodes to have the fleet", PATIENCE, () -> {
                 for (NodeProcess node : site) {
@@ -50,7 +50,7 @@ class ForgedFleetTest {
                 }
                 return true;
             });
-            Blueprint.HUBS.forEach(hub -> cluster.node(hub).kill());
+            TopologyBuilder.HUBS.forEach(hub -> cluster.node(hub).kill());
 
             storeForgedFleet();
             Wait.until("a receipt", PATIENCE, () -> isSaved(cluster));
@@ -58,7 +58,7 @@ class ForgedFleetTest {
 
             // As if an earlier release had stored it, which kept no note of the schema.
             site.forEach(NodeProcess::kill);
-            for (String hub : Blueprint.HUBS) {
+            for (String hub : TopologyBuilder.HUBS) {
                 cluster.node(hub).start();
             }
             Wait.until("a hub", PATIENCE, () -> isListening(cluster));
@@ -88,12 +88,12 @@ class ForgedFleetTest {
     }
 
     private static boolean isListening(Cluster cluster) throws IOException, InterruptedException {
-        Api api = cluster.clients().node("east");
+        NodeHttpClient api = cluster.clients().node("east");
         return api.send(api.request("/health")).status() > 0;
     }
 
     private static boolean isSaved(Cluster cluster) throws IOException, InterruptedException {
-        Api api = cluster.clients().ingestAt("s0").getFirst();
+        NodeHttpClient api = cluster.clients().ingestAt("s0").getFirst();
         String line = """
                 {"ts":%d,"domain":"a.example","path":"/","status":200,"bytes":1,"latency_us":1}
                 """.formatted(System.currentTimeMillis());
@@ -110,7 +110,7 @@ class ForgedFleetTest {
         Fleet genuine = Fleet.draft(topology.layout(), 1).founded(1);
         var withoutLevels = new Schema(Schema.CDN.table(), Schema.CDN.fields(), List.of());
         var forger = new Forger(new Fleet(1L << 40, 0, withoutLevels, List.of(), List.of(), 1, genuine.history()));
-        Node east = Node.open(topology, Identity.Role.HUB, "east", folder.resolve("forger"), null);
+        NodeSetup east = NodeSetup.open(topology, Identity.Role.HUB, "east", folder.resolve("forger"), null);
         try (var loop = new LinkLoop();
                 var _ = new LinkListener(loop, topology.hub("east").link(), east.linkTls(() -> genuine))) {
             loop.start(forger);
@@ -133,7 +133,7 @@ class ForgedFleetTest {
         @Override
         public void onMessage(Connection from, byte[] message, Now now) {
             var _ = sessions.computeIfAbsent(from, _ -> new Session(from, "east", 0, catalog, false, now))
-                    .handle(Messages.decode(message));
+                    .handle(MessageCodec.decode(message));
         }
 
         @Override

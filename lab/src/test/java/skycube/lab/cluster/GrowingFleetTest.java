@@ -20,10 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.Main;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.lab.client.Api;
 import skycube.lab.client.Folders;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.shaper.Link;
 
@@ -45,7 +45,7 @@ class GrowingFleetTest {
     @TempDir
     Path folder;
 
-    private final Blueprint blueprint = Blueprint.local(1);
+    private final TopologyBuilder blueprint = TopologyBuilder.local(1);
 
     @Test
     void nodesWithTheEditedFileJoinThoseWithoutItAlsoOnEmptyFoldersAndWhileCutOff() throws Exception {
@@ -53,12 +53,17 @@ class GrowingFleetTest {
             long from = save(cluster, "s0");
             assertThat(cluster.clients().node("west").read("/v1/schema").findValuesAsText("rollup"))
                     .containsExactly("true", "true", "true");
-            blueprint.root().set("schema", Api.JSON.readTree(GROWN.replace("\"divide_by\": 100", "\"divide_by\": 10")));
+            blueprint
+                    .root()
+                    .set(
+                            "schema",
+                            NodeHttpClient.JSON.readTree(GROWN.replace("\"divide_by\": 100", "\"divide_by\": 10")));
             assertThat(apply("schema")).contains("cannot become the level status_class(status divide_by 10)");
-            blueprint.root().set("schema", Api.JSON.readTree(GROWN));
+            blueprint.root().set("schema", NodeHttpClient.JSON.readTree(GROWN));
             Wait.until("the change", PATIENCE, () -> apply("schema").contains("origin_us"));
             long since = System.currentTimeMillis() + 15_000;
-            ObjectNode newSite = blueprint.addSite(new Place("s1", "asia")).put("since", since);
+            ObjectNode newSite =
+                    blueprint.addSite(new SiteLocation("s1", "asia")).put("since", since);
             assertThat(apply("site", "s1")).contains("The fleet has s1 in asia since");
 
             cluster.link("s0").cut(true);
@@ -120,14 +125,14 @@ class GrowingFleetTest {
     /** Returns the start of the slice in which the record is booked. */
     private static long save(Cluster cluster, String site) throws Exception {
         long now = System.currentTimeMillis();
-        Api.Reply receipt =
+        NodeHttpClient.Reply receipt =
                 post(cluster.clients().ingestAt(site).getFirst(), "/v1/records", "x-ndjson", RECORD.formatted(now));
         assertThat(receipt.status()).as("%s", receipt.body()).isEqualTo(200);
         return Span.sliceOf(Math.max(now, receipt.body().get("sealed_before").asLong()));
     }
 
-    private static JsonNode awaitFinal(Api hub, long from, long to) throws Exception {
-        String question = Api.JSON.writeValueAsString(Map.of("sql", SQL, "from", from, "to", to));
+    private static JsonNode awaitFinal(NodeHttpClient hub, long from, long to) throws Exception {
+        String question = NodeHttpClient.JSON.writeValueAsString(Map.of("sql", SQL, "from", from, "to", to));
         var answers = new ArrayList<JsonNode>();
         Wait.until(
                 "the final at " + hub,
@@ -137,7 +142,7 @@ class GrowingFleetTest {
         return answers.getLast();
     }
 
-    private static Api.Reply post(Api node, String path, String type, String body)
+    private static NodeHttpClient.Reply post(NodeHttpClient node, String path, String type, String body)
             throws IOException, InterruptedException {
         return node.send(node.request(path)
                 .header("Content-Type", "application/" + type)

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 
 /** On real processes, a site is down for longer than records are kept. */
@@ -38,10 +38,10 @@ class MissingSiteTest {
 
     @Test
     void theOthersRecordsExpireAndItsWindowsStillBecomeFinal() throws Exception {
-        Blueprint blueprint = Blueprint.local(2);
+        TopologyBuilder blueprint = TopologyBuilder.local(2);
         blueprint.root().putObject("retention").put("records", "10s");
         try (Cluster cluster = Cluster.start(blueprint, folder)) {
-            Api east = cluster.clients().node("east");
+            NodeHttpClient east = cluster.clients().node("east");
             long start = east.put("/v1/queries/top", Map.of("sql", SQL, "window", "10s"))
                             .body()
                             .get("from")
@@ -51,7 +51,7 @@ class MissingSiteTest {
             save(cluster, "s1", start, 1_000_002);
             cluster.nodesOf("s1").forEach(NodeProcess::kill);
 
-            Api site = cluster.clients().node("s0-1");
+            NodeHttpClient site = cluster.clients().node("s0-1");
             Wait.until(start + 10_000);
             Wait.until("the records at s0 to expire", UNTIL_EXPIRY, () -> hasExpired(site, start));
             JsonNode status = east.read("/v1/status").at("/sites/0");
@@ -67,7 +67,7 @@ class MissingSiteTest {
             cluster.awaitHealthy();
 
             String window = "/v1/queries/top/windows/" + start;
-            for (Api hub : cluster.clients().hubs()) {
+            for (NodeHttpClient hub : cluster.clients().hubs()) {
                 Wait.until(
                         "the final at " + hub,
                         PATIENCE,
@@ -80,7 +80,7 @@ class MissingSiteTest {
         }
     }
 
-    private static boolean hasExpired(Api site, long start) throws IOException, InterruptedException {
+    private static boolean hasExpired(NodeHttpClient site, long start) throws IOException, InterruptedException {
         return site.get("/v1/records?from=%d&to=%d".formatted(start, start + 5_000))
                         .status()
                 == 410;
@@ -93,8 +93,8 @@ class MissingSiteTest {
                 .flatMap(domain ->
                         IntStream.of(latencies).mapToObj(latency -> RECORD.formatted(time, domain, domain, latency)))
                 .collect(Collectors.joining());
-        Api node = cluster.clients().ingestAt(site).getFirst();
-        Api.Reply receipt = node.send(node.request("/v1/records")
+        NodeHttpClient node = cluster.clients().ingestAt(site).getFirst();
+        NodeHttpClient.Reply receipt = node.send(node.request("/v1/records")
                 .header("Content-Type", "application/x-ndjson")
                 .POST(HttpRequest.BodyPublishers.ofString(body)));
         assertThat(receipt.body().path("late").asInt(-1)).as("%s", receipt).isZero();

@@ -17,9 +17,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Span;
-import skycube.lab.client.Api;
-import skycube.lab.client.Api.Reply;
 import skycube.lab.client.Folders;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.NodeHttpClient.Reply;
 import skycube.lab.client.Wait;
 
 /** Reads around a lost leader, backups copied over running nodes, and a site that begins with a wrong schema. */
@@ -30,7 +30,7 @@ class NodeSlipsTest {
     @TempDir
     private Path folder;
 
-    private final Blueprint blueprint = Blueprint.local(1);
+    private final TopologyBuilder blueprint = TopologyBuilder.local(1);
     private Cluster cluster;
 
     @BeforeEach
@@ -144,8 +144,8 @@ class NodeSlipsTest {
     }
 
     private void awaitFleet() throws Exception {
-        for (String hub : Blueprint.HUBS) {
-            Api api = cluster.clients().node(hub);
+        for (String hub : TopologyBuilder.HUBS) {
+            NodeHttpClient api = cluster.clients().node(hub);
             Wait.until(
                     "a fleet",
                     PATIENCE,
@@ -156,7 +156,7 @@ class NodeSlipsTest {
     /** The hubs go on running with the default schema. */
     private void restartSiteOnEmptyFoldersWithOtherMeasures() throws Exception {
         awaitFleet();
-        blueprint.root().set("schema", Api.JSON.readTree("""
+        blueprint.root().set("schema", NodeHttpClient.JSON.readTree("""
                 {"table": "requests", "dimensions": [{"name": "domain"}], "measures": ["bytes"]}"""));
         blueprint.write(folder.resolve(Cluster.TOPOLOGY));
         cluster.nodesOf("s0").forEach(NodeProcess::kill);
@@ -177,7 +177,7 @@ class NodeSlipsTest {
     }
 
     private Reply post(String node) throws IOException, InterruptedException {
-        Api api = cluster.clients().ingestAt("s0").get(SITE_NODES.indexOf(node));
+        NodeHttpClient api = cluster.clients().ingestAt("s0").get(SITE_NODES.indexOf(node));
         String line = """
                 {"ts":%d,"domain":"a.example","path":"/","status":200,"bytes":1,"latency_us":1}
                 """.formatted(System.currentTimeMillis());
@@ -190,7 +190,10 @@ class NodeSlipsTest {
         Span span = aroundNow();
         try (InputStream in =
                 cluster.clients().node(node).open("/v1/records?from=%d&to=%d".formatted(span.start(), span.end()))) {
-            return Api.JSON.readerFor(JsonNode.class).<JsonNode>readValues(in).readAll();
+            return NodeHttpClient.JSON
+                    .readerFor(JsonNode.class)
+                    .<JsonNode>readValues(in)
+                    .readAll();
         }
     }
 
@@ -198,8 +201,9 @@ class NodeSlipsTest {
         Span span = aroundNow();
         var question = Map.of(
                 "sql", "SELECT count(*) AS n FROM requests", "from", span.start(), "to", span.end(), "timeout", "50s");
-        Api api = cluster.clients().node(node);
-        return api.send(api.request("/v1/sql").POST(BodyPublishers.ofByteArray(Api.JSON.writeValueAsBytes(question))));
+        NodeHttpClient api = cluster.clients().node(node);
+        return api.send(api.request("/v1/sql")
+                .POST(BodyPublishers.ofByteArray(NodeHttpClient.JSON.writeValueAsBytes(question))));
     }
 
     private static Span aroundNow() {

@@ -28,10 +28,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.cube.Place;
-import skycube.lab.client.Api;
+import skycube.cube.SiteLocation;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
-import skycube.lab.load.Load;
+import skycube.lab.load.SiteLoadGenerator;
 
 /** Real processes under load answer SQL beyond the sites' dialect. The oracle is DuckDB over the records that the sites export. */
 @Timeout(value = 8, unit = TimeUnit.MINUTES)
@@ -58,12 +58,12 @@ class OuterSqlTest {
 
     @Test
     void theCookbookIsTrueAtBothHubsAlsoAfterOneHasLostItsDisk(@TempDir Path folder) throws Exception {
-        try (Cluster cluster = Cluster.start(Blueprint.local(2), folder);
-                Load _ = load(cluster, "s0", folder);
-                Load _ = load(cluster, "s1", folder);
+        try (Cluster cluster = Cluster.start(TopologyBuilder.local(2), folder);
+                SiteLoadGenerator _ = load(cluster, "s0", folder);
+                SiteLoadGenerator _ = load(cluster, "s1", folder);
                 Connection oracle = DriverManager.getConnection("jdbc:duckdb:")) {
-            Api east = cluster.clients().node("east");
-            Api west = cluster.clients().node("west");
+            NodeHttpClient east = cluster.clients().node("east");
+            NodeHttpClient west = cluster.clients().node("west");
             long start = Wait.next(WINDOW) + WINDOW;
             Map<String, String> standing = cookbook("standing: (\\w+)");
             standing.put("shares", SHARES);
@@ -114,14 +114,14 @@ class OuterSqlTest {
     }
 
     /** The stream ends in one final answer, and the other hub has an answer that does not regress from each of its revisions. */
-    private static void checkStreamAndPages(Api east, Api west, long start) throws Exception {
+    private static void checkStreamAndPages(NodeHttpClient east, NodeHttpClient west, long start) throws Exception {
         String window = "/v1/queries/shares/windows/" + start;
         try (var lines = new BufferedReader(new InputStreamReader(
                 east.follow("/v1/queries/shares/stream?limit=3&from=" + start, PATIENCE), UTF_8))) {
             for (boolean isFinal = false; !isFinal; ) {
                 String line = lines.readLine();
-                JsonNode answer =
-                        Api.JSON.readTree(line.startsWith("data: ") ? line.substring("data: ".length()) : "{}");
+                JsonNode answer = NodeHttpClient.JSON.readTree(
+                        line.startsWith("data: ") ? line.substring("data: ".length()) : "{}");
                 if (answer.at("/window/start").asLong() == start) {
                     isFinal = answer.get("final").asBoolean();
                     Wait.until(
@@ -153,7 +153,7 @@ class OuterSqlTest {
     }
 
     private static void checkFailureAndSite(Cluster cluster, Connection oracle, long start) throws Exception {
-        Api east = cluster.clients().node("east");
+        NodeHttpClient east = cluster.clients().node("east");
         Wait.until(
                 "the failure",
                 PATIENCE,
@@ -197,7 +197,7 @@ class OuterSqlTest {
                 start);
     }
 
-    private static void checkAnswersTableAndAlert(Api east, long start) throws Exception {
+    private static void checkAnswersTableAndAlert(NodeHttpClient east, long start) throws Exception {
         JsonNode table = ask(east, "FROM answers.health WHERE domain = 'www.example.org'", start);
         JsonNode row = table.at("/rows/0");
         assertThat(table.get("columns").valueStream().map(JsonNode::asText))
@@ -225,11 +225,11 @@ class OuterSqlTest {
     /** The question leaves its span to WHERE. */
     private static void checkMissingSite(Cluster cluster) throws Exception {
         cluster.nodesOf("s1").forEach(NodeProcess::kill);
-        Api east = cluster.clients().node("east");
+        NodeHttpClient east = cluster.clients().node("east");
         String sql =
                 "SELECT upper(site) AS place, count() FROM requests WHERE ts > now() - INTERVAL 12 SECOND GROUP BY place";
-        var question =
-                HttpRequest.BodyPublishers.ofString(Api.JSON.writeValueAsString(Map.of("sql", sql, "timeout", "2s")));
+        var question = HttpRequest.BodyPublishers.ofString(
+                NodeHttpClient.JSON.writeValueAsString(Map.of("sql", sql, "timeout", "2s")));
         Wait.until("s1 to be called unreachable", PATIENCE, () -> {
             JsonNode answer = east.send(east.request("/v1/sql").POST(question)).body();
             return answer.at("/missing_because/s1").asText().equals("unreachable")
@@ -254,7 +254,7 @@ class OuterSqlTest {
             Connection oracle, Cluster cluster, Path folder, long start, Map<String, String> standing)
             throws Exception {
         var sites = new ArrayList<String>();
-        for (Place place : cluster.clients().places()) {
+        for (SiteLocation place : cluster.clients().places()) {
             Path file = folder.resolve(place.site() + ".ndjson");
             Files.copy(
                     cluster.clients()
@@ -294,7 +294,7 @@ class OuterSqlTest {
                 .valueStream()
                 .map(row -> answer.get("columns")
                         .valueStream()
-                        .map(column -> textOf(Api.JSON.convertValue(row.get(column.asText()), Object.class)))
+                        .map(column -> textOf(NodeHttpClient.JSON.convertValue(row.get(column.asText()), Object.class)))
                         .toList())
                 .toList();
         assertThat(answer.get("final").asBoolean()).as(sql).isTrue();
@@ -310,19 +310,19 @@ class OuterSqlTest {
         };
     }
 
-    private static JsonNode ask(Api node, String sql, long start) throws Exception {
-        String body =
-                Api.JSON.writeValueAsString(Map.of("sql", sql, "from", start, "to", start + WINDOW, "timeout", "50s"));
-        Api.Reply reply = node.send(node.request("/v1/sql").POST(HttpRequest.BodyPublishers.ofString(body)));
+    private static JsonNode ask(NodeHttpClient node, String sql, long start) throws Exception {
+        String body = NodeHttpClient.JSON.writeValueAsString(
+                Map.of("sql", sql, "from", start, "to", start + WINDOW, "timeout", "50s"));
+        NodeHttpClient.Reply reply = node.send(node.request("/v1/sql").POST(HttpRequest.BodyPublishers.ofString(body)));
         assertThat(reply.status()).as("%s gave %s", sql, reply.body()).isEqualTo(200);
         return reply.body();
     }
 
-    private static JsonNode finalOf(Api hub, String name, long start) throws Exception {
+    private static JsonNode finalOf(NodeHttpClient hub, String name, long start) throws Exception {
         return finalOf(hub, name, start, 1_000);
     }
 
-    private static JsonNode finalOf(Api hub, String name, long start, int limit) throws Exception {
+    private static JsonNode finalOf(NodeHttpClient hub, String name, long start, int limit) throws Exception {
         String path = "/v1/queries/" + name + "/windows/" + start + "?limit=" + limit;
         Wait.until(
                 path + " to be final",
@@ -331,7 +331,7 @@ class OuterSqlTest {
         return hub.read(path);
     }
 
-    private static void put(Api hub, String name, String sql, long since) throws Exception {
+    private static void put(NodeHttpClient hub, String name, String sql, long since) throws Exception {
         Map<String, Object> definition = definition(sql, since);
         Wait.until(
                 name + " to be confirmed",
@@ -344,15 +344,15 @@ class OuterSqlTest {
         return Map.of("sql", sql, "window", "5s", "refresh", "1s", "since", since);
     }
 
-    private static int upload(Api hub, String csv) throws Exception {
+    private static int upload(NodeHttpClient hub, String csv) throws Exception {
         return hub.send(hub.request("/v1/lookups/owners").PUT(HttpRequest.BodyPublishers.ofString(csv)))
                 .status();
     }
 
-    private Load load(Cluster cluster, String site, Path folder) throws Exception {
-        return new Load(
+    private SiteLoadGenerator load(Cluster cluster, String site, Path folder) throws Exception {
+        return new SiteLoadGenerator(
                         cluster.clients().ingestAt(site),
-                        List.<Load.Lines>of(this::lines),
+                        List.<SiteLoadGenerator.Lines>of(this::lines),
                         1_000,
                         folder.resolve("receipts-" + site))
                 .start(Wait.next(1_000), Long.MAX_VALUE / 2);

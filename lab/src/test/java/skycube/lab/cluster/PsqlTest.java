@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Span;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.intake.Program;
 
@@ -39,7 +39,7 @@ class PsqlTest {
     @Test
     void chartsAndLogLinesAreRightAndNeverSilentlyLackASite(@TempDir Path folder) throws Exception {
         findPsql();
-        Blueprint blueprint = Blueprint.local(2);
+        TopologyBuilder blueprint = TopologyBuilder.local(2);
         ((ObjectNode) blueprint.root().at("/hubs/0")).put("postgres", "127.0.0.1:" + port);
         try (Cluster cluster = Cluster.start(blueprint, folder)) {
             token = cluster.clients().node("east").token();
@@ -86,8 +86,8 @@ class PsqlTest {
 
     /** The statements of the dashboard that is shipped, with its macros and variables spelled out as Grafana's data source does. */
     private static List<String> dashboard(long start) throws IOException {
-        JsonNode dashboard =
-                Api.JSON.readTree(Path.of("../deploy/grafana/traffic.json").toFile());
+        JsonNode dashboard = NodeHttpClient.JSON.readTree(
+                Path.of("../deploy/grafana/traffic.json").toFile());
         return Stream.concat(
                         dashboard.findValuesAsText("rawSql").stream(),
                         Stream.of(dashboard.at("/templating/list/1/query").asText()))
@@ -133,8 +133,8 @@ class PsqlTest {
         String body = IntStream.range(0, 300)
                 .mapToObj(n -> RECORD.formatted(start + 10L * n, site, n, n % 50 == 0 ? 500 : 200, n))
                 .collect(Collectors.joining());
-        Api node = cluster.clients().ingestAt(site).getFirst();
-        Api.Reply receipt = node.send(node.request("/v1/records")
+        NodeHttpClient node = cluster.clients().ingestAt(site).getFirst();
+        NodeHttpClient.Reply receipt = node.send(node.request("/v1/records")
                 .header("Content-Type", "application/x-ndjson")
                 .POST(HttpRequest.BodyPublishers.ofString(body)));
         assertThat(receipt.body().path("late").asInt(-1)).as("%s", receipt).isZero();

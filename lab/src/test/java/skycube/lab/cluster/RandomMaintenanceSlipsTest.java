@@ -27,19 +27,19 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import skycube.app.Failure;
-import skycube.app.security.Secrets;
+import skycube.app.CommandFailure;
+import skycube.app.security.SecretsFolder;
 import skycube.cube.Span;
 import skycube.lab.audit.Audit;
 import skycube.lab.audit.Findings;
-import skycube.lab.client.Api;
 import skycube.lab.client.Clients;
 import skycube.lab.client.Fault;
 import skycube.lab.client.Folders;
-import skycube.lab.client.Standing;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.client.Wait;
-import skycube.lab.load.Load;
 import skycube.lab.load.ReceiptFile;
+import skycube.lab.load.SiteLoadGenerator;
 import skycube.lab.traffic.Query;
 
 /**
@@ -74,7 +74,7 @@ class RandomMaintenanceSlipsTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
 
-    private final Blueprint blueprint = RandomSlipsTest.blueprint();
+    private final TopologyBuilder blueprint = RandomSlipsTest.blueprint();
     /** By site, how many of its next records are to have a long path that no other has. */
     private final Map<String, AtomicInteger> longPaths = Map.of("s0", new AtomicInteger(), "s1", new AtomicInteger());
 
@@ -103,11 +103,11 @@ class RandomMaintenanceSlipsTest {
         Query query = new Query(name, SQL, windowSeconds)
                 .withWindow(windowSeconds, SLIDE_SECONDS)
                 .withRefresh(1);
-        List<Standing> queries = Standing.register(clients.hubs(), List.of(query));
+        List<RegisteredQuery> queries = RegisteredQuery.register(clients.hubs(), List.of(query));
         long startMillis = Wait.next(1_000L * SLIDE_SECONDS);
         long endMillis;
-        try (Load first = load("s0", receipts).start(startMillis, FOREVER);
-                Load second = load("s1", receipts).start(startMillis, FOREVER)) {
+        try (SiteLoadGenerator first = load("s0", receipts).start(startMillis, FOREVER);
+                SiteLoadGenerator second = load("s1", receipts).start(startMillis, FOREVER)) {
             // Only windows that lie wholly in the load are audited, and some of those must end during the first slip.
             Wait.until(startMillis + 500L * windowSeconds);
             work.run();
@@ -125,16 +125,16 @@ class RandomMaintenanceSlipsTest {
         assertThat(cluster.crashes()).isEmpty();
     }
 
-    private Load load(String site, Path receipts) throws IOException {
+    private SiteLoadGenerator load(String site, Path receipts) throws IOException {
         SplittableRandom paths = random.split();
         String line = "{\"ts\":%d,\"domain\":\"d\",\"path\":\"/%s\",\"status\":200,\"bytes\":7,\"latency_us\":1}\n";
-        Load.Lines lines = (count, fromMillis, _) -> IntStream.range(0, count)
+        SiteLoadGenerator.Lines lines = (count, fromMillis, _) -> IntStream.range(0, count)
                 .mapToObj(_ -> new byte[longPaths.get(site).getAndDecrement() > 0 ? 1_000 : 0])
                 .peek(paths::nextBytes)
                 .map(path -> line.formatted(fromMillis, HexFormat.of().formatHex(path)))
                 .collect(Collectors.joining())
                 .getBytes(UTF_8);
-        return new Load(
+        return new SiteLoadGenerator(
                 cluster.clients().ingestAt(site), List.of(lines), 300, receipts.resolve(site + ReceiptFile.SUFFIX));
     }
 
@@ -156,21 +156,21 @@ class RandomMaintenanceSlipsTest {
 
     /** The hubs refuse a wrong certificate, so the site reports again only if its leader has kept the right one. */
     private void renewWithCertificateOf(String otherSite, String site) throws Exception {
-        var secrets = new Secrets(cluster.clients().topology().secrets());
+        var secrets = new SecretsFolder(cluster.clients().topology().secrets());
         Path file = secrets.credential(cluster.leaderOf(site));
         String right = Files.readString(file);
-        Secrets.write(file, Files.readString(secrets.credential(otherSite + "-" + random.nextInt(1, 4))));
+        SecretsFolder.write(file, Files.readString(secrets.credential(otherSite + "-" + random.nextInt(1, 4))));
         cluster.link(site).begin(Fault.Kind.RESET, 0);
         Thread.sleep(random.nextInt(1_000, 3_000));
         long before = furthestPositionAtHubs(site);
         Wait.until(
                 site + " to report with a wrong file in place", PATIENCE, () -> furthestPositionAtHubs(site) > before);
-        Secrets.write(file, right);
+        SecretsFolder.write(file, right);
     }
 
     private long furthestPositionAtHubs(String site) throws IOException, InterruptedException {
         long position = 0;
-        for (Api hub : cluster.clients().hubs()) {
+        for (NodeHttpClient hub : cluster.clients().hubs()) {
             for (JsonNode status : hub.read("/v1/status").path("sites")) {
                 if (status.path("site").asText().equals(site)) {
                     position = Math.max(position, status.required("position").asLong());
@@ -185,7 +185,7 @@ class RandomMaintenanceSlipsTest {
      * the other site returns. The hub runs meanwhile, since after a restart the site would send its open windows again.
      */
     private void copyBackupOverHub(String cutOffSite, String reportingSite) throws Exception {
-        Api api = cluster.clients().hubs().get(random.nextInt(2));
+        NodeHttpClient api = cluster.clients().hubs().get(random.nextInt(2));
         NodeProcess hub = cluster.node(api.name());
         Path backup = folder.resolve("backup");
         cluster.link(cutOffSite).begin(Fault.Kind.CUT, 0);
@@ -203,7 +203,7 @@ class RandomMaintenanceSlipsTest {
     }
 
     /** Long paths in 60 open windows make the hub turn its store's log into a table, which no earlier backup knows. */
-    private void fillWriteBuffer(Api hub, String site) throws Exception {
+    private void fillWriteBuffer(NodeHttpClient hub, String site) throws Exception {
         Path data = cluster.node(hub.name()).data();
         Set<Path> tables = Set.copyOf(Folders.find(data, ".sst"));
         // A query that tests the region is kept window by window, and not as panes that the windows share.
@@ -245,7 +245,8 @@ class RandomMaintenanceSlipsTest {
         for (NodeProcess node : cluster.nodesOf(member)) {
             hasExited |= hasExitedAsMisconfigured(node);
         }
-        for (Api node : SITES.contains(member) ? cluster.clients().nodesOf(member) : List.<Api>of()) {
+        for (NodeHttpClient node :
+                SITES.contains(member) ? cluster.clients().nodesOf(member) : List.<NodeHttpClient>of()) {
             if (node.role().isPresent()) {
                 return false;
             }
@@ -255,7 +256,8 @@ class RandomMaintenanceSlipsTest {
 
     /** The secrets are new. The operator forgets the folder of one hub or both, and empties it only if it is refused. */
     private void startNewClusterOnOldHubFolders(long seed, String level) throws Exception {
-        List<String> forgotten = random.nextBoolean() ? Blueprint.HUBS : List.of(Blueprint.HUBS.get(random.nextInt(2)));
+        List<String> forgotten =
+                random.nextBoolean() ? TopologyBuilder.HUBS : List.of(TopologyBuilder.HUBS.get(random.nextInt(2)));
         System.out.printf("seed %d: a new cluster with the level %s on the folders of %s%n", seed, level, forgotten);
         List<NodeProcess> nodes = nodesOf(allMembers());
         nodes.forEach(NodeProcess::kill);
@@ -267,7 +269,7 @@ class RandomMaintenanceSlipsTest {
         Files.delete(folder.resolve(Cluster.TOPOLOGY + ".cluster-id"));
         writeTopology(level);
         start(nodes);
-        for (Api api : cluster.clients().hubs()) {
+        for (NodeHttpClient api : cluster.clients().hubs()) {
             NodeProcess hub = cluster.node(api.name());
             Wait.until(
                     api + " to serve or stop",
@@ -284,17 +286,17 @@ class RandomMaintenanceSlipsTest {
 
     private static boolean hasExitedAsMisconfigured(NodeProcess node) throws IOException {
         return node.crash()
-                .filter(crash -> crash.startsWith("exit code " + Failure.MISCONFIGURED + ";"))
+                .filter(crash -> crash.startsWith("exit code " + CommandFailure.MISCONFIGURED + ";"))
                 .isPresent();
     }
 
     private void writeTopology(String level) throws IOException {
-        blueprint.root().set("schema", Api.JSON.readTree(SCHEMA.formatted(level)));
+        blueprint.root().set("schema", NodeHttpClient.JSON.readTree(SCHEMA.formatted(level)));
         blueprint.write(folder.resolve(Cluster.TOPOLOGY));
     }
 
     private static List<String> allMembers() {
-        return Stream.concat(Blueprint.HUBS.stream(), SITES.stream()).toList();
+        return Stream.concat(TopologyBuilder.HUBS.stream(), SITES.stream()).toList();
     }
 
     private List<NodeProcess> nodesOf(List<String> members) {

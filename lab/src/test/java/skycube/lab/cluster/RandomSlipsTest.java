@@ -21,19 +21,19 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import skycube.app.Failure;
-import skycube.app.security.Secrets;
-import skycube.cube.Place;
+import skycube.app.CommandFailure;
+import skycube.app.security.SecretsFolder;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.lab.audit.Audit;
 import skycube.lab.audit.Findings;
-import skycube.lab.client.Api;
 import skycube.lab.client.Clients;
 import skycube.lab.client.Fault;
 import skycube.lab.client.Folders;
-import skycube.lab.client.Standing;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.client.Wait;
-import skycube.lab.load.Load;
+import skycube.lab.load.SiteLoadGenerator;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.traffic.Query;
 
@@ -84,11 +84,11 @@ class RandomSlipsTest {
         try (Cluster started = Cluster.start(blueprint(), own)) {
             cluster = started;
             Clients clients = cluster.clients();
-            List<Standing> queries = Standing.register(clients.hubs(), List.of(QUERY));
+            List<RegisteredQuery> queries = RegisteredQuery.register(clients.hubs(), List.of(QUERY));
             long startMillis = Wait.next(1_000);
             long endMillis;
-            try (Load first = TRAFFIC.load(clients, "s0", own).start(startMillis, FOREVER);
-                    Load second = TRAFFIC.load(clients, "s1", own).start(startMillis, FOREVER)) {
+            try (SiteLoadGenerator first = TRAFFIC.load(clients, "s0", own).start(startMillis, FOREVER);
+                    SiteLoadGenerator second = TRAFFIC.load(clients, "s1", own).start(startMillis, FOREVER)) {
                 playAllSlips(seed, foreignData);
                 endMillis = Wait.next(1_000L * WINDOW_SECONDS);
                 first.endAt(endMillis);
@@ -114,7 +114,7 @@ class RandomSlipsTest {
     private void assertNodesHaveTheSameRecords(Span span) throws Exception {
         for (String site : SITES) {
             var exports = new HashSet<List<String>>();
-            for (Api node : cluster.clients().nodesOf(site)) {
+            for (NodeHttpClient node : cluster.clients().nodesOf(site)) {
                 Wait.until(node + " to give its records", PATIENCE, () -> {
                     try (var body = node.open("/v1/records?from=" + span.start() + "&to=" + span.end())) {
                         exports.add(new String(body.readAllBytes(), UTF_8)
@@ -137,9 +137,9 @@ class RandomSlipsTest {
             Cure cure = harm();
             switch (slip) {
                 case FOREIGN_SITE_FOLDER -> startOnForeignFolder("s0-" + random.nextInt(1, 4), foreignData);
-                case FOREIGN_HUB_FOLDER -> startOnForeignFolder(anyOf(Blueprint.HUBS), foreignData);
+                case FOREIGN_HUB_FOLDER -> startOnForeignFolder(anyOf(TopologyBuilder.HUBS), foreignData);
                 case WRONG_CERTIFICATE -> renewWithAnotherSitesCertificates();
-                case BACKUP_COPIED_OVER_HUB -> copyBackupOver(anyOf(Blueprint.HUBS));
+                case BACKUP_COPIED_OVER_HUB -> copyBackupOver(anyOf(TopologyBuilder.HUBS));
             }
             cure.apply();
             cluster.awaitHealthy();
@@ -168,13 +168,13 @@ class RandomSlipsTest {
         }
         copy(foreignData.resolve(name), node.data());
         node.start();
-        Api api = cluster.clients().node(name);
+        NodeHttpClient api = cluster.clients().node(name);
         Wait.until(
                 name + " to serve or stop",
                 PATIENCE,
                 () -> node.crash().isPresent() || api.role().isPresent());
         if (node.crash().isPresent()) {
-            assertThat(node.crash().orElseThrow()).startsWith("exit code " + Failure.MISCONFIGURED + ";");
+            assertThat(node.crash().orElseThrow()).startsWith("exit code " + CommandFailure.MISCONFIGURED + ";");
         } else {
             acceptedFolders.add(name);
             Thread.sleep(5_000);
@@ -188,14 +188,15 @@ class RandomSlipsTest {
     /** The leader's link drops while it has the wrong file, so that it must show a certificate. */
     private void renewWithAnotherSitesCertificates() throws Exception {
         int site = random.nextInt(SITES.size());
-        var secrets = new Secrets(cluster.clients().topology().secrets());
+        var secrets = new SecretsFolder(cluster.clients().topology().secrets());
         Path file = secrets.credential(cluster.leaderOf(SITES.get(site)));
         String right = Files.readString(file);
-        Secrets.write(file, Files.readString(secrets.credential(SITES.get(1 - site) + "-" + random.nextInt(1, 4))));
+        SecretsFolder.write(
+                file, Files.readString(secrets.credential(SITES.get(1 - site) + "-" + random.nextInt(1, 4))));
         cluster.link(SITES.get(site)).begin(Fault.Kind.RESET, 0);
         cluster.link(SITES.get(site)).end(Fault.Kind.RESET);
         Thread.sleep(random.nextInt(3_000, 9_000));
-        Secrets.write(file, right);
+        SecretsFolder.write(file, right);
     }
 
     /** The restart in between turns the store's log into a table that the backup does not know. */
@@ -218,11 +219,12 @@ class RandomSlipsTest {
     private static Path runAnotherCluster(Path folder) throws Exception {
         try (Cluster other = Cluster.start(blueprint(), folder)) {
             long now = System.currentTimeMillis();
-            try (Load load = TRAFFIC.load(other.clients(), "s0", folder).start(now, now + 1_000)) {
+            try (SiteLoadGenerator load =
+                    TRAFFIC.load(other.clients(), "s0", folder).start(now, now + 1_000)) {
                 load.join();
             }
-            Api hub = other.clients().hubs().getFirst();
-            Api.Reply reply = hub.send(hub.request("/v1/sites/s0/write-off")
+            NodeHttpClient hub = other.clients().hubs().getFirst();
+            NodeHttpClient.Reply reply = hub.send(hub.request("/v1/sites/s0/write-off")
                     .header("Content-Type", "application/json")
                     .POST(HttpRequest.BodyPublishers.ofString("{\"from\":" + System.currentTimeMillis() + "}")));
             assertThat(reply.isOk()).as(reply.toString()).isTrue();
@@ -231,9 +233,9 @@ class RandomSlipsTest {
     }
 
     /** Both sites are in one region, so that a hub cannot tell them apart by that. */
-    static Blueprint blueprint() {
-        Blueprint blueprint = Blueprint.local(0);
-        SITES.forEach(site -> blueprint.addSite(new Place(site, "europe")));
+    static TopologyBuilder blueprint() {
+        TopologyBuilder blueprint = TopologyBuilder.local(0);
+        SITES.forEach(site -> blueprint.addSite(new SiteLocation(site, "europe")));
         return blueprint;
     }
 

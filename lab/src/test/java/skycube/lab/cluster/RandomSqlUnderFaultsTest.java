@@ -21,9 +21,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
-import skycube.lab.load.Load;
+import skycube.lab.load.SiteLoadGenerator;
 import skycube.testing.RandomSelect;
 
 /**
@@ -50,10 +50,10 @@ class RandomSqlUnderFaultsTest {
 
     @Test
     void everyFinalIsDuckDbsAndEveryBoundHolds(@TempDir Path folder) throws Exception {
-        try (Cluster cluster = Cluster.start(Blueprint.local(2), folder);
-                Load _ = load(cluster, "s0", folder);
-                Load _ = load(cluster, "s1", folder)) {
-            Api east = cluster.clients().node("east");
+        try (Cluster cluster = Cluster.start(TopologyBuilder.local(2), folder);
+                SiteLoadGenerator _ = load(cluster, "s0", folder);
+                SiteLoadGenerator _ = load(cluster, "s1", folder)) {
+            NodeHttpClient east = cluster.clients().node("east");
             register(east);
             long start = Wait.next(WINDOW);
             readOpenAnswers(east, start);
@@ -81,7 +81,7 @@ class RandomSqlUnderFaultsTest {
         }
     }
 
-    private void register(Api hub) throws Exception {
+    private void register(NodeHttpClient hub) throws Exception {
         for (var lookup : LOOKUPS.entrySet()) {
             var csv = HttpRequest.BodyPublishers.ofString(lookup.getValue());
             Wait.until(
@@ -111,11 +111,11 @@ class RandomSqlUnderFaultsTest {
     }
 
     /** It reads that window's answers until the window has ended, and once at least. */
-    private void readOpenAnswers(Api hub, long start) throws Exception {
+    private void readOpenAnswers(NodeHttpClient hub, long start) throws Exception {
         do {
             Wait.until(Math.max(start, System.currentTimeMillis()) + 2_000);
             for (int query = 0; query < queries.size(); query++) {
-                Api.Reply reply = hub.get(pathOf(query, start));
+                NodeHttpClient.Reply reply = hub.get(pathOf(query, start));
                 if (reply.isOk()) {
                     answers.add(reply.body());
                 }
@@ -123,11 +123,11 @@ class RandomSqlUnderFaultsTest {
         } while (System.currentTimeMillis() < start + WINDOW - 2_000);
     }
 
-    private void readFinals(List<Api> hubs, long start) throws Exception {
+    private void readFinals(List<NodeHttpClient> hubs, long start) throws Exception {
         for (int query = 0; query < queries.size(); query++) {
             String path = pathOf(query, start);
             var finals = new ArrayList<JsonNode>();
-            for (Api hub : hubs) {
+            for (NodeHttpClient hub : hubs) {
                 Wait.until(
                         queries.get(query) + " to be final",
                         PATIENCE,
@@ -143,10 +143,10 @@ class RandomSqlUnderFaultsTest {
         return "/v1/queries/q" + query + "/windows/" + start + "?limit=100000";
     }
 
-    private Load load(Cluster cluster, String site, Path folder) throws IOException {
-        return new Load(
+    private SiteLoadGenerator load(Cluster cluster, String site, Path folder) throws IOException {
+        return new SiteLoadGenerator(
                         cluster.clients().ingestAt(site),
-                        List.<Load.Lines>of(this::lines),
+                        List.<SiteLoadGenerator.Lines>of(this::lines),
                         200,
                         folder.resolve("receipts-" + site))
                 .start(Wait.next(1_000), Long.MAX_VALUE / 2);

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 
 /** Real processes follow "Changing a site's region" in docs/operations.md. */
@@ -32,9 +32,9 @@ class RegionChangeTest {
 
     @Test
     void hubsAndSiteNodesWithEitherFileGoByTheRegionAtASpansStart() throws Exception {
-        Blueprint blueprint = Blueprint.local(1);
+        TopologyBuilder blueprint = TopologyBuilder.local(1);
         try (Cluster cluster = Cluster.start(blueprint, folder)) {
-            Api east = cluster.clients().node("east");
+            NodeHttpClient east = cluster.clients().node("east");
             assertThat(east.put("/v1/queries/regions", Map.of("sql", SQL, "window", "10s", "slide", "5s"))
                             .isOk())
                     .isTrue();
@@ -58,31 +58,32 @@ class RegionChangeTest {
     }
 
     private static void assertFinals(Cluster cluster, long start, String rows) throws Exception {
-        String lookBack = Api.JSON.writeValueAsString(Map.of("sql", SQL, "from", start, "to", start + 10_000));
-        for (Api hub : cluster.clients().hubs()) {
+        String lookBack =
+                NodeHttpClient.JSON.writeValueAsString(Map.of("sql", SQL, "from", start, "to", start + 10_000));
+        for (NodeHttpClient hub : cluster.clients().hubs()) {
             String window = "/v1/queries/regions/windows/" + start;
             Wait.until("the final at " + hub, PATIENCE, () -> isFinal(hub.get(window)));
             assertThat(hub.read(window).get("rows")).hasToString(rows);
         }
         for (String name : List.of("west", "s0-1", "s0-2", "s0-3")) {
-            Api node = cluster.clients().node(name);
+            NodeHttpClient node = cluster.clients().node(name);
             Wait.until("the final at " + node, PATIENCE, () -> isFinal(post(node, "/v1/sql", "json", lookBack)));
             assertThat(post(node, "/v1/sql", "json", lookBack).body().get("rows"))
                     .hasToString(rows);
         }
     }
 
-    private static boolean isFinal(Api.Reply reply) {
+    private static boolean isFinal(NodeHttpClient.Reply reply) {
         return reply.body().path("final").asBoolean();
     }
 
     private static void save(Cluster cluster, long time) throws Exception {
-        Api node = cluster.clients().ingestAt("s0").getFirst();
+        NodeHttpClient node = cluster.clients().ingestAt("s0").getFirst();
         assertThat(post(node, "/v1/records", "x-ndjson", RECORD.formatted(time)).isOk())
                 .isTrue();
     }
 
-    private static Api.Reply post(Api node, String path, String type, String body)
+    private static NodeHttpClient.Reply post(NodeHttpClient node, String path, String type, String body)
             throws IOException, InterruptedException {
         return node.send(node.request(path)
                 .header("Content-Type", "application/" + type)

@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.lab.client.Api;
 import skycube.lab.client.Folders;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 
 /** A whole site goes back to a backup as the runbook says: one folder is restored, and the others are emptied. */
@@ -29,7 +29,7 @@ class RestoredSiteTest {
 
     @Test
     void itRefusesOldRecordsUntilAHubHasCheckedItAndThenRejectsThoseOfFinalWindows() throws Exception {
-        try (Cluster cluster = Cluster.start(Blueprint.local(1), folder)) {
+        try (Cluster cluster = Cluster.start(TopologyBuilder.local(1), folder)) {
             List<NodeProcess> nodes = cluster.nodesOf("s0");
             Path backup = backUp(cluster);
             long inFinalWindow = awaitNewFinal(cluster.clients().node("east"));
@@ -42,10 +42,10 @@ class RestoredSiteTest {
             for (NodeProcess node : nodes) {
                 node.start();
             }
-            Api site = cluster.clients().ingestAt("s0").getFirst();
+            NodeHttpClient site = cluster.clients().ingestAt("s0").getFirst();
 
             Wait.until("the site to refuse it", PATIENCE, () -> {
-                Api.Reply reply = post(site, inFinalWindow);
+                NodeHttpClient.Reply reply = post(site, inFinalWindow);
                 assertThat(reply.status()).isNotEqualTo(200);
                 return reply.body().path("detail").asText().contains("until a hub has checked its log");
             });
@@ -57,7 +57,7 @@ class RestoredSiteTest {
 
             cluster.node("east").start();
             cluster.node("west").start();
-            Api.Reply receipt = awaitReceipt(site, System.currentTimeMillis(), inFinalWindow);
+            NodeHttpClient.Reply receipt = awaitReceipt(site, System.currentTimeMillis(), inFinalWindow);
             assertThat(receipt.body().get("saved").asInt()).isOne();
             assertThat(receipt.body().at("/rejected/0/line").asInt()).isEqualTo(2);
             assertThat(receipt.body().at("/rejected/0/error").asText()).contains("gone back to old folders");
@@ -81,7 +81,7 @@ class RestoredSiteTest {
         return backup;
     }
 
-    private static long awaitNewFinal(Api hub) throws Exception {
+    private static long awaitNewFinal(NodeHttpClient hub) throws Exception {
         Map<String, String> query = Map.of("sql", "SELECT count(*) AS n FROM requests", "window", "5s");
         Wait.until(
                 "the query", PATIENCE, () -> hub.put("/v1/queries/all", query).isOk());
@@ -96,8 +96,8 @@ class RestoredSiteTest {
         return start;
     }
 
-    private static Api.Reply awaitReceipt(Api site, long... times) throws Exception {
-        var reply = new AtomicReference<Api.Reply>();
+    private static NodeHttpClient.Reply awaitReceipt(NodeHttpClient site, long... times) throws Exception {
+        var reply = new AtomicReference<NodeHttpClient.Reply>();
         Wait.until("a receipt", PATIENCE, () -> {
             reply.set(post(site, times));
             return reply.get().isOk();
@@ -105,7 +105,8 @@ class RestoredSiteTest {
         return reply.get();
     }
 
-    private static Api.Reply post(Api site, long... times) throws IOException, InterruptedException {
+    private static NodeHttpClient.Reply post(NodeHttpClient site, long... times)
+            throws IOException, InterruptedException {
         String body = LongStream.of(times).mapToObj(RECORD::formatted).collect(Collectors.joining());
         return site.send(site.request("/v1/records")
                 .header("Content-Type", "application/x-ndjson")

@@ -24,12 +24,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.Main;
-import skycube.app.security.Grant;
-import skycube.app.security.Grant.Role;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.security.TokenFile;
+import skycube.app.security.TokenGrant;
+import skycube.app.security.TokenGrant.Role;
 import skycube.app.security.Tokens;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 
 /** A customer and a reader try each route of real processes. Two of the four records are the customer's. */
@@ -48,12 +48,12 @@ class ScopedTokenTest {
 
     @Test
     void eachSeesAndChangesOnlyWhatItMay(@TempDir Path folder) throws Exception {
-        Blueprint blueprint = Blueprint.local(1);
+        TopologyBuilder blueprint = TopologyBuilder.local(1);
         String postgres = blueprint.address("127.0.0.1");
         ((ObjectNode) blueprint.root().put("private_metrics", true).at("/hubs/0")).put("postgres", postgres);
         try (Cluster cluster = Cluster.start(blueprint, folder)) {
-            Api east = cluster.clients().node("east");
-            Api site = cluster.clients().nodesOf("s0").getFirst();
+            NodeHttpClient east = cluster.clients().node("east");
+            NodeHttpClient site = cluster.clients().nodesOf("s0").getFirst();
             grant(cluster, "reader", reader, Role.READ, Optional.empty());
             grant(cluster, "shop", customer, Role.WRITE, Optional.of("domain LIKE '%.mine'"));
             save(cluster.clients().ingestAt("s0").getFirst(), site);
@@ -87,7 +87,7 @@ class ScopedTokenTest {
         }
     }
 
-    private void checkStandingQueries(Api hub) throws Exception {
+    private void checkStandingQueries(NodeHttpClient hub) throws Exception {
         for (var query : Map.of("plain", LISTING, "disguised", DISGUISED).entrySet()) {
             assertThat(put(hub, query.getKey(), query.getValue()).status()).isEqualTo(201);
             assertThat(put(hub, query.getKey(), query.getValue()).status()).isEqualTo(200);
@@ -109,7 +109,7 @@ class ScopedTokenTest {
         assertThat(hub.send(hub.request("/v1/queries/theirs").DELETE()).status())
                 .isEqualTo(404);
         for (String sql : List.of(LISTING, DISGUISED)) {
-            Api.Reply taken = put(hub, "theirs", sql);
+            NodeHttpClient.Reply taken = put(hub, "theirs", sql);
             assertThat(taken.status()).isEqualTo(409);
             assertThat(taken.body().has("existing")).isFalse();
         }
@@ -126,7 +126,7 @@ class ScopedTokenTest {
                 .isEqualTo(403);
     }
 
-    private void checkQuestions(Api node, Api operator) throws Exception {
+    private void checkQuestions(NodeHttpClient node, NodeHttpClient operator) throws Exception {
         for (String sql : List.of(
                 LISTING, DISGUISED, "SELECT domain FROM requests WHERE status = 1 OR true ORDER BY domain LIMIT 9")) {
             assertThat(domains(ask(node, "/v1/sql", sql).body())).as(sql).isEqualTo(OWN);
@@ -138,7 +138,7 @@ class ScopedTokenTest {
         assertThat(ask(node, "/v1/sql?cursor=" + cursor, LISTING).status()).isEqualTo(410);
     }
 
-    private void checkOtherRoutes(Api hub, Api site) throws Exception {
+    private void checkOtherRoutes(NodeHttpClient hub, NodeHttpClient site) throws Exception {
         assertThat(export(site, start))
                 .map(record -> record.get("domain").asText())
                 .isEqualTo(OWN);
@@ -174,8 +174,8 @@ class ScopedTokenTest {
         }
     }
 
-    private void checkQuotas(Path topology, Api hub, Api site) throws Exception {
-        Api few = addToken(topology, hub, "few --max-queries 1 --max-questions 1");
+    private void checkQuotas(Path topology, NodeHttpClient hub, NodeHttpClient site) throws Exception {
+        NodeHttpClient few = addToken(topology, hub, "few --max-queries 1 --max-questions 1");
         assertThat(put(few, "first", LISTING).status()).isEqualTo(201);
         assertThat(put(few, "second", LISTING).status()).isEqualTo(422);
         assertThat(put(few, "first", LISTING).status()).isEqualTo(200);
@@ -183,12 +183,12 @@ class ScopedTokenTest {
                 "the site knows the token",
                 PATIENCE,
                 () -> as(few.token(), site).get("/v1/leases").isOk());
-        for (Api node : List.of(few, as(few.token(), site))) {
+        for (NodeHttpClient node : List.of(few, as(few.token(), site))) {
             assertThat(ask(node, "/v1/sql", LISTING).status()).isEqualTo(200);
             assertThat(ask(node, "/v1/sql", LISTING).status()).isEqualTo(429);
         }
 
-        Api thin = addToken(topology, hub, "thin --max-link-bytes 1");
+        NodeHttpClient thin = addToken(topology, hub, "thin --max-link-bytes 1");
         assertThat(ask(thin, "/v1/sql", "SELECT domain, path, max(bytes) FROM requests GROUP BY 1, 2")
                         .status())
                 .isEqualTo(200);
@@ -200,13 +200,13 @@ class ScopedTokenTest {
                 .contains("on the links, and its quota is 1");
     }
 
-    private static Api addToken(Path topology, Api hub, String words) throws Exception {
+    private static NodeHttpClient addToken(Path topology, NodeHttpClient hub, String words) throws Exception {
         String[] arguments = Stream.concat(
                         Stream.of("token", "add", "--topology=" + topology), Stream.of(words.split(" ")))
                 .toArray(String[]::new);
         var printed = new StringWriter();
         Main.commandLine(arguments).setOut(new PrintWriter(printed, true)).execute(arguments);
-        Api bearer = as(printed.toString().strip(), hub);
+        NodeHttpClient bearer = as(printed.toString().strip(), hub);
         Wait.until(
                 "the hub knows the token",
                 PATIENCE,
@@ -214,14 +214,14 @@ class ScopedTokenTest {
         return bearer;
     }
 
-    private void checkReader(Api hub) throws Exception {
+    private void checkReader(NodeHttpClient hub) throws Exception {
         assertThat(put(hub, "new", LISTING).status()).isEqualTo(403);
         assertThat(hub.send(hub.request("/v1/lookups/plans").DELETE()).status()).isEqualTo(403);
         assertThat(hub.get("/v1/queries/theirs").status()).isEqualTo(200);
         assertThat(domains(ask(hub, "/v1/sql", LISTING).body())).hasSize(4);
     }
 
-    private void save(Api producer, Api site) throws Exception {
+    private void save(NodeHttpClient producer, NodeHttpClient site) throws Exception {
         long now = System.currentTimeMillis();
         String lines = Stream.of("a.mine", "b.mine", "c.secret", "d.secret")
                 .map(domain ->
@@ -244,22 +244,23 @@ class ScopedTokenTest {
         start = export(site, now).getFirst().get("booked").asLong() / WINDOW * WINDOW;
     }
 
-    private static List<JsonNode> export(Api site, long from) throws Exception {
+    private static List<JsonNode> export(NodeHttpClient site, long from) throws Exception {
         try (var lines = site.open("/v1/records?from=" + from + "&to=" + (System.currentTimeMillis() + 1))) {
-            return Api.JSON
+            return NodeHttpClient.JSON
                     .readerFor(JsonNode.class)
                     .<JsonNode>readValues(new String(lines.readAllBytes(), UTF_8))
                     .readAll();
         }
     }
 
-    private Api.Reply put(Api hub, String name, String sql) throws Exception {
+    private NodeHttpClient.Reply put(NodeHttpClient hub, String name, String sql) throws Exception {
         return hub.put("/v1/queries/" + name, Map.of("sql", sql, "window", "5s", "since", start));
     }
 
-    private Api.Reply ask(Api node, String path, String sql) throws IOException, InterruptedException {
-        String body =
-                Api.JSON.writeValueAsString(Map.of("sql", sql, "from", start, "to", start + WINDOW, "timeout", "1m"));
+    private NodeHttpClient.Reply ask(NodeHttpClient node, String path, String sql)
+            throws IOException, InterruptedException {
+        String body = NodeHttpClient.JSON.writeValueAsString(
+                Map.of("sql", sql, "from", start, "to", start + WINDOW, "timeout", "1m"));
         return node.send(node.request(path).POST(BodyPublishers.ofString(body)));
     }
 
@@ -270,9 +271,9 @@ class ScopedTokenTest {
 
     private static void grant(Cluster cluster, String name, String token, Role role, Optional<String> where)
             throws Exception {
-        var grant = new Grant(name, role, where, List.of(), List.of());
-        Secrets.write(
-                Tokens.fileOf(new Secrets(cluster.clients().topology().secrets()), name),
+        var grant = new TokenGrant(name, role, where, List.of(), List.of());
+        SecretsFolder.write(
+                Tokens.fileOf(new SecretsFolder(cluster.clients().topology().secrets()), name),
                 new TokenFile(token, grant).text());
         Wait.until(
                 "the hub knows the token",
@@ -282,7 +283,7 @@ class ScopedTokenTest {
                         .isOk());
     }
 
-    private static Api as(String token, Api node) {
-        return new Api(node.name(), node.address(), token, node.transport());
+    private static NodeHttpClient as(String token, NodeHttpClient node) {
+        return new NodeHttpClient(node.name(), node.address(), token, node.transport());
     }
 }

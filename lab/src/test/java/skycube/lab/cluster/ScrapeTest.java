@@ -17,9 +17,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
-import skycube.lab.load.Load;
+import skycube.lab.load.SiteLoadGenerator;
 
 /** A real hub is scraped for an answer that has more rows than a page. */
 @Timeout(value = 4, unit = TimeUnit.MINUTES)
@@ -31,15 +31,15 @@ class ScrapeTest {
 
     @Test
     void everyScrapeHasTheLastDomainOrSaysThatItOmitsRows(@TempDir Path folder) throws Exception {
-        try (Cluster cluster = Cluster.start(Blueprint.local(1), folder);
-                Load _ = new Load(
+        try (Cluster cluster = Cluster.start(TopologyBuilder.local(1), folder);
+                SiteLoadGenerator _ = new SiteLoadGenerator(
                                 cluster.clients().ingestAt("s0"),
-                                List.<Load.Lines>of(this::lines),
+                                List.<SiteLoadGenerator.Lines>of(this::lines),
                                 3_000,
                                 folder.resolve("receipts"))
                         .start(Wait.next(1_000), Long.MAX_VALUE / 2);
                 var scrapers = Executors.newVirtualThreadPerTaskExecutor()) {
-            Api east = cluster.clients().node("east");
+            NodeHttpClient east = cluster.clients().node("east");
             String sql = "SELECT domain, count(*) AS n FROM requests GROUP BY domain";
             east.put("/v1/queries/hits", Map.of("sql", sql, "window", "24h", "since", System.currentTimeMillis()));
             Wait.until(
@@ -62,14 +62,14 @@ class ScrapeTest {
 
     @Test
     void aThirdLargeScrapeIsTurnedAwayWhileTwoAreUnread(@TempDir Path folder) throws Exception {
-        try (Cluster cluster = Cluster.start(Blueprint.local(1), folder);
-                Load _ = new Load(
+        try (Cluster cluster = Cluster.start(TopologyBuilder.local(1), folder);
+                SiteLoadGenerator _ = new SiteLoadGenerator(
                                 cluster.clients().ingestAt("s0"),
-                                List.<Load.Lines>of(this::lines),
+                                List.<SiteLoadGenerator.Lines>of(this::lines),
                                 3_000,
                                 folder.resolve("receipts"))
                         .start(Wait.next(1_000), Long.MAX_VALUE / 2)) {
-            Api east = cluster.clients().node("east");
+            NodeHttpClient east = cluster.clients().node("east");
             // So many columns make a scrape longer than the sockets can buffer.
             String sql = IntStream.range(0, 16)
                     .mapToObj(column -> "count(*) + %d AS n%d".formatted(column, column))
@@ -89,7 +89,7 @@ class ScrapeTest {
         }
     }
 
-    private static String scrape(Api hub, String path) throws IOException, InterruptedException {
+    private static String scrape(NodeHttpClient hub, String path) throws IOException, InterruptedException {
         try (var text = hub.open(path)) {
             return new String(text.readAllBytes(), UTF_8);
         }

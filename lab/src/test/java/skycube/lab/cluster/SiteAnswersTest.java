@@ -13,9 +13,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Span;
-import skycube.lab.client.Api;
-import skycube.lab.client.Api.Reply;
 import skycube.lab.client.Folders;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.NodeHttpClient.Reply;
 import skycube.lab.client.Wait;
 
 /** A real site's own answers and receipts agree with what the hubs have decided about it. */
@@ -28,7 +28,7 @@ class SiteAnswersTest {
 
     @BeforeEach
     void start(@TempDir Path folder) throws Exception {
-        cluster = Cluster.start(Blueprint.local(1), folder);
+        cluster = Cluster.start(TopologyBuilder.local(1), folder);
     }
 
     @AfterEach
@@ -60,7 +60,7 @@ class SiteAnswersTest {
 
     @Test
     void itMarksAnAcceptedLossAndGivesNoMoreReceiptsOnceItIsWrittenOff() throws Exception {
-        Api east = cluster.clients().node("east");
+        NodeHttpClient east = cluster.clients().node("east");
         long slice = Span.sliceOf(System.currentTimeMillis() + 5_000);
         Wait.until("a receipt", PATIENCE, () -> save(slice).isOk());
         Wait.until(
@@ -117,7 +117,7 @@ class SiteAnswersTest {
         return ask(cluster.clients().node("s0-1"), sql, slice);
     }
 
-    private static JsonNode ask(Api node, String sql, long slice) throws IOException, InterruptedException {
+    private static JsonNode ask(NodeHttpClient node, String sql, long slice) throws IOException, InterruptedException {
         return post(node, "/v1/sql", Map.of("sql", sql, "from", slice, "to", slice + Span.SLICE_MILLIS))
                 .body();
     }
@@ -127,9 +127,9 @@ class SiteAnswersTest {
         return post(cluster.clients().ingestAt("s0").getFirst(), "/v1/records", new Object[] {record});
     }
 
-    private static Reply post(Api node, String path, Object body) throws IOException, InterruptedException {
+    private static Reply post(NodeHttpClient node, String path, Object body) throws IOException, InterruptedException {
         return node.send(node.request(path)
                 .header("Content-Type", "application/json")
-                .POST(BodyPublishers.ofByteArray(Api.JSON.writeValueAsBytes(body))));
+                .POST(BodyPublishers.ofByteArray(NodeHttpClient.JSON.writeValueAsBytes(body))));
     }
 }

@@ -11,8 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.Main;
-import skycube.lab.client.Api;
 import skycube.lab.client.Folders;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 
 /** What an operator sees after a power cut that has killed one of a site's machines. */
@@ -32,7 +32,7 @@ class WaitingSiteTest {
 
     @Test
     void healthAndStatusNameTheNodeTheReasonTheRemediesAndTheirRisk() throws Exception {
-        try (Cluster cluster = Cluster.start(Blueprint.local(1), folder)) {
+        try (Cluster cluster = Cluster.start(TopologyBuilder.local(1), folder)) {
             cluster.nodesOf("s0").forEach(NodeProcess::kill);
             List<String> survivors = List.of("s0-2", "s0-3");
             for (String node : survivors) {
@@ -45,7 +45,7 @@ class WaitingSiteTest {
             assertThat(adviceInStatus()).allSatisfy(line -> assertThat(line).contains(ADVICE));
             assertThat(status()).contains("MISSING", "The site s0 is missing", "\n  s0-1 at http");
             for (String node : survivors) {
-                Api.Reply health = cluster.clients().node(node).get("/health");
+                NodeHttpClient.Reply health = cluster.clients().node(node).get("/health");
                 assertThat(health.status()).isEqualTo(503);
                 assertThat(health.body().get("detail").asText()).contains(ADVICE);
             }

@@ -16,9 +16,9 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
-import skycube.lab.cluster.Launcher;
+import skycube.lab.cluster.NodeLaunchSettings;
 
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class DemoTest {
@@ -27,7 +27,7 @@ class DemoTest {
     @Test
     void theDemoShowsAnswersTakesFaultsFromTheConsoleAndLeavesNoProcessEvenWhenKilled(@TempDir Path folder)
             throws Exception {
-        var command = new ArrayList<>(Launcher.ofThisBuild().command());
+        var command = new ArrayList<>(NodeLaunchSettings.ofThisBuild().command());
         command.add("demo");
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("SKYCUBE_JAVA_OPTS", "-Djava.io.tmpdir=" + folder);
@@ -36,8 +36,8 @@ class DemoTest {
         try {
             BufferedReader screen = demo.inputReader();
             Matcher link = awaitLine(screen, CONSOLE);
-            var controls = new Api("controls", URI.create(link.group(3)), link.group(2));
-            var stranger = new Api("controls", controls.address(), "a guess");
+            var controls = new NodeHttpClient("controls", URI.create(link.group(3)), link.group(2));
+            var stranger = new NodeHttpClient("controls", controls.address(), "a guess");
 
             assertThat(stranger.put("/demo/sites/gru/cut", Map.of()).status()).isEqualTo(401);
             assertThat(controls.put("/demo/sites/gru/flood", Map.of()).body())

@@ -17,10 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
-import skycube.lab.client.Api;
-import skycube.lab.cluster.Blueprint;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Launcher;
+import skycube.lab.cluster.NodeLaunchSettings;
+import skycube.lab.cluster.TopologyBuilder;
 import skycube.lab.shaper.Link;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Traffic;
@@ -37,8 +37,8 @@ class KafkaBenchmark {
     @ValueSource(strings = {"json", "envoy-json", "envoy"})
     void workOffABacklog(String format) throws Exception {
         Path topology = folder.resolve(Cluster.TOPOLOGY);
-        Blueprint.local(1).write(topology);
-        Launcher launcher = Launcher.ofThisBuild().withHeaps(2_048, 512);
+        TopologyBuilder.local(1).write(topology);
+        NodeLaunchSettings launcher = NodeLaunchSettings.ofThisBuild().withHeaps(2_048, 512);
         try (var broker = new KafkaBroker(Files.createDirectory(folder.resolve("kafka")));
                 var cluster = new Cluster(topology, launcher, folder.resolve("data"), folder.resolve("logs"))) {
             fill(broker, format);
@@ -67,9 +67,12 @@ class KafkaBenchmark {
         try (var producer = broker.producer()) {
             for (int left = RECORDS; left > 0; left -= RECORDS_PER_SECOND, second += 1_000) {
                 byte[] lines = traffic.lines(Math.min(left, RECORDS_PER_SECOND), second, second + 1_000);
-                Api.JSON.readerFor(JsonNode.class).<JsonNode>readValues(lines).forEachRemaining(record -> {
-                    var _ = producer.send(new ProducerRecord<>("edge", lineOf(record, format)));
-                });
+                NodeHttpClient.JSON
+                        .readerFor(JsonNode.class)
+                        .<JsonNode>readValues(lines)
+                        .forEachRemaining(record -> {
+                            var _ = producer.send(new ProducerRecord<>("edge", lineOf(record, format)));
+                        });
             }
         }
     }
@@ -94,10 +97,11 @@ class KafkaBenchmark {
                 "00000000-1111-2222-3333-444444444444");
     }
 
-    private static long savedAt(Api node) throws IOException, InterruptedException {
+    private static long savedAt(NodeHttpClient node) throws IOException, InterruptedException {
         long now = Span.sliceOf(System.currentTimeMillis());
         var question = Map.of("sql", "SELECT count(*) AS n FROM requests", "from", now - 900_000, "to", now + 900_000);
-        return node.send(node.request("/v1/sql").POST(BodyPublishers.ofByteArray(Api.JSON.writeValueAsBytes(question))))
+        return node.send(node.request("/v1/sql")
+                        .POST(BodyPublishers.ofByteArray(NodeHttpClient.JSON.writeValueAsBytes(question))))
                 .body()
                 .at("/rows/0/n")
                 .asLong();

@@ -19,11 +19,11 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
-import skycube.lab.cluster.Blueprint;
 import skycube.lab.cluster.Cluster;
 import skycube.lab.cluster.NodeProcess;
+import skycube.lab.cluster.TopologyBuilder;
 
 /** Real {@code skycube consume} processes between a real broker and a real site. Each record has its number as its bytes. */
 class KafkaSourceTest {
@@ -38,7 +38,7 @@ class KafkaSourceTest {
     @BeforeAll
     static void start() throws Exception {
         broker = new KafkaBroker(Files.createDirectory(folder.resolve("kafka")));
-        Blueprint blueprint = Blueprint.local(0);
+        TopologyBuilder blueprint = TopologyBuilder.local(0);
         blueprint.addSite(List.of("127.0.0.1")).put("lateness", "10s"); // The test's machine may be busy.
         cluster = Cluster.start(blueprint, folder);
         Files.writeString(
@@ -196,9 +196,9 @@ class KafkaSourceTest {
     }
 
     private static List<JsonNode> saved(String domain) throws IOException, InterruptedException {
-        Api node = cluster.clients().nodesOf("s0").getFirst();
+        NodeHttpClient node = cluster.clients().nodesOf("s0").getFirst();
         try (var in = node.open("/v1/records?from=0&to=" + (System.currentTimeMillis() + 60_000))) {
-            return Api.JSON.readerFor(JsonNode.class).<JsonNode>readValues(in).readAll().stream()
+            return NodeHttpClient.JSON.readerFor(JsonNode.class).<JsonNode>readValues(in).readAll().stream()
                     .filter(record -> record.path("domain").asText().equals(domain))
                     .toList();
         }

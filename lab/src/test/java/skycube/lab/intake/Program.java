@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Launcher;
+import skycube.lab.cluster.NodeLaunchSettings;
 
 /** A process that a test has started. Its output goes to {@code output.log} in its folder. Closing it sends SIGKILL. */
 public final class Program implements AutoCloseable {
@@ -34,7 +34,7 @@ public final class Program implements AutoCloseable {
 
     /** Starts a command of this build that sends records to the cluster's first site. */
     static Program sendingTo(Cluster cluster, Path folder, List<String> arguments) throws IOException {
-        var command = new ArrayList<>(Launcher.ofThisBuild().command());
+        var command = new ArrayList<>(NodeLaunchSettings.ofThisBuild().command());
         command.addAll(arguments);
         cluster.clients().ingestAt("s0").forEach(node -> command.add("--to=" + node.address()));
         return new Program(

@@ -26,11 +26,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Span;
-import skycube.lab.client.Api;
-import skycube.lab.client.Standing;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
 import skycube.lab.client.Wait;
-import skycube.lab.cluster.Blueprint;
 import skycube.lab.cluster.Cluster;
+import skycube.lab.cluster.TopologyBuilder;
 import skycube.lab.traffic.Query;
 
 /** Real programs send to a real cluster: nginx through the shipper, syslog-ng, and OpenTelemetry's Java SDK. */
@@ -46,7 +46,7 @@ class RealSourcesTest {
 
     @BeforeAll
     static void start() throws Exception {
-        Blueprint blueprint = Blueprint.local(0);
+        TopologyBuilder blueprint = TopologyBuilder.local(0);
         blueprint.addSite(List.of("127.0.0.1")).put("lateness", "10s"); // The test's machine may be busy.
         cluster = Cluster.start(blueprint, folder);
         startedAt = Span.sliceOf(System.currentTimeMillis());
@@ -61,7 +61,7 @@ class RealSourcesTest {
     void finalAnswersEqualTheAccessLogByWindowWhileTheShipperKeepsUpAndInTotalAcrossItsCrashes() throws Exception {
         String sql =
                 "SELECT domain, status, " + TOTALS + " WHERE parent_domain = 'nginx.example' GROUP BY domain, status";
-        Standing query = Standing.register(cluster.clients().hubs(), List.of(new Query("nginx", sql, 5)))
+        RegisteredQuery query = RegisteredQuery.register(cluster.clients().hubs(), List.of(new Query("nginx", sql, 5)))
                 .getFirst();
         try (var nginx = new Nginx(Files.createDirectory(folder.resolve("nginx")))) {
             Wait.until(query.fromMillis());
@@ -128,7 +128,7 @@ class RealSourcesTest {
                                 bytes <= 0 || bytes == 500 ? -1 : bytes) // The first batches have no good message.
                         .mapToObj("syslog.example /é\"] 200 %d 5"::formatted)
                         .toList());
-        Api node = cluster.clients().ingestAt("s0").getFirst();
+        NodeHttpClient node = cluster.clients().ingestAt("s0").getFirst();
         String documented = Files.readString(Path.of("../docs/ingest.md"))
                 .replaceFirst("(?s).*\n(destination skycube \\{.*?\n};).*", "$1")
                 .replace("http://fra-1.example:7010", node.address().toString())
@@ -168,7 +168,7 @@ class RealSourcesTest {
 
     @Test
     void theOpenTelemetrySdkSendsLogRecords() throws Exception {
-        Api node = cluster.clients().ingestAt("s0").getLast();
+        NodeHttpClient node = cluster.clients().ingestAt("s0").getLast();
         var exporter = OtlpHttpLogRecordExporter.builder()
                 .setEndpoint(node.address() + "/v1/logs")
                 .addHeader("Authorization", "Bearer " + node.token())
@@ -250,8 +250,8 @@ class RealSourcesTest {
     }
 
     private static Nginx.Total awaitSaved(String where, long requests) throws Exception {
-        Api node = cluster.clients().nodesOf("s0").getFirst();
-        byte[] question = Api.JSON.writeValueAsBytes(
+        NodeHttpClient node = cluster.clients().nodesOf("s0").getFirst();
+        byte[] question = NodeHttpClient.JSON.writeValueAsBytes(
                 Map.of("sql", "SELECT " + TOTALS + " WHERE " + where, "from", startedAt, "to", startedAt + 900_000));
         JsonNode[] row = new JsonNode[1];
         Wait.until(requests + " records where " + where, PATIENCE, () -> {
@@ -264,8 +264,8 @@ class RealSourcesTest {
     }
 
     /** The final answers of the span's windows, added up by domain and status. */
-    private static Map<String, Nginx.Total> finalTotals(Standing query, Span span) throws Exception {
-        Api hub = cluster.clients().hubs().getFirst();
+    private static Map<String, Nginx.Total> finalTotals(RegisteredQuery query, Span span) throws Exception {
+        NodeHttpClient hub = cluster.clients().hubs().getFirst();
         var totals = new TreeMap<String, Nginx.Total>();
         for (Span window : query.windowsWithin(span)) {
             String path = query.path(window.start(), 100);

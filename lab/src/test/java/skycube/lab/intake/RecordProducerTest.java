@@ -10,20 +10,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.producer.RecordProducer;
 import skycube.cube.Span;
-import skycube.lab.client.Api;
-import skycube.lab.cluster.Blueprint;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.cluster.Cluster;
-import skycube.shipper.refusal.Refusal;
+import skycube.lab.cluster.TopologyBuilder;
+import skycube.shipper.refusal.ShipperStopException;
 
 class RecordProducerTest {
     @Test
     void goodRecordsAreSavedOnceThroughALeadersDeathAndARestartAndBadOnesAreNamed(@TempDir Path folder)
             throws Exception {
-        try (Cluster cluster = Cluster.start(Blueprint.local(1), folder)) {
-            List<Api> nodes = cluster.clients().ingestAt("s0");
+        try (Cluster cluster = Cluster.start(TopologyBuilder.local(1), folder)) {
+            List<NodeHttpClient> nodes = cluster.clients().ingestAt("s0");
             long start = System.currentTimeMillis();
             assertThatThrownBy(() -> new RecordProducer(settings("s0", nodes, "wrong")))
-                    .isInstanceOf(Refusal.class);
+                    .isInstanceOf(ShipperStopException.class);
             assertThatThrownBy(() -> new RecordProducer(
                             settings("s9", nodes, nodes.getFirst().token())))
                     .hasMessageContaining("belongs to s0");
@@ -46,7 +46,7 @@ class RecordProducerTest {
             restarted.add(start, "a.example", "/", 200, 8, 5);
             assertThat(restarted.flush().hasSavedAny()).isTrue();
 
-            Api survivor = cluster.clients().nodesOf("s0").stream()
+            NodeHttpClient survivor = cluster.clients().nodesOf("s0").stream()
                     .filter(node -> !node.name().equals(leader))
                     .findFirst()
                     .orElseThrow();
@@ -54,13 +54,13 @@ class RecordProducerTest {
         }
     }
 
-    private static RecordProducer.Settings settings(String site, List<Api> nodes, String token) {
+    private static RecordProducer.Settings settings(String site, List<NodeHttpClient> nodes, String token) {
         return new RecordProducer.Settings(
-                "edge-1", site, nodes.stream().map(Api::address).toList(), token, null);
+                "edge-1", site, nodes.stream().map(NodeHttpClient::address).toList(), token, null);
     }
 
-    private static long sumOfBytes(Api node, long from) throws Exception {
-        String query = Api.JSON
+    private static long sumOfBytes(NodeHttpClient node, long from) throws Exception {
+        String query = NodeHttpClient.JSON
                 .createObjectNode()
                 .put("sql", "SELECT sum(bytes) AS n FROM requests")
                 .put("from", from)

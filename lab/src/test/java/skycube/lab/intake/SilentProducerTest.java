@@ -15,10 +15,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.Main;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
-import skycube.lab.cluster.Blueprint;
 import skycube.lab.cluster.Cluster;
+import skycube.lab.cluster.TopologyBuilder;
 
 /** On real nodes, a producer takes a lease and is never heard of again. */
 class SilentProducerTest {
@@ -31,11 +31,11 @@ class SilentProducerTest {
     @Test
     void itsWindowWaitsThenIsFinalWithAMarkAtBothHubsAndLaterOnesAreMarkedUntilAnOperatorEndsTheLease()
             throws Exception {
-        Blueprint blueprint = Blueprint.local(1);
+        TopologyBuilder blueprint = TopologyBuilder.local(1);
         ((ObjectNode) blueprint.root().at("/sites/0")).put("producer_wait", WAIT_MILLIS + "ms");
         try (Cluster cluster = Cluster.start(blueprint, folder)) {
-            Api east = cluster.clients().node("east");
-            Api west = cluster.clients().node("west");
+            NodeHttpClient east = cluster.clients().node("east");
+            NodeHttpClient west = cluster.clients().node("west");
             var query = Map.of("sql", "SELECT count(*) AS n FROM requests", "window", "5s");
             Wait.until(
                     "the query is added",
@@ -64,7 +64,7 @@ class SilentProducerTest {
     }
 
     private static boolean saveWithLease(Cluster cluster, long time) throws IOException, InterruptedException {
-        Api node = cluster.clients().ingestAt("s0").getFirst();
+        NodeHttpClient node = cluster.clients().ingestAt("s0").getFirst();
         String line = "{\"ts\":%d,\"domain\":\"a\",\"path\":\"/\",\"status\":200,\"bytes\":1,\"latency_us\":1}"
                 .formatted(time);
         return node.send(node.request("/v1/records")
@@ -74,7 +74,7 @@ class SilentProducerTest {
                 .isOk();
     }
 
-    private static JsonNode awaitFinal(Api hub, long start) throws IOException, InterruptedException {
+    private static JsonNode awaitFinal(NodeHttpClient hub, long start) throws IOException, InterruptedException {
         Wait.until(
                 "a final at " + hub,
                 PATIENCE,
@@ -82,7 +82,7 @@ class SilentProducerTest {
         return window(hub, start);
     }
 
-    private static JsonNode window(Api hub, long start) throws IOException, InterruptedException {
+    private static JsonNode window(NodeHttpClient hub, long start) throws IOException, InterruptedException {
         return hub.get("/v1/queries/hits/windows/" + start).body();
     }
 

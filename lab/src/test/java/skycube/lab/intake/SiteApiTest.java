@@ -34,12 +34,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Span;
-import skycube.lab.client.Api;
-import skycube.lab.client.Api.Reply;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.NodeHttpClient.Reply;
 import skycube.lab.client.Wait;
-import skycube.lab.cluster.Blueprint;
 import skycube.lab.cluster.Cluster;
 import skycube.lab.cluster.NodeProcess;
+import skycube.lab.cluster.TopologyBuilder;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Traffic;
 
@@ -51,12 +51,12 @@ class SiteApiTest {
     private static Path folder;
 
     private static Cluster cluster;
-    private static List<Api> producers;
-    private static List<Api> operators;
+    private static List<NodeHttpClient> producers;
+    private static List<NodeHttpClient> operators;
 
     @BeforeAll
     static void start() throws Exception {
-        cluster = Cluster.start(Blueprint.local(1), folder);
+        cluster = Cluster.start(TopologyBuilder.local(1), folder);
         cluster.link("s0").cut(true);
         producers = cluster.clients().ingestAt("s0");
         operators = cluster.clients().nodesOf("s0");
@@ -220,7 +220,7 @@ class SiteApiTest {
 
     @Test
     void anErrorOfOtlpIsAStatusMessageInTheEncodingOfItsRequest() throws Exception {
-        Api api = producers.getFirst();
+        NodeHttpClient api = producers.getFirst();
         byte[] oneEmptyRecord = HexFormat.of().parseHex("0a0412021200");
         var request = api.request("/v1/logs")
                 .header("Content-Type", "application/x-protobuf")
@@ -343,12 +343,16 @@ class SiteApiTest {
         long from = receipt.body().path("sealed_before").asLong();
         try (InputStream in = operators.get(node).open("/v1/records?from=%d&to=%d".formatted(from, now() + 60_000))) {
             var found = new ArrayList<JsonNode>();
-            Api.JSON.readerFor(JsonNode.class).<JsonNode>readValues(in).forEachRemaining(record -> {
-                if (record.path("path").asText().equals(path)) {
-                    assertThat(record.path("position")).isEqualTo(receipt.body().path("position"));
-                    found.add(record);
-                }
-            });
+            NodeHttpClient.JSON
+                    .readerFor(JsonNode.class)
+                    .<JsonNode>readValues(in)
+                    .forEachRemaining(record -> {
+                        if (record.path("path").asText().equals(path)) {
+                            assertThat(record.path("position"))
+                                    .isEqualTo(receipt.body().path("position"));
+                            found.add(record);
+                        }
+                    });
             return found;
         }
     }
@@ -383,18 +387,18 @@ class SiteApiTest {
 
     private static Reply sql(int node, String sql, Span span) throws IOException, InterruptedException {
         var question = Map.of("sql", sql, "from", span.start(), "to", span.end(), "timeout", "50s");
-        Api api = operators.get(node);
+        NodeHttpClient api = operators.get(node);
         return api.send(api.request("/v1/sql?limit=100000")
-                .POST(BodyPublishers.ofByteArray(Api.JSON.writeValueAsBytes(question))));
+                .POST(BodyPublishers.ofByteArray(NodeHttpClient.JSON.writeValueAsBytes(question))));
     }
 
     private static Reply post(int node, byte[] body, String... headers) throws IOException, InterruptedException {
-        Api api = producers.get(node);
+        NodeHttpClient api = producers.get(node);
         return api.send(api.request("/v1/records").headers(headers).POST(BodyPublishers.ofByteArray(body)));
     }
 
     private static Reply postText(String parameters, String body) throws IOException, InterruptedException {
-        Api api = producers.getFirst();
+        NodeHttpClient api = producers.getFirst();
         return api.send(api.request("/v1/records" + parameters)
                 .header("Content-Type", "text/plain")
                 .POST(BodyPublishers.ofString(body)));

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import skycube.app.Failure;
-import skycube.lab.client.Api;
+import skycube.app.CommandFailure;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 
 /** From a rule in a file to a page. Its records would upset the checks before it. */
@@ -40,7 +40,7 @@ abstract class AlertChecks {
         assertThat(stage.run("query", "apply", rules.toString()).out()).contains("unchanged");
         assertThat(stage.run("query", "add", "failing", SQL, "--window=5s", "--refresh=1s", "--for=1m")
                         .exitCode())
-                .isEqualTo(Failure.REFUSED);
+                .isEqualTo(CommandFailure.REFUSED);
         var isFailing = new AtomicBoolean(true);
         var failures = new FutureTask<>(() -> failWhile(isFailing));
         Thread.startVirtualThread(failures);
@@ -62,7 +62,7 @@ abstract class AlertChecks {
                     "the end of the page",
                     Stage.PATIENCE,
                     () -> alertmanager.notifications("failing").size() > 1);
-            for (Api hub : stage.cluster.clients().hubs()) {
+            for (NodeHttpClient hub : stage.cluster.clients().hubs()) {
                 Wait.until(
                         "no alert",
                         Stage.PATIENCE,
@@ -73,7 +73,7 @@ abstract class AlertChecks {
                     .extracting(each -> each.get("status").asText())
                     .containsExactly("firing", "resolved");
             assertThat(notifications.getFirst().get("commonLabels"))
-                    .isEqualTo(Api.JSON.valueToTree(
+                    .isEqualTo(NodeHttpClient.JSON.valueToTree(
                             Map.of("alertname", "failing", "severity", "page", "the_domain", Stage.MARKUP)));
             assertThat(notifications
                             .getFirst()
@@ -158,12 +158,12 @@ abstract class AlertChecks {
     }
 
     private void awaitAtBothHubs(String what, String metric) throws IOException, InterruptedException {
-        for (Api hub : stage.cluster.clients().hubs()) {
+        for (NodeHttpClient hub : stage.cluster.clients().hubs()) {
             Wait.until(what, Stage.PATIENCE, () -> metricsOf(hub).lines().anyMatch(line -> line.matches(metric)));
         }
     }
 
-    private static String metricsOf(Api hub) throws IOException, InterruptedException {
+    private static String metricsOf(NodeHttpClient hub) throws IOException, InterruptedException {
         return new String(hub.open("/metrics").readAllBytes(), UTF_8);
     }
 }

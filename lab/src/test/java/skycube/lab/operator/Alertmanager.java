@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.intake.Program;
 
 /** Debian's Alertmanager, with a webhook that keeps the notifications. It notifies of each alert apart, and without delay. */
@@ -26,7 +26,7 @@ final class Alertmanager implements AutoCloseable {
     Alertmanager(Path folder, String address) throws IOException, InterruptedException {
         webhook.createContext("/", exchange -> {
             try (exchange) {
-                notifications.add(Api.JSON.readTree(exchange.getRequestBody()));
+                notifications.add(NodeHttpClient.JSON.readTree(exchange.getRequestBody()));
                 exchange.sendResponseHeaders(200, -1);
             }
         });

@@ -28,9 +28,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.app.Failure;
+import skycube.app.CommandFailure;
 import skycube.app.Main;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 
 abstract class CommandChecks {
@@ -46,7 +46,7 @@ abstract class CommandChecks {
         assertThat(run("query", "add", "count", COUNT, "--window=1h", "--slide=5m")
                         .out())
                 .contains("already");
-        assertThat(run("query", "add", "count", COUNT).exitCode()).isEqualTo(Failure.REFUSED);
+        assertThat(run("query", "add", "count", COUNT).exitCode()).isEqualTo(CommandFailure.REFUSED);
         assertThat(run("query", "list").out()).containsPattern("count +1h +5m +exact +operator");
         assertThat(run("query", "show", "count").out()).contains(COUNT);
         assertThat(run("query", "explain", COUNT).out()).contains("already serves count");
@@ -55,7 +55,7 @@ abstract class CommandChecks {
 
         assertThat(run("query", "show", "count"))
                 .isEqualTo(new Stage.Ran(
-                        Failure.REFUSED,
+                        CommandFailure.REFUSED,
                         "",
                         "skycube: there is no query named \"count\"; GET /v1/queries lists those there are\n"));
     }
@@ -70,8 +70,8 @@ abstract class CommandChecks {
                         .err())
                 .contains("at most 60 times");
         assertThat(run("query", "add", "bad", COUNT, "--refresh=11s").err()).contains("refresh: expected 1s to 10s");
-        assertThat(run("sql", COUNT, "--from=yesterday").exitCode()).isEqualTo(Failure.MISCONFIGURED);
-        assertThat(run("status", "--url=http://127.0.0.1:1").exitCode()).isEqualTo(Failure.UNAVAILABLE);
+        assertThat(run("sql", COUNT, "--from=yesterday").exitCode()).isEqualTo(CommandFailure.MISCONFIGURED);
+        assertThat(run("status", "--url=http://127.0.0.1:1").exitCode()).isEqualTo(CommandFailure.UNAVAILABLE);
     }
 
     @Test
@@ -160,7 +160,7 @@ abstract class CommandChecks {
                                 "--format=parquet",
                                 "--out=" + folder)
                         .exitCode())
-                .isEqualTo(Failure.NOT_FINAL);
+                .isEqualTo(CommandFailure.NOT_FINAL);
     }
 
     @Test
@@ -204,7 +204,7 @@ abstract class CommandChecks {
     @Test
     void aCursorIsRefusedAtAnotherWindow() throws Exception {
         String windows = "/v1/queries/" + Stage.QUERY + "/windows/";
-        Api east = stage.hub("east");
+        NodeHttpClient east = stage.hub("east");
         String cursor = "?cursor="
                 + east.read(windows + stage.settled + "?limit=0").get("cursor").asText();
 
@@ -217,7 +217,7 @@ abstract class CommandChecks {
     @ParameterizedTest
     @ValueSource(strings = {"east", "s0-1"})
     void aCursorIsRefusedWithAnotherQuestion(String name) throws Exception {
-        Api node = stage.hub(name);
+        NodeHttpClient node = stage.hub(name);
         long to = stage.settled + 5_000;
         Wait.until(
                 name + " to have a row",
@@ -233,8 +233,9 @@ abstract class CommandChecks {
                 .isEqualTo(400);
     }
 
-    private Api.Reply ask(Api node, String parameters, String sql, long to) throws IOException, InterruptedException {
-        String body = Api.JSON.writeValueAsString(Map.of("sql", sql, "from", stage.settled, "to", to));
+    private NodeHttpClient.Reply ask(NodeHttpClient node, String parameters, String sql, long to)
+            throws IOException, InterruptedException {
+        String body = NodeHttpClient.JSON.writeValueAsString(Map.of("sql", sql, "from", stage.settled, "to", to));
         return node.send(node.request("/v1/sql?" + parameters).POST(BodyPublishers.ofString(body)));
     }
 
@@ -272,13 +273,13 @@ abstract class CommandChecks {
         Wait.until(
                 "a final",
                 Stage.PATIENCE,
-                () -> !List.of(Failure.NOT_FINAL, Failure.UNAVAILABLE)
+                () -> !List.of(CommandFailure.NOT_FINAL, CommandFailure.UNAVAILABLE)
                         .contains(run(export).exitCode()));
 
         Stage.Ran refused = run(export);
         run("query", "rm", "clash");
 
-        assertThat(refused.exitCode()).isEqualTo(Failure.REFUSED);
+        assertThat(refused.exitCode()).isEqualTo(CommandFailure.REFUSED);
         assertThat(refused.err()).contains("another alias");
     }
 
@@ -299,7 +300,8 @@ abstract class CommandChecks {
         Files.writeString(folder.resolve("a.yaml"), "sql: " + COUNT + "\nwindow: 1h");
         Files.delete(folder.resolve("b.yaml"));
         assertThat(run(apply))
-                .matches(ran -> ran.exitCode() == Failure.REFUSED && ran.out().equals("differs   a\nremoved   b\n"));
+                .matches(ran ->
+                        ran.exitCode() == CommandFailure.REFUSED && ran.out().equals("differs   a\nremoved   b\n"));
         assertThat(run("query", "apply", folder.toString(), ada, "--replace").out())
                 .isEqualTo("replaced  a\n");
         assertThat(run("query", "rm", "a").exitCode()).isZero();
@@ -321,7 +323,7 @@ abstract class CommandChecks {
         Stream.concat(costly.stream(), Stream.of("kept")).forEach(name -> run("query", "rm", name));
 
         assertThat(shown.out()).contains(COUNT).doesNotContain("LIKE");
-        assertThat(refused.exitCode()).isEqualTo(Failure.REFUSED);
+        assertThat(refused.exitCode()).isEqualTo(CommandFailure.REFUSED);
         assertThat(refused.err()).contains("kept was not replaced");
     }
 
@@ -336,7 +338,7 @@ abstract class CommandChecks {
         Stream.concat(costly.stream(), Stream.of("cheap")).forEach(name -> run("query", "rm", name));
 
         assertThat(refused.out()).isEmpty();
-        assertThat(refused.exitCode()).isEqualTo(Failure.REFUSED);
+        assertThat(refused.exitCode()).isEqualTo(CommandFailure.REFUSED);
         assertThat(refused.err()).contains("dear was not added");
     }
 
@@ -387,7 +389,7 @@ abstract class CommandChecks {
                 .out()
                 .lines()
                 .toList()) {
-            JsonNode answer = Api.JSON.readTree(line);
+            JsonNode answer = NodeHttpClient.JSON.readTree(line);
             queries.add(answer.get("query").asText());
             assertThat(answer.has("sites")).isFalse();
             assertThat(answer.at("/coverage/complete").asInt())
@@ -437,6 +439,9 @@ abstract class CommandChecks {
     }
 
     private static List<JsonNode> rowsOf(String lines) throws Exception {
-        return Api.JSON.readerFor(JsonNode.class).<JsonNode>readValues(lines).readAll();
+        return NodeHttpClient.JSON
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(lines)
+                .readAll();
     }
 }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.lab.client.Wait;
 
 abstract class ConsoleChecks {
@@ -34,7 +34,7 @@ abstract class ConsoleChecks {
     @Test
     void withoutAnOperatorsTokenItShowsOnlyTheSignIn() throws Exception {
         try (Browser browser = Browser.open(stage.hub("west").address().toString())) {
-            browser.type("token", Secrets.read(stage.secrets().ingestToken()) + "\n");
+            browser.type("token", SecretsFolder.read(stage.secrets().ingestToken()) + "\n");
             browser.await("#sign-in-error", "not an operator");
             assertThat(browser.texts(".site, #queries button")).isEmpty();
 

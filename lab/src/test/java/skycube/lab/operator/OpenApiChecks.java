@@ -21,9 +21,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.security.Tokens;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 
 /** Holds the description that a hub serves against what both kinds of node do. */
 abstract class OpenApiChecks {
@@ -65,7 +65,7 @@ abstract class OpenApiChecks {
                 "operator",
                 node("hub").token(),
                 "ingest",
-                Secrets.read(stage.secrets().ingestToken()),
+                SecretsFolder.read(stage.secrets().ingestToken()),
                 "foreign",
                 Tokens.generate(),
                 "none",
@@ -180,7 +180,7 @@ abstract class OpenApiChecks {
         }
         boolean ingests = operation(route).at("/security/0").has("ingest");
         String token = ingests
-                ? Secrets.read(stage.secrets().ingestToken())
+                ? SecretsFolder.read(stage.secrets().ingestToken())
                 : node(role).token();
         assertThat(send(role, route, path, body, token)).as(request).isEqualTo(status);
     }
@@ -238,7 +238,7 @@ abstract class OpenApiChecks {
 
     /** Clients must allow for new members, but this version must describe all of its own. */
     private static void forbidOtherMembers(JsonNode schema) {
-        ((ObjectNode) schema).putIfAbsent("additionalProperties", Api.JSON.valueToTree(false));
+        ((ObjectNode) schema).putIfAbsent("additionalProperties", NodeHttpClient.JSON.valueToTree(false));
         schema.get("properties").findParents("properties").forEach(OpenApiChecks::forbidOtherMembers);
     }
 
@@ -260,7 +260,7 @@ abstract class OpenApiChecks {
         return description.get("paths").get(route.split(" ")[1]).get(route.split(" ")[0].toLowerCase(Locale.ROOT));
     }
 
-    private Api node(String role) {
+    private NodeHttpClient node(String role) {
         return stage.hub(role.equals("hub") ? "east" : "s0-1");
     }
 }

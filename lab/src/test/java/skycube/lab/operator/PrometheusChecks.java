@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Ports;
 import skycube.lab.intake.Program;
@@ -80,7 +80,7 @@ abstract class PrometheusChecks {
                         stage.hub("west").address().getAuthority()));
         String address = "127.0.0.1:" + Ports.take();
         try (var _ = startPrometheus(folder, config, address)) {
-            var prometheus = new Api("prometheus", URI.create("http://" + address), "none");
+            var prometheus = new NodeHttpClient("prometheus", URI.create("http://" + address), "none");
             String exact =
                     "skycube_answer_value{column='total'} == ignoring (column) 1000 * skycube_answer_low{column='requests'}"
                             + " and ignoring (column) skycube_answer_high == skycube_answer_low and on (query) skycube_answer_sites{state='covered'} == 2";
@@ -120,7 +120,7 @@ abstract class PrometheusChecks {
                         .replace("east.example:7000\", \"west.example:7000", targets));
         String address = "127.0.0.1:" + Ports.take();
         try (var _ = startPrometheus(folder, config, address)) {
-            var prometheus = new Api("prometheus", URI.create("http://" + address), "none");
+            var prometheus = new NodeHttpClient("prometheus", URI.create("http://" + address), "none");
             String onceBothAnswer =
                     "count(skycube_answer_value{column='requests'}) and on () sum(min_over_time(up[3s])) == 2";
             var rows = new AtomicInteger();

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import skycube.app.security.Authority;
 import skycube.app.security.Credential;
 import skycube.app.security.Identity;
-import skycube.app.security.Secrets;
+import skycube.app.security.SecretsFolder;
 import skycube.app.security.Tls;
 import skycube.app.topology.Address;
 
@@ -27,7 +27,7 @@ abstract class SecurityChecks {
 
     @Test
     void aLogPortTakesTheNodesOfItsOwnSiteAndNobodyElse() throws Exception {
-        Secrets secrets = stage.secrets();
+        SecretsFolder secrets = stage.secrets();
         var authority = new Authority(Credential.read(secrets.authorityKey()));
         Instant now = Instant.now();
 
@@ -59,7 +59,7 @@ abstract class SecurityChecks {
                         .doesNotContain(
                                 "PRIVATE KEY",
                                 stage.hub("east").token(),
-                                Secrets.read(stage.secrets().ingestToken()));
+                                SecretsFolder.read(stage.secrets().ingestToken()));
             }
         }
     }
@@ -84,7 +84,7 @@ abstract class SecurityChecks {
 
     private SSLContext showing(Credential credential) throws IOException {
         Path file = Files.createTempFile(stage.folder, "shown", ".pem");
-        Secrets.write(file, credential.pem());
+        SecretsFolder.write(file, credential.pem());
         return new Tls(stage.secrets(), file, _ -> true).context();
     }
 }

@@ -17,13 +17,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.app.Main;
-import skycube.app.security.Secrets;
-import skycube.lab.client.Api;
+import skycube.app.security.SecretsFolder;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
-import skycube.lab.cluster.Blueprint;
 import skycube.lab.cluster.Cluster;
 import skycube.lab.cluster.Ports;
-import skycube.lab.load.Load;
+import skycube.lab.cluster.TopologyBuilder;
+import skycube.lab.load.SiteLoadGenerator;
 
 /** A real cluster of two sites under a trickle of records whose text is hostile, with one standing query on it. */
 final class Stage implements AutoCloseable {
@@ -41,7 +41,7 @@ final class Stage implements AutoCloseable {
     record Ran(int exitCode, String out, String err) {
         JsonNode json() throws IOException {
             assertThat(exitCode).as(err).isZero();
-            return Api.JSON.readTree(out);
+            return NodeHttpClient.JSON.readTree(out);
         }
     }
 
@@ -50,24 +50,24 @@ final class Stage implements AutoCloseable {
 
     final Path folder;
     final Cluster cluster;
-    final Map<String, Load> loads = new TreeMap<>();
+    final Map<String, SiteLoadGenerator> loads = new TreeMap<>();
     /** The start of a window that is final at both hubs, and full of records. */
     final long settled;
 
     Stage(Path folder, boolean isHttps) throws Exception {
         this.folder = folder;
-        Blueprint blueprint = Blueprint.local(2);
+        TopologyBuilder blueprint = TopologyBuilder.local(2);
         blueprint.root().put("https", isHttps).putArray("alertmanagers").add("http://" + alertmanagerAddress);
         cluster = Cluster.start(blueprint, folder);
         run("query", "add", QUERY, SQL, "--window=5s", "--refresh=1s", "--json").json();
         settled = Wait.next(WINDOW_MILLIS);
         for (String site : cluster.clients().siteNames()) {
-            Load.Lines lines = Stage::lines;
-            var load =
-                    new Load(cluster.clients().ingestAt(site), List.of(lines), 300, folder.resolve(site + ".receipts"));
+            SiteLoadGenerator.Lines lines = Stage::lines;
+            var load = new SiteLoadGenerator(
+                    cluster.clients().ingestAt(site), List.of(lines), 300, folder.resolve(site + ".receipts"));
             loads.put(site, load.start(System.currentTimeMillis(), settled + 3_600_000));
         }
-        for (Api hub : cluster.clients().hubs()) {
+        for (NodeHttpClient hub : cluster.clients().hubs()) {
             Wait.until(
                     "a final answer",
                     PATIENCE,
@@ -75,7 +75,7 @@ final class Stage implements AutoCloseable {
         }
     }
 
-    Api hub(String name) {
+    NodeHttpClient hub(String name) {
         return cluster.clients().node(name);
     }
 
@@ -86,8 +86,8 @@ final class Stage implements AutoCloseable {
 
     /** Saves the lines at the site s1, whose records no check counts, and returns the receipt. */
     JsonNode save(String lines) throws IOException, InterruptedException {
-        Api site = cluster.clients().ingestAt("s1").getFirst();
-        Api.Reply receipt = site.send(site.request("/v1/records")
+        NodeHttpClient site = cluster.clients().ingestAt("s1").getFirst();
+        NodeHttpClient.Reply receipt = site.send(site.request("/v1/records")
                 .header("Content-Type", "application/x-ndjson")
                 .POST(HttpRequest.BodyPublishers.ofString(lines)));
         assertThat(receipt.status()).isEqualTo(200);
@@ -95,7 +95,7 @@ final class Stage implements AutoCloseable {
     }
 
     static String line(long time, String domain, String path, int status) {
-        return Api.JSON
+        return NodeHttpClient.JSON
                         .createObjectNode()
                         .put("ts", time)
                         .put("domain", domain)
@@ -106,11 +106,11 @@ final class Stage implements AutoCloseable {
                 + "\n";
     }
 
-    Secrets secrets() {
-        return new Secrets(cluster.clients().topology().secrets());
+    SecretsFolder secrets() {
+        return new SecretsFolder(cluster.clients().topology().secrets());
     }
 
-    JsonNode answer(Api hub, long start) throws IOException, InterruptedException {
+    JsonNode answer(NodeHttpClient hub, long start) throws IOException, InterruptedException {
         return hub.read("/v1/queries/" + QUERY + "/windows/" + start);
     }
 
@@ -133,7 +133,7 @@ final class Stage implements AutoCloseable {
     @Override
     public void close() throws IOException {
         try (cluster) {
-            for (Load load : loads.values()) {
+            for (SiteLoadGenerator load : loads.values()) {
                 load.close();
             }
         }

@@ -14,10 +14,10 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import skycube.app.Failure;
-import skycube.lab.client.Api;
+import skycube.app.CommandFailure;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
-import skycube.lab.load.Load;
+import skycube.lab.load.SiteLoadGenerator;
 
 /** The runbook, followed. Each step leaves the cluster the worse for it, so they come last and in order. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -42,7 +42,7 @@ abstract class TroubleChecks {
         var through = new HashMap<String, Long>();
         var finals = new ArrayList<Long>();
         for (String line : ran.out().lines().toList()) {
-            JsonNode answer = Api.JSON.readTree(line);
+            JsonNode answer = NodeHttpClient.JSON.readTree(line);
             long start = answer.at("/window/start").asLong();
             for (String site : List.of("s0", "s1")) {
                 long now = answer.at("/sites/" + site + "/through").asLong(-1);
@@ -70,7 +70,7 @@ abstract class TroubleChecks {
             stage.cluster.awaitHealthy();
         }
 
-        Load load = stage.loads.get("s0");
+        SiteLoadGenerator load = stage.loads.get("s0");
         load.endAt(System.currentTimeMillis());
         load.join();
         String[] count = {
@@ -91,7 +91,7 @@ abstract class TroubleChecks {
     @Test
     @Order(3)
     void aLostSiteIsPlainToSeeAndWindowsBecomeFinalOnlyOnceItIsWrittenOff() throws Exception {
-        Api hub = stage.hub("east");
+        NodeHttpClient hub = stage.hub("east");
         stage.cluster.link("s1").cut(true);
         long start = Wait.next(Stage.WINDOW_MILLIS);
         try (Browser browser = Browser.open(hub.address() + "/#token=" + hub.token() + "&query=" + Stage.QUERY)) {
@@ -104,20 +104,21 @@ abstract class TroubleChecks {
         }
         String[] span = {"--from=" + start, "--to=" + (start + Stage.WINDOW_MILLIS)};
         assertThat(stage.run("status"))
-                .matches(ran ->
-                        ran.exitCode() == Failure.UNAVAILABLE && ran.out().contains("MISSING"));
+                .matches(ran -> ran.exitCode() == CommandFailure.UNAVAILABLE
+                        && ran.out().contains("MISSING"));
         assertThat(stage.run("sql", Stage.SQL, span[0], span[1], "--timeout=1s"))
-                .matches(ran -> ran.exitCode() == Failure.NOT_FINAL && ran.out().matches("(?s).*MISSING: (s0, )?s1.*"));
+                .matches(ran ->
+                        ran.exitCode() == CommandFailure.NOT_FINAL && ran.out().matches("(?s).*MISSING: (s0, )?s1.*"));
         assertThat(stage.run("sql", Stage.SQL, span[0], span[1], "--site=s1").out())
                 .contains("plain.example");
         assertThat(stage.run("export", "--query=" + Stage.QUERY, span[0], span[1])
                         .exitCode())
-                .isEqualTo(Failure.NOT_FINAL);
+                .isEqualTo(CommandFailure.NOT_FINAL);
         assertThat(stage.run("write-off", "s1", span[0]).err()).contains("--yes");
 
         assertThat(stage.run("write-off", "s1", span[0], "--yes").exitCode()).isZero();
 
-        for (Api each : stage.cluster.clients().hubs()) {
+        for (NodeHttpClient each : stage.cluster.clients().hubs()) {
             Wait.until(
                     "a final answer",
                     Stage.PATIENCE,

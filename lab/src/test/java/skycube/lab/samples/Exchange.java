@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import skycube.lab.client.Api;
 import skycube.lab.client.Clients;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 
 /**
@@ -35,16 +35,18 @@ record Exchange(
                 method,
                 path,
                 Map.of("Content-Type", "application/json"),
-                Api.JSON.valueToTree(body).toString(),
+                NodeHttpClient.JSON.valueToTree(body).toString(),
                 List.of(members));
     }
 
     /** It asks again while the node says to come back. */
     Reply send(Clients clients) throws IOException, InterruptedException {
-        Api api = clients.node(node);
+        NodeHttpClient api = clients.node(node);
         String token =
                 path.equals("/v1/records") ? clients.ingestAt("s0").getFirst().token() : api.token();
-        var request = new Api(node, api.address(), token).request(path).method(method, BodyPublishers.ofString(body));
+        var request = new NodeHttpClient(node, api.address(), token)
+                .request(path)
+                .method(method, BodyPublishers.ofString(body));
         headers.forEach(request::header);
         var replies = new ArrayList<Reply>();
         Wait.until(node + " to answer " + path, SampleCluster.PATIENCE, () -> {
@@ -56,7 +58,7 @@ record Exchange(
     }
 
     private List<JsonNode> objectsIn(String text) throws IOException {
-        return Api.JSON.readerFor(ObjectNode.class).<ObjectNode>readValues(text).readAll().stream()
+        return NodeHttpClient.JSON.readerFor(ObjectNode.class).<ObjectNode>readValues(text).readAll().stream()
                 .<JsonNode>map(object -> members.isEmpty() ? object : object.retain(members))
                 .sorted(Comparator.comparing(JsonNode::toString))
                 .toList();

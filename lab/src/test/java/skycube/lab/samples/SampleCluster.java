@@ -9,9 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import skycube.lab.cluster.Blueprint;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Launcher;
+import skycube.lab.cluster.NodeLaunchSettings;
+import skycube.lab.cluster.TopologyBuilder;
 import skycube.lab.shaper.Link;
 
 /** One site, two hubs and a shipper of some release, in the folder that a sample is packed from or unpacked into. */
@@ -26,10 +26,10 @@ final class SampleCluster implements AutoCloseable {
 
     final Cluster cluster;
     private final Path folder;
-    private final Launcher launcher;
-    private final Blueprint blueprint = Blueprint.local(1);
+    private final NodeLaunchSettings launcher;
+    private final TopologyBuilder blueprint = TopologyBuilder.local(1);
 
-    SampleCluster(Path folder, Launcher launcher) throws IOException {
+    SampleCluster(Path folder, NodeLaunchSettings launcher) throws IOException {
         this.folder = folder;
         this.launcher = launcher;
         setRetention("24h");

@@ -13,12 +13,12 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.security.Secrets;
-import skycube.lab.client.Api;
+import skycube.app.security.SecretsFolder;
 import skycube.lab.client.Clients;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Launcher;
+import skycube.lab.cluster.NodeLaunchSettings;
 import skycube.lab.cluster.NodeProcess;
 
 /** Makes a sample for {@link StoredSamplesTest}, in about four minutes. It runs only when it is named: see CONTRIBUTING.md. */
@@ -40,7 +40,8 @@ class SampleMaker {
     @Test
     void make(@TempDir Path folder) throws Exception {
         var recorded = new ArrayList<Exchange.Recorded>();
-        try (var sample = new SampleCluster(folder, Launcher.of(Path.of(System.getProperty("sample.build"))))) {
+        try (var sample =
+                new SampleCluster(folder, NodeLaunchSettings.of(Path.of(System.getProperty("sample.build"))))) {
             sample.skycube("init", "--topology", Cluster.TOPOLOGY);
             clients = sample.cluster.clients();
             storeWhatOutlivesItsRecords(sample);
@@ -201,9 +202,11 @@ class SampleMaker {
 
     /** It leaves out the secrets, RocksDB's diary, and the noise that reserves room on a disk. */
     private static void pack(Path folder, List<Exchange.Recorded> recorded) throws Exception {
-        String cluster =
-                new Secrets(folder.resolve("secrets")).cluster().orElseThrow().text();
-        Api.JSON.writeValue(
+        String cluster = new SecretsFolder(folder.resolve("secrets"))
+                .cluster()
+                .orElseThrow()
+                .text();
+        NodeHttpClient.JSON.writeValue(
                 folder.resolve(SampleCluster.MANIFEST).toFile(),
                 new SampleCluster.Manifest(cluster, System.currentTimeMillis(), recorded));
         Path archive = SampleCluster.SAMPLES.resolve(System.getProperty("sample.name") + ".tar.gz");

@@ -16,11 +16,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import skycube.cube.Disk;
-import skycube.lab.client.Api;
-import skycube.lab.cluster.Blueprint;
+import skycube.cube.FileOperations;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Launcher;
+import skycube.lab.cluster.NodeLaunchSettings;
+import skycube.lab.cluster.TopologyBuilder;
 
 /**
  * Each sample holds the folders that a release's nodes and shipper left behind, and what that release replied from them. This
@@ -45,7 +45,7 @@ class StoredSamplesTest {
     }
 
     static List<Path> samples() throws IOException {
-        return Disk.list(SampleCluster.SAMPLES);
+        return FileOperations.list(SampleCluster.SAMPLES);
     }
 
     @ParameterizedTest
@@ -53,19 +53,19 @@ class StoredSamplesTest {
     void whatAReleaseHasStoredOpensWhole(Path archive, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
             throws Exception {
         SampleCluster.run(folder, "tar", "--extract", "--no-same-owner", "--file=" + archive);
-        var manifest =
-                Api.JSON.readValue(folder.resolve(SampleCluster.MANIFEST).toFile(), SampleCluster.Manifest.class);
+        var manifest = NodeHttpClient.JSON.readValue(
+                folder.resolve(SampleCluster.MANIFEST).toFile(), SampleCluster.Manifest.class);
         try (var sample = new SampleCluster(folder, thisBuildAt(manifest.stoppedAt()))) {
             sample.skycube("init", "--topology", Cluster.TOPOLOGY, "--cluster", manifest.cluster());
             sample.start();
             sample.ship();
             assertSameReplies(sample.cluster, manifest.exchanges().stream());
-            for (Path log : Disk.list(folder.resolve("logs"))) {
+            for (Path log : FileOperations.list(folder.resolve("logs"))) {
                 assertThat(Files.readString(log)).as("%s", log).doesNotContainPattern(" ERROR |(?i:damage|corrupt)");
             }
 
             // Empty hubs believe the site's catalog only if its entries still have the bytes that were signed.
-            for (String hub : Blueprint.HUBS) {
+            for (String hub : TopologyBuilder.HUBS) {
                 sample.cluster.node(hub).kill();
                 Files.move(sample.cluster.node(hub).data(), folder.resolve(hub));
             }
@@ -85,7 +85,7 @@ class StoredSamplesTest {
         }
     }
 
-    private static Launcher thisBuildAt(long wallMillis) {
+    private static NodeLaunchSettings thisBuildAt(long wallMillis) {
         Stream<String> shifted = Stream.of(
                 "env",
                 "LD_PRELOAD=" + faketime,
@@ -93,8 +93,8 @@ class StoredSamplesTest {
                 "FAKETIME_DONT_FAKE_MONOTONIC=1",
                 "FAKETIME_FORCE_MONOTONIC_FIX=0",
                 "NO_FAKE_STAT=1");
-        return new Launcher(
-                Stream.concat(shifted, Launcher.ofThisBuild().command().stream())
+        return new NodeLaunchSettings(
+                Stream.concat(shifted, NodeLaunchSettings.ofThisBuild().command().stream())
                         .toList(),
                 "",
                 "");

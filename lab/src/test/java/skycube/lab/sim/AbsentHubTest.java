@@ -14,9 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.lab.sim.world.Bottleneck;
-import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.SimulatedHubStore;
 
 /** East makes a final with s1 while west is away. East's disk and s1 are then lost, and s1 is written off. */
 @Execution(CONCURRENT)
@@ -31,7 +31,7 @@ class AbsentHubTest {
         hubs.run(20);
 
         assertThat(hubs.status(EAST).isCopyingFinals()).isFalse();
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
 
         assertWindowIsGoneAfterWriteOff();
     }
@@ -49,7 +49,7 @@ class AbsentHubTest {
         hubs.runWhile(() -> hubs.hub(WEST).fleet().version() == 1);
 
         assertThat(hubs.status(WEST).isCopyingFinals()).isTrue();
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.world().network().setRate("east", "west", Bottleneck.USUAL_BYTES_PER_SECOND);
 
         assertWindowIsGoneAfterWriteOff();
@@ -150,7 +150,7 @@ class AbsentHubTest {
         hideEastWithS1();
         hubs.runUntil(90);
         loseBothBehindThePartition();
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(20);
 
         assertHiddenWindowIsGoneAfterWriteOff();
@@ -179,7 +179,7 @@ class AbsentHubTest {
         assertThat(hubs.answer(EAST, "s1", 50).isFinal()).isFalse();
 
         hubs.stopSite(1);
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.reconnect(EAST);
         hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
         hubs.run(30);
@@ -197,7 +197,7 @@ class AbsentHubTest {
         hubs.runUntil(60);
         hubs.machine(EAST).kill();
         hubs.runUntil(120);
-        hubs.machine(EAST).replaceDisk(new Disk());
+        hubs.machine(EAST).replaceDisk(new SimulatedHubStore());
         hubs.machine(EAST).start();
         hubs.run(20);
 
@@ -253,13 +253,13 @@ class AbsentHubTest {
     void aOneTimeQuestionStillGetsThatWindow() {
         norIfWestWasOnlyRestarted();
 
-        Lookup found = hubs.call(WEST, (hub, now) -> hub.lookBack(COUNT, new Span(at(30), at(35)), 10_000, now));
+        AnswerReply found = hubs.call(WEST, (hub, now) -> hub.lookBack(COUNT, new Span(at(30), at(35)), 10_000, now));
 
-        assertThat(found).isInstanceOfSatisfying(Lookup.Found.class, it -> {
+        assertThat(found).isInstanceOfSatisfying(AnswerReply.Found.class, it -> {
             assertThat(it.answer().exact()).isTrue();
             assertThat(it.answer().sites()).hasSize(2).allMatch(Answer.Coverage::complete);
         });
-        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Lookup.Expired.class);
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(AnswerReply.Expired.class);
     }
 
     /** East keeps its quorum, since s2 reaches both hubs. */
@@ -272,7 +272,7 @@ class AbsentHubTest {
     private void loseBothBehindThePartition() {
         assertThat(hubs.answer(EAST, "s1", 50).isFinal()).isTrue();
         hubs.stopSite(1);
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.join("east", "west", "s0", "s2");
         hubs.run(20);
     }
@@ -281,7 +281,7 @@ class AbsentHubTest {
         hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
         hubs.run(30);
         for (int hub : List.of(EAST, WEST)) {
-            assertThat(hubs.read(hub, "s1", 50)).as("the final").isInstanceOf(Lookup.Expired.class);
+            assertThat(hubs.read(hub, "s1", 50)).as("the final").isInstanceOf(AnswerReply.Expired.class);
             assertThat(hubs.answer(hub, "s1", 100).isFinal())
                     .as("a window after the loss")
                     .isTrue();
@@ -295,7 +295,7 @@ class AbsentHubTest {
         Answer first = hubs.answer(EAST, "all", 30);
         assertThat(first.isFinal()).as("whether east has finished the window").isTrue();
         hubs.stopSite(1);
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.machine(WEST).start();
     }
 
@@ -304,7 +304,7 @@ class AbsentHubTest {
         hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
         hubs.run(30);
         for (int hub : List.of(EAST, WEST)) {
-            assertThat(hubs.read(hub, "all", 30)).as("the final").isInstanceOf(Lookup.Expired.class);
+            assertThat(hubs.read(hub, "all", 30)).as("the final").isInstanceOf(AnswerReply.Expired.class);
         }
     }
 }

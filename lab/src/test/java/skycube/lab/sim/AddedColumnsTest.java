@@ -24,10 +24,10 @@ import skycube.cube.SchemaGrowth;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.lab.sim.world.TestHooks;
 import skycube.sql.Row;
 
 /** Measures are added to a simulated fleet. Each record has the value 1 in every added field that its site keeps. */
@@ -40,7 +40,7 @@ class AddedColumnsTest {
 
     private record Saved(String site, long sentAt, long bookedAt, Schema schema) {}
 
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
     private final List<Saved> saved = new ArrayList<>();
 
     static LongStream seeds() {
@@ -102,7 +102,7 @@ class AddedColumnsTest {
         hubs.run(20);
         for (int hub : List.of(EAST, WEST)) {
             hubs.machine(hub).setFile(hubs.machine(hub).file().withSchema(withField(Schema.CDN, "a", Type.INTEGER)));
-            hubs.restartOn(hub, new Disk());
+            hubs.restartOn(hub, new SimulatedHubStore());
         }
         hubs.run(60);
         assertFinals("a", FIRST_SECOND);
@@ -116,7 +116,7 @@ class AddedColumnsTest {
         for (int hub : List.of(EAST, WEST)) {
             hubs.cut(hub, "s0", "s1", "s2");
             hubs.machine(hub).setFile(hubs.machine(hub).file().withSchema(withField(Schema.CDN, "a", Type.TEXT)));
-            hubs.restartOn(hub, new Disk());
+            hubs.restartOn(hub, new SimulatedHubStore());
         }
         hubs.awaitServing(EAST);
         hubs.put(EAST, "nulls", "SELECT count(*) - count(*) FILTER (WHERE a IS NULL) AS known FROM requests");
@@ -148,10 +148,10 @@ class AddedColumnsTest {
                         .ifPresent(leader -> leader.restartWith(hubs.world().layout()));
             }
             case 3 -> {
-                return () -> hubs.restartOn(hub, new Disk());
+                return () -> hubs.restartOn(hub, new SimulatedHubStore());
             }
             default -> {
-                Disk old = hubs.machine(hub).copyOfDisk();
+                SimulatedHubStore old = hubs.machine(hub).copyOfDisk();
                 return () -> hubs.restartOn(hub, old);
             }
         }

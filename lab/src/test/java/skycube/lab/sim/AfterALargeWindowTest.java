@@ -6,10 +6,10 @@ import static skycube.lab.sim.TwoHubs.WEST;
 
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.TestHooks;
 import skycube.testing.KnownBug;
 
 /**
@@ -19,7 +19,7 @@ import skycube.testing.KnownBug;
 class AfterALargeWindowTest {
     private static final long WINDOW_MILLIS = 3_600_000;
 
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED, 1);
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED, 1);
     private final long start = Math.floorDiv(hubs.world().timeline().now(), WINDOW_MILLIS) * WINDOW_MILLIS;
 
     @Test
@@ -47,12 +47,12 @@ class AfterALargeWindowTest {
         hubs.run(75);
         hubs.producer(0).setFlood(0);
         hubs.run(10);
-        var found = (Lookup.Found) hubs.call(EAST, (hub, now) -> hub.answer("q", start, null, now));
+        var found = (AnswerReply.Found) hubs.call(EAST, (hub, now) -> hub.answer("q", start, null, now));
         return found.answer().revision();
     }
 
     private void assertWestAnswersInTimeAfter(String revision) {
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.awaitServing(WEST);
         long since = hubs.world().timeline().now();
 
@@ -66,6 +66,6 @@ class AfterALargeWindowTest {
     }
 
     private boolean answersAtWestAfter(String revision) {
-        return hubs.call(WEST, (hub, now) -> hub.answer("q", start, revision, now)) instanceof Lookup.Found;
+        return hubs.call(WEST, (hub, now) -> hub.answer("q", start, revision, now)) instanceof AnswerReply.Found;
     }
 }

@@ -12,13 +12,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import skycube.cube.Span;
 import skycube.hub.alerts.Alert;
-import skycube.hub.alerts.Notice;
-import skycube.hub.alerts.Outbox;
+import skycube.hub.alerts.AlertOutbox;
+import skycube.hub.alerts.AlertmanagerNotice;
 import skycube.hub.alerts.RuleAlerts;
 import skycube.hub.model.Answer;
-import skycube.lab.sim.judge.History;
 import skycube.lab.sim.judge.Oracle;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.judge.SiteReceiptHistory;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Row;
 
 /** Holds one hub's alerts against the answers that it was offered, and those against the records. Rules group by domain. */
@@ -42,7 +42,12 @@ final class AlertJudge implements AlertingHub.Witness {
         @Override
         public String toString() {
             return "\n    at %s, the window up to %s: complete for %s, missing %s, rows %s"
-                    .formatted(Timeline.format(at), Timeline.format(end()), complete(), answer.missing(), listed);
+                    .formatted(
+                            VirtualTimeScheduler.format(at),
+                            VirtualTimeScheduler.format(end()),
+                            complete(),
+                            answer.missing(),
+                            listed);
         }
     }
 
@@ -53,9 +58,9 @@ final class AlertJudge implements AlertingHub.Witness {
 
     int resolutions;
 
-    private final Timeline timeline;
+    private final VirtualTimeScheduler timeline;
     private final Map<String, Oracle> oracles;
-    private final List<History> histories;
+    private final List<SiteReceiptHistory> histories;
     private final Map<Map<String, String>, Long> alertmanager;
     private final List<Read> reads = new ArrayList<>();
     /** For each group, the end of the newest window that surely had its row. */
@@ -75,9 +80,9 @@ final class AlertJudge implements AlertingHub.Witness {
 
     /** @param alertmanager by labels, when the page ends. Both hubs write it, and the last word counts. */
     AlertJudge(
-            Timeline timeline,
+            VirtualTimeScheduler timeline,
             Map<String, Oracle> oracles,
-            List<History> histories,
+            List<SiteReceiptHistory> histories,
             Map<Map<String, String>, Long> alertmanager) {
         this.timeline = timeline;
         this.oracles = oracles;
@@ -132,8 +137,8 @@ final class AlertJudge implements AlertingHub.Witness {
                         .as(() -> "that %s at %s was true after the window up to %s, which resolved it: %s"
                                 .formatted(
                                         alert,
-                                        Timeline.format(timeline.now()),
-                                        Timeline.format(resolvedBy.getOrDefault(group, 0L)),
+                                        VirtualTimeScheduler.format(timeline.now()),
+                                        VirtualTimeScheduler.format(resolvedBy.getOrDefault(group, 0L)),
                                         readsOf(group, trueUpTo.getOrDefault(group, 0L))))
                         .isTrue();
                 if (alert.state() == Alert.State.FIRING) {
@@ -158,11 +163,11 @@ final class AlertJudge implements AlertingHub.Witness {
     }
 
     @Override
-    public void onDelivered(Notice notice) {
+    public void onDelivered(AlertmanagerNotice notice) {
         var group = new Group(notice.labels().get("alertname"), notice.labels().get("domain"));
         if (oracles.containsKey(group.rule())) {
             assertThat(everFired).as("what has fired").contains(group);
-            if (notice.endsAt() < timeline.now() + Outbox.LEASE_MILLIS / 2) {
+            if (notice.endsAt() < timeline.now() + AlertOutbox.LEASE_MILLIS / 2) {
                 requireProofOfEnd(group);
             }
         }
@@ -193,7 +198,7 @@ final class AlertJudge implements AlertingHub.Witness {
                     .min();
             assertThat(proof)
                     .as(() -> "that one of these proves the end of %s at %s: %s"
-                            .formatted(group, Timeline.format(timeline.now()), since))
+                            .formatted(group, VirtualTimeScheduler.format(timeline.now()), since))
                     .isPresent();
             resolvedBy.merge(group, proof.orElseThrow(), Math::max);
         }

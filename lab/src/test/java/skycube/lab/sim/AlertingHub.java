@@ -4,23 +4,23 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import skycube.app.alerts.HubFeed;
+import skycube.app.alerts.HubAnswerFeed;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.alerts.Alerting;
+import skycube.hub.alerts.AlertmanagerNotice;
 import skycube.hub.alerts.AnswerFeed;
-import skycube.hub.alerts.Notice;
 import skycube.hub.alerts.RuleAlerts;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Follower;
+import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.lab.sim.world.SimulatedHub;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 import skycube.sql.Row;
 import skycube.sql.Rows;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /** Runs the real {@link Alerting} beside a simulated hub, on its disk and its clock. It dies and pauses with the hub. */
 final class AlertingHub {
@@ -36,13 +36,13 @@ final class AlertingHub {
         /** Comes after each step of a rule. */
         void onAlerts(List<RuleAlerts> rules);
 
-        void onDelivered(Notice notice);
+        void onDelivered(AlertmanagerNotice notice);
     }
 
     private static final long TURN_MILLIS = 200;
 
     private final SimulatedHub machine;
-    private final Timeline timeline;
+    private final VirtualTimeScheduler timeline;
     private final SplittableRandom random;
     private final Witness witness;
     private final BooleanSupplier isAlertmanagerUp;
@@ -69,7 +69,8 @@ final class AlertingHub {
         }
         if (life == machine.machine().life() && machine.machine().isRunning()) {
             alerting.poll(machine.machine().now());
-            List<Notice> batch = alerting.outbox().next(0, machine.machine().now());
+            List<AlertmanagerNotice> batch =
+                    alerting.outbox().next(0, machine.machine().now());
             if (isAlertmanagerUp.getAsBoolean()) {
                 batch.forEach(witness::onDelivered);
                 alerting.outbox().onDelivered(0);
@@ -85,7 +86,12 @@ final class AlertingHub {
         disksLost = machine.disksLost();
         var workers = new Alerting.Workers(this::runSoon, this::runSoon, this::runSoon);
         alerting = new Alerting(
-                new WitnessedFeed(new HubFeed(hub)), machine.disk(), workers, 1, 64 << 20, machine.machine()::now);
+                new WitnessedFeed(new HubAnswerFeed(hub)),
+                machine.disk(),
+                workers,
+                1,
+                64 << 20,
+                machine.machine()::now);
     }
 
     private void runSoon(Runnable task) {
@@ -169,20 +175,20 @@ final class AlertingHub {
         }
 
         @Override
-        public SortedMap<String, Definition> queries() {
+        public SortedMap<String, QueryDefinition> queries() {
             return real.queries();
         }
 
         @Override
-        public Shape shapeOf(Definition query) {
+        public Shape shapeOf(QueryDefinition query) {
             return real.shapeOf(query);
         }
 
         @Override
-        public boolean follow(String name, Follower follower, Now now) {
+        public boolean follow(String name, AnswerFollower follower, Now now) {
             return real.follow(
                     name,
-                    new Follower() {
+                    new AnswerFollower() {
                         @Override
                         public void onAnswer(Answer answer) {
                             // The witness throws, which it must not do inside the hub.

@@ -16,14 +16,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.judge.FleetJudge;
-import skycube.lab.sim.judge.History;
 import skycube.lab.sim.judge.Oracle;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.judge.SiteReceiptHistory;
 import skycube.lab.sim.judge.Where;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 import skycube.wire.AlertRule;
 
@@ -56,7 +56,7 @@ class AlertsUnderFaultsTest {
 
         private final Scenario scenario;
         private final World world;
-        private final Map<String, Question> rules = new TreeMap<>();
+        private final Map<String, QueryModel> rules = new TreeMap<>();
         private final Map<Map<String, String>, Long> alertmanager = new HashMap<>();
         private final List<AlertJudge> judges = new ArrayList<>();
         private final List<AlertingHub> hubs = new ArrayList<>();
@@ -65,20 +65,24 @@ class AlertsUnderFaultsTest {
 
         Run(long seed) {
             scenario = Scenario.of(seed);
-            idleFrom =
-                    30_000 + scenario.faults().stream().mapToLong(Fault::to).reduce(Timeline.EPOCH + 90_000, Math::max);
-            world = new World(scenario.layout(), scenario.memoryBytes(), new SplittableRandom(seed), new Seams() {
+            idleFrom = 30_000
+                    + scenario.faults().stream()
+                            .mapToLong(Fault::to)
+                            .reduce(VirtualTimeScheduler.EPOCH + 90_000, Math::max);
+            world = new World(scenario.layout(), scenario.memoryBytes(), new SplittableRandom(seed), new TestHooks() {
                 @Override
                 public boolean isIdle(String site, long time) {
                     return time >= idleFrom;
                 }
             });
             double mean = RECORDS_PER_SECOND * scenario.sites() * WINDOW_MILLIS / 1e3 / DOMAINS;
-            rules.put("hits", Question.by("domain", Value.HITS).havingAtLeast(Math.ceil(mean)));
-            rules.put("bytes", Question.by("domain", Value.TOTAL_BYTES).havingAtLeast(Math.ceil(13_000 * mean)));
+            rules.put("hits", QueryModel.by("domain", SelectedValue.HITS).havingAtLeast(Math.ceil(mean)));
+            rules.put(
+                    "bytes",
+                    QueryModel.by("domain", SelectedValue.TOTAL_BYTES).havingAtLeast(Math.ceil(13_000 * mean)));
             rules.put(
                     "rate",
-                    Question.by("domain", Value.ERROR_RATE)
+                    QueryModel.by("domain", SelectedValue.ERROR_RATE)
                             .where(Where.records(
                                     "domain LIKE 'd%.c%.example'",
                                     hit -> hit.parent().startsWith("c")))
@@ -92,21 +96,22 @@ class AlertsUnderFaultsTest {
         }
 
         private void setUp() {
-            var load = new Load(RECORDS_PER_SECOND, DOMAINS, 0, false, 45);
+            var load = new TrafficSettings(RECORDS_PER_SECOND, DOMAINS, 0, false, 45);
             List<Producer> producers = world.sites().stream()
                     .map(site -> new Producer(world, site, load))
                     .toList();
-            List<History> histories = producers.stream().map(Producer::history).toList();
+            List<SiteReceiptHistory> histories =
+                    producers.stream().map(Producer::history).toList();
             var fleet = new FleetJudge(world, histories);
             var oracles = new HashMap<String, Oracle>();
             rules.forEach((name, question) -> oracles.put(name, new Oracle(question, histories, fleet)));
-            long downFrom = world.random().nextLong(Timeline.EPOCH, idleFrom);
+            long downFrom = world.random().nextLong(VirtualTimeScheduler.EPOCH, idleFrom);
             for (SimulatedHub hub : world.hubs()) {
                 var judge = new AlertJudge(world.timeline(), oracles, histories, alertmanager);
                 judges.add(judge);
                 hubs.add(new AlertingHub(world, hub, judge, () -> now() < downFrom || now() > downFrom + 40_000));
             }
-            scenario.faults().forEach(new Saboteur(world, producers, () -> {}, _ -> false)::schedule);
+            scenario.faults().forEach(new FaultInjector(world, producers, () -> {}, _ -> false)::schedule);
             world.timeline().every(1_000, this::putRules);
         }
 

@@ -24,12 +24,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
 import skycube.lab.sim.Fault.Kind;
 import skycube.lab.sim.judge.Promise;
-import skycube.lab.sim.world.Seams;
-import skycube.site.ControlLog;
+import skycube.lab.sim.world.TestHooks;
+import skycube.site.CatalogAndVoteLog;
 import skycube.site.Cube;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
@@ -37,12 +37,12 @@ import skycube.site.log.state.SealPolicy;
 import skycube.site.uplink.Uplink;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 import skycube.wire.Report;
 import skycube.wire.SignedEntry;
 
 /** Bugs that such a system could well have, planted between the product's parts. */
-enum Bug implements Seams {
+enum Bug implements TestHooks {
     A_RETRY_LOSES_ITS_SENDER(RECORDS_COUNT_ONCE) {
         @Override
         public Command command(Command command) {
@@ -65,14 +65,14 @@ enum Bug implements Seams {
             var shown = new IdentityHashMap<Catalog, Catalog>();
             return replace(
                     parts,
-                    ControlLog.class,
+                    CatalogAndVoteLog.class,
                     changing(
-                            ControlLog.class,
+                            CatalogAndVoteLog.class,
                             parts.catalog(),
                             "catalog",
                             (Catalog real) -> shown.computeIfAbsent(real, _ -> {
                                 real.withoutFleet()
-                                        .filter(one -> one.entry() instanceof Definition query && !query.deleted())
+                                        .filter(one -> one.entry() instanceof QueryDefinition query && !query.deleted())
                                         .forEach(everLive::add);
                                 return Catalog.EMPTY
                                         .with(everLive)
@@ -82,7 +82,7 @@ enum Bug implements Seams {
     },
     A_BLOCK_IS_APPLIED_TWICE(EXACT_IS_THE_TRUTH) {
         @Override
-        public HubParts hub(HubParts parts) {
+        public HubDependencies hub(HubDependencies parts) {
             return decoding(
                     parts,
                     report -> report.position() % 50 != 0
@@ -98,7 +98,7 @@ enum Bug implements Seams {
     },
     A_CAP_IS_ONE_TOO_LOW(BOUNDS_HOLD, Kind.STARVE) {
         @Override
-        public HubParts hub(HubParts parts) {
+        public HubDependencies hub(HubDependencies parts) {
             return decoding(
                     parts,
                     report -> with(
@@ -115,7 +115,7 @@ enum Bug implements Seams {
     },
     A_HUB_NEVER_SYNCS(REVISIONS_NEVER_REGRESS, Kind.KILL_HUB) {
         @Override
-        public HubParts hub(HubParts parts) {
+        public HubDependencies hub(HubDependencies parts) {
             return replace(parts, Store.class, around(Store.class, parts.store(), "sync", (_, _) -> null));
         }
     },

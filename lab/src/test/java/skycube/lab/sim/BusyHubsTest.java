@@ -9,17 +9,17 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
-import skycube.hub.model.HubParts;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.HubDependencies;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.Frame;
 
 /**
  * Both hubs are so short of CPU that they decode only 10 kB of a flood's names a second. The listing has no count. With one, it
  * would owe every group with 0.02% of these small windows, which is every name of the flood.
  */
-class BusyHubsTest implements Seams {
+class BusyHubsTest implements TestHooks {
     private static final long BYTES_PER_MILLISECOND = 10;
 
     private final List<SlowDecoder> decoders = new ArrayList<>();
@@ -27,20 +27,20 @@ class BusyHubsTest implements Seams {
     @Test
     void aCountDoesNotWaitBehindAFloodsTailAtTheHubs() {
         Scenario scenario = Scenario.calm(
-                        new Load(30, 5_000, 1.1, false, 170),
-                        StandingQuery.of(Question.by("section", Value.HITS), 10),
-                        StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES), 10))
+                        new TrafficSettings(30, 5_000, 1.1, false, 170),
+                        StandingQuery.of(QueryModel.by("section", SelectedValue.HITS), 10),
+                        StandingQuery.of(QueryModel.by("domain", SelectedValue.TOTAL_BYTES), 10))
                 .with(FLOOD, 0, 20, 10, 400);
 
         assertThat(Simulation.run(scenario, this, (_, _, _) -> {}).report()).isEmpty();
     }
 
     @Override
-    public HubParts hub(HubParts parts) {
+    public HubDependencies hub(HubDependencies parts) {
         var decoder = new SlowDecoder();
         decoders.add(decoder);
-        HubParts charged = Tampering.decodingFrames(parts, decoder::charge);
-        return new HubParts(
+        HubDependencies charged = Tampering.decodingFrames(parts, decoder::charge);
+        return new HubDependencies(
                 parts.layout(),
                 parts.name(),
                 parts.store(),

@@ -15,27 +15,27 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Now;
-import skycube.cube.Series;
 import skycube.cube.Span;
-import skycube.hub.model.Deletion;
-import skycube.hub.model.Lookup;
+import skycube.cube.WindowSeries;
+import skycube.hub.model.AnswerReply;
+import skycube.hub.model.DeletionResult;
 import skycube.hub.model.QueryRequest;
-import skycube.hub.model.Registration;
+import skycube.hub.model.RegistrationResult;
 import skycube.hub.model.StandingQuery;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.SimulatedKeys;
+import skycube.lab.sim.world.SimulatedCatalogSigner;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 @Execution(CONCURRENT)
 class CatalogBoundsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
     private static final String LONG = COUNT + " WHERE path = '" + "x".repeat(60_000) + "'";
 
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @Test
     void hubsThatEachFilledTheCatalogWhileApartMergeAndHaveRoomAgainAfterDeletions() {
@@ -46,42 +46,42 @@ class CatalogBoundsTest {
         assertThat(taken).isEqualTo(2 * 139);
         assertThat(names(EAST)).isEqualTo(names(WEST)).hasSize(taken);
         assertThat(site(0).catalog().live()).hasSize(taken);
-        assertThat(hubs.put(WEST, "one-more", COUNT)).isInstanceOf(Registration.CatalogFull.class);
-        assertThat(hubs.put(WEST, "e0", LONG)).isInstanceOf(Registration.Registered.class);
-        assertThat(hubs.<Lookup>call(WEST, (hub, now) -> hub.lookBack(COUNT, pastSpan(), 10_000, now)))
-                .isInstanceOf(Lookup.Found.class);
+        assertThat(hubs.put(WEST, "one-more", COUNT)).isInstanceOf(RegistrationResult.CatalogFull.class);
+        assertThat(hubs.put(WEST, "e0", LONG)).isInstanceOf(RegistrationResult.Registered.class);
+        assertThat(hubs.<AnswerReply>call(WEST, (hub, now) -> hub.lookBack(COUNT, pastSpan(), 10_000, now)))
+                .isInstanceOf(AnswerReply.Found.class);
 
         names(WEST).stream().limit(140).forEach(name -> delete(WEST, name));
-        assertThat(hubs.put(WEST, "one-more", LONG)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(WEST, "one-more", LONG)).isInstanceOf(RegistrationResult.Registered.class);
     }
 
     @Test
     void theQueryAfterTheTwentyThousandthIsRefusedUntilOneIsDeleted() {
         long time = now(EAST).wall();
-        var tomorrow = new Series(5_000, 5_000, Span.sliceOf(time) + 86_400_000);
+        var tomorrow = new WindowSeries(5_000, 5_000, Span.sliceOf(time) + 86_400_000);
         List<Catalog.Entry> known = LongStream.range(1, 20_000)
                 .<Catalog.Entry>mapToObj(
-                        id -> new Definition(id, "q" + id, COUNT, tomorrow, 5_000, false, "test", time, false))
+                        id -> new QueryDefinition(id, "q" + id, COUNT, tomorrow, 5_000, false, "test", time, false))
                 .toList();
-        site(0).nodes().forEach(node -> node.remember(SimulatedKeys.FIRST.signed(known)));
+        site(0).nodes().forEach(node -> node.remember(SimulatedCatalogSigner.FIRST.signed(known)));
         for (int second = 0; second < 60 && hubs.status(EAST).queries() < known.size(); second++) {
             hubs.run(1);
         }
 
-        assertThat(hubs.put(EAST, "last", COUNT)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(EAST, "last", COUNT)).isInstanceOf(RegistrationResult.Registered.class);
         assertThat(hubs.put(EAST, "one-more", COUNT))
                 .isInstanceOfSatisfying(
-                        Registration.CatalogFull.class,
+                        RegistrationResult.CatalogFull.class,
                         full -> assertThat(full.detail()).contains("there are 20000 standing queries"));
         delete(EAST, "q1");
-        assertThat(hubs.put(EAST, "one-more", COUNT)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(EAST, "one-more", COUNT)).isInstanceOf(RegistrationResult.Registered.class);
     }
 
     @Test
     void aQueryWhoseTombstoneIsGoneComesBackNeitherFromAnOldDiskNorFromASiteThatWasAway() {
         hubs.put(EAST, "old", COUNT);
         hubs.run(5);
-        Disk withOld = hubs.machine(WEST).copyOfDisk();
+        SimulatedHubStore withOld = hubs.machine(WEST).copyOfDisk();
         site(1).nodes().forEach(SimulatedNode::kill);
         delete(EAST, "old");
         churn("q", 1_500);
@@ -122,7 +122,7 @@ class CatalogBoundsTest {
             var _ = hubs.hub(EAST).lookBack(COUNT, pastSpan(), 5_000, now(EAST));
         }
         assertThat(hubs.hub(EAST).lookBack(COUNT, pastSpan(), 5_000, now(EAST)).getNow(null))
-                .isInstanceOf(Lookup.NotYet.class);
+                .isInstanceOf(AnswerReply.NotYet.class);
         hubs.run(15);
 
         assertThat(site(0).catalog().withoutFleet()).hasSize(1);
@@ -130,7 +130,7 @@ class CatalogBoundsTest {
 
     @Test
     void anEmptiedHubWaitsForASitesCatalogThatIsStillCrossingAlthoughTheOtherHubHasSpoken() {
-        Disk old = hubs.machine(WEST).copyOfDisk();
+        SimulatedHubStore old = hubs.machine(WEST).copyOfDisk();
         var random = new SplittableRandom(1);
         for (int i = 0; i < 100; i++) {
             String noise = random.longs(3_000).mapToObj(Long::toHexString).collect(Collectors.joining());
@@ -139,7 +139,7 @@ class CatalogBoundsTest {
         hubs.run(30);
         for (int hub : List.of(EAST, WEST)) {
             hubs.machine(hub).kill();
-            hubs.machine(hub).replaceDisk(hub == EAST ? new Disk() : old);
+            hubs.machine(hub).replaceDisk(hub == EAST ? new SimulatedHubStore() : old);
             List.of("s0", "s1", "s2")
                     .forEach(site -> hubs.world()
                             .network()
@@ -158,7 +158,7 @@ class CatalogBoundsTest {
     private int fill(int hub, String prefix) {
         int taken = 0;
         while (taken < 1_000
-                && !(register(hub, prefix + taken, LONG).getNow(null) instanceof Registration.CatalogFull)) {
+                && !(register(hub, prefix + taken, LONG).getNow(null) instanceof RegistrationResult.CatalogFull)) {
             taken++;
         }
         return taken;
@@ -174,14 +174,14 @@ class CatalogBoundsTest {
         hubs.run(70);
     }
 
-    private CompletableFuture<Registration> register(int hub, String name, String sql) {
+    private CompletableFuture<RegistrationResult> register(int hub, String name, String sql) {
         var request = new QueryRequest(name, sql, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
         return hubs.hub(hub).register(request, now(hub));
     }
 
     private void delete(int at, String name) {
-        assertThat(hubs.<Deletion>call(at, (hub, now) -> hub.delete(name, OptionalLong.empty(), now)))
-                .isEqualTo(Deletion.DELETED);
+        assertThat(hubs.<DeletionResult>call(at, (hub, now) -> hub.delete(name, OptionalLong.empty(), now)))
+                .isEqualTo(DeletionResult.DELETED);
     }
 
     private List<String> names(int hub) {
@@ -203,16 +203,16 @@ class CatalogBoundsTest {
 
     @Test
     void notEveryNumberOfQueriesWithTheCostliestConditionsIsAccepted() {
-        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         hubs.world().sites().forEach(site -> site.nodes().forEach(node -> node.kill()));
         String costly = "SELECT count(*) AS n FROM requests WHERE path LIKE '%%" + "a_".repeat(4_000) + "%d%%'";
 
-        List<Registration> replies = IntStream.range(0, 200)
+        List<RegistrationResult> replies = IntStream.range(0, 200)
                 .mapToObj(n -> hubs.put(EAST, "q" + n, costly.formatted(n)))
                 .toList();
 
         assertThat(replies.stream()
-                        .filter(reply -> !(reply instanceof Registration.Registered))
+                        .filter(reply -> !(reply instanceof RegistrationResult.Registered))
                         .count())
                 .as("queries refused, of 200 that each need 126 passes over every path")
                 .isPositive();

@@ -15,37 +15,38 @@ import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.fleet.ChangeOutcome;
-import skycube.hub.model.CatalogKeys;
-import skycube.hub.model.Deletion;
-import skycube.hub.model.Registration;
+import skycube.hub.model.CatalogSigner;
+import skycube.hub.model.DeletionResult;
+import skycube.hub.model.RegistrationResult;
 import skycube.hub.model.StandingQuery;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.SimulatedKeys;
+import skycube.lab.sim.world.SimulatedCatalogSigner;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
+import skycube.wire.ClusterLayout;
 import skycube.wire.DeletedIds;
+import skycube.wire.EntryProof;
 import skycube.wire.Fleet;
-import skycube.wire.Layout;
-import skycube.wire.Proof;
+import skycube.wire.QueryDefinition;
 import skycube.wire.SignedEntry;
 
 /** A thief writes into the log of the site s0, and the cluster's secrets are replaced. */
 @Execution(CONCURRENT)
 class CatalogProofsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
-    private static final SimulatedKeys NEW = new SimulatedKeys(2, Set.of(SimulatedKeys.FIRST.authority()));
-    private static final SimulatedKeys NEW_WITHOUT_FORMER = new SimulatedKeys(2, Set.of());
+    private static final SimulatedCatalogSigner NEW =
+            new SimulatedCatalogSigner(2, Set.of(SimulatedCatalogSigner.FIRST.authority()));
+    private static final SimulatedCatalogSigner NEW_WITHOUT_FORMER = new SimulatedCatalogSigner(2, Set.of());
     private static final List<SignedEntry> ALL_IDS =
             SignedEntry.unsigned(List.of(new DeletedIds(Long.MIN_VALUE, -1), new DeletedIds(0, Long.MAX_VALUE)));
 
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
-    private final Definition query =
-            ((Registration.Registered) hubs.put(EAST, "q", COUNT)).query().definition();
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
+    private final QueryDefinition query =
+            ((RegistrationResult.Registered) hubs.put(EAST, "q", COUNT)).query().definition();
 
     @Test
     void aSiteCannotDeleteAQuery() {
@@ -58,7 +59,7 @@ class CatalogProofsTest {
     void aSiteCannotDeleteFutureQueries() {
         forge(ALL_IDS);
 
-        assertThat(hubs.put(WEST, "later", COUNT)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(WEST, "later", COUNT)).isInstanceOf(RegistrationResult.Registered.class);
         assertThatAllGoOnWith("later", "q");
     }
 
@@ -69,7 +70,7 @@ class CatalogProofsTest {
 
         forge(List.of(new SignedEntry(
                 withoutHubs, site(0).catalog().signedFleet().orElseThrow().proof())));
-        forge(new SimulatedKeys(9, Set.of()).signed(List.of(withoutHubs)));
+        forge(new SimulatedCatalogSigner(9, Set.of()).signed(List.of(withoutHubs)));
 
         assertThat(hubs.hub(EAST).fleet()).isEqualTo(genuine);
         assertThatAllGoOnWith("q");
@@ -77,7 +78,7 @@ class CatalogProofsTest {
 
     @Test
     void theProofsOfTwoRangesDoNotCoverWhatLiesBetweenThem() {
-        List<SignedEntry> around = SimulatedKeys.FIRST.signed(List.of(
+        List<SignedEntry> around = SimulatedCatalogSigner.FIRST.signed(List.of(
                 new DeletedIds(query.id() - 5, query.id() - 1), new DeletedIds(query.id() + 1, query.id() + 5)));
         var across = new DeletedIds(query.id() - 5, query.id() + 5);
 
@@ -122,7 +123,7 @@ class CatalogProofsTest {
         hubs.run(30);
         restartBoth(NEW, false);
 
-        forge(SimulatedKeys.FIRST.signed(List.of(DeletedIds.of(query))));
+        forge(SimulatedCatalogSigner.FIRST.signed(List.of(DeletedIds.of(query))));
 
         assertThatAllGoOnWith("q");
     }
@@ -182,9 +183,9 @@ class CatalogProofsTest {
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.cut(WEST, "s0");
         hubs.run(20);
-        assertThat(hubs.put(EAST, "rare", COUNT)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(EAST, "rare", COUNT)).isInstanceOf(RegistrationResult.Registered.class);
         restartBoth(NEW_WITHOUT_FORMER, false);
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.join("east", "west", "s1", "s2");
         hubs.reconnect(WEST);
 
@@ -202,9 +203,9 @@ class CatalogProofsTest {
         hubs.run(5);
         List<SignedEntry> recorded = site(0).catalog().signedEntries();
         hubs.put(EAST, "other", COUNT);
-        hubs.<Deletion>call(EAST, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
+        hubs.<DeletionResult>call(EAST, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
         hubs.run(5);
-        restartBoth(SimulatedKeys.FIRST, true);
+        restartBoth(SimulatedCatalogSigner.FIRST, true);
         emptyCatalogOf(0);
 
         forge(recorded);
@@ -215,15 +216,16 @@ class CatalogProofsTest {
     @Test
     void aReplayedFleetFromWhenTheThiefsSiteWasTheOnlyOneMakesNoFinalWithoutTheOthers() {
         Fleet present = hubs.hub(EAST).fleet();
-        Layout alone = Topologies.without(Topologies.without(hubs.world().layout(), "s1"), "s2");
+        ClusterLayout alone =
+                TopologyEdits.without(TopologyEdits.without(hubs.world().layout(), "s1"), "s2");
         Fleet first = Fleet.draft(alone, present.finalsMillis()).founded(present.foundedAt());
         hubs.<ChangeOutcome>call(EAST, (hub, now) -> hub.writeOff("s2", TwoHubs.at(9_000), now));
         hubs.machine(EAST).kill();
         hubs.cutOff(WEST);
         emptyCatalogOf(0);
-        forge(SimulatedKeys.FIRST.signed(List.of(first, query)));
+        forge(SimulatedCatalogSigner.FIRST.signed(List.of(first, query)));
 
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.join("west", "s0");
         hubs.runUntil(100);
         assertThat(hubs.answer(WEST, "q", 60).isFinal()).isFalse();
@@ -237,9 +239,9 @@ class CatalogProofsTest {
     void foldersOfAReleaseWithoutProofsAreReadAndTheSitesCopiesAreSigned() {
         goBackToReleaseWithoutProofs();
 
-        restartBoth(SimulatedKeys.FIRST, false);
+        restartBoth(SimulatedCatalogSigner.FIRST, false);
         hubs.run(20);
-        restartBoth(SimulatedKeys.FIRST, true);
+        restartBoth(SimulatedCatalogSigner.FIRST, true);
 
         assertThatAllGoOnWith("q");
     }
@@ -249,7 +251,7 @@ class CatalogProofsTest {
         goBackToReleaseWithoutProofs();
         hubs.cut(EAST, "s0");
         hubs.cut(WEST, "s0");
-        restartBoth(SimulatedKeys.FIRST, false);
+        restartBoth(SimulatedCatalogSigner.FIRST, false);
 
         forge(ALL_IDS);
         hubs.join("s0", "east", "west");
@@ -284,7 +286,7 @@ class CatalogProofsTest {
         Fleet fleet = hubs.hub(EAST).fleet();
         Fleet later = fleet.withFormat(fleet.format() + 1).succeeding(fleet, fleet.version() + 1);
 
-        assertThatThrownBy(() -> forge(SimulatedKeys.FIRST.signed(List.of(later))))
+        assertThatThrownBy(() -> forge(SimulatedCatalogSigner.FIRST.signed(List.of(later))))
                 .hasMessageContaining("the fleet has confirmed format " + later.format());
         for (var hub : hubs.world().hubs()) {
             assertThat(Fleet.read(new ByteReader(hub.disk().get(StoreTable.FLEET.prefix()))))
@@ -293,10 +295,10 @@ class CatalogProofsTest {
     }
 
     /** {@link #NEW} stands for the certificate of another hub, which can be revoked while this one runs. */
-    private record RevocableKeys(AtomicBoolean isRevoked) implements CatalogKeys {
+    private record RevocableKeys(AtomicBoolean isRevoked) implements CatalogSigner {
         @Override
         public long authority() {
-            return SimulatedKeys.FIRST.authority();
+            return SimulatedCatalogSigner.FIRST.authority();
         }
 
         @Override
@@ -305,7 +307,7 @@ class CatalogProofsTest {
         }
 
         @Override
-        public boolean hasPresentSigner(Proof proof) {
+        public boolean hasPresentSigner(EntryProof proof) {
             return proof.authority() == authority() || !isRevoked.get();
         }
 
@@ -315,12 +317,12 @@ class CatalogProofsTest {
         }
 
         @Override
-        public Proof prove(byte[] content) {
-            return SimulatedKeys.FIRST.prove(content);
+        public EntryProof prove(byte[] content) {
+            return SimulatedCatalogSigner.FIRST.prove(content);
         }
 
         @Override
-        public boolean proves(Proof proof, byte[] content) {
+        public boolean proves(EntryProof proof, byte[] content) {
             return NEW.proves(proof, content);
         }
     }
@@ -330,7 +332,7 @@ class CatalogProofsTest {
         restartBoth(new NoKeys(), false);
         hubs.run(20);
         assertThat(site(1).catalog().signedEntries())
-                .allMatch(one -> one.proof().equals(Proof.NONE));
+                .allMatch(one -> one.proof().equals(EntryProof.NONE));
         var bare = new ByteWriter();
         query.write(bare);
         byte[] key = new ByteWriter().oneByte('q').fixed(query.id()).toArray();
@@ -341,10 +343,10 @@ class CatalogProofsTest {
         }
     }
 
-    private record NoKeys() implements CatalogKeys {
+    private record NoKeys() implements CatalogSigner {
         @Override
         public long authority() {
-            return Proof.NONE.authority();
+            return EntryProof.NONE.authority();
         }
 
         @Override
@@ -353,12 +355,12 @@ class CatalogProofsTest {
         }
 
         @Override
-        public Proof prove(byte[] content) {
-            return Proof.NONE;
+        public EntryProof prove(byte[] content) {
+            return EntryProof.NONE;
         }
 
         @Override
-        public boolean proves(Proof proof, byte[] content) {
+        public boolean proves(EntryProof proof, byte[] content) {
             return true;
         }
     }
@@ -373,7 +375,7 @@ class CatalogProofsTest {
             assertThat(hubs.answer(hub, queries[0], second).isFinal()).isTrue();
         }
         for (SimulatedSite site : hubs.world().sites()) {
-            assertThat(site.catalog().live()).map(Definition::name).containsExactlyInAnyOrder(queries);
+            assertThat(site.catalog().live()).map(QueryDefinition::name).containsExactlyInAnyOrder(queries);
             assertThat(site.catalog().fleet()).contains(hubs.hub(EAST).fleet());
         }
     }
@@ -391,12 +393,12 @@ class CatalogProofsTest {
         hubs.world().timeline().runFor(60);
     }
 
-    private void restartBoth(CatalogKeys keys, boolean loseDisks) {
+    private void restartBoth(CatalogSigner keys, boolean loseDisks) {
         hubs.world().hubs().forEach(hub -> hub.kill());
         for (var hub : hubs.world().hubs()) {
             hub.setKeys(keys);
             if (loseDisks) {
-                hub.replaceDisk(new Disk());
+                hub.replaceDisk(new SimulatedHubStore());
             }
             hub.start();
         }

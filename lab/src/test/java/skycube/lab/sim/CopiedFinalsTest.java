@@ -14,23 +14,23 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.ResultStore;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.Cube;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.ExpiredException;
 import skycube.wire.CopyMessage.FinalPart;
 import skycube.wire.CopyMessage.FinalWanted;
 import skycube.wire.Message;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 
 /** A hub loses its disk after the sites have expired its windows, so only the other hub can supply their finals. */
-class CopiedFinalsTest implements Seams {
-    private static final long FIRST = Timeline.EPOCH + 20_000;
-    private static final long KEPT_FROM = Timeline.EPOCH + 1_200_000;
+class CopiedFinalsTest implements TestHooks {
+    private static final long FIRST = VirtualTimeScheduler.EPOCH + 20_000;
+    private static final long KEPT_FROM = VirtualTimeScheduler.EPOCH + 1_200_000;
 
     private boolean hasExpired;
     /** Picks the messages whose plan is changed on their way. A second change restores it. */
@@ -71,7 +71,7 @@ class CopiedFinalsTest implements Seams {
         var address = new ResultStore.Address(answer.rows().plan().orElseThrow().fingerprint(), answer.window(), 7);
         hubs.hub(EAST).derivedFinals().put(address, List.of(new byte[] {1}, new byte[] {2, 3}));
 
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(60);
 
         assertThat(hubs.hub(WEST).derivedFinals().get(address).orElseThrow())
@@ -83,15 +83,16 @@ class CopiedFinalsTest implements Seams {
         hubs.put(EAST, "q", "SELECT count(*) AS n FROM requests");
         hubs.run(1_260);
         hubs.machine(WEST).kill();
-        hubs.machine(WEST).replaceDisk(new Disk());
+        hubs.machine(WEST).replaceDisk(new SimulatedHubStore());
         hasExpired = true;
         hubs.machine(WEST).start();
         hubs.run(300);
         return LongStream.iterate(FIRST, start -> start < KEPT_FROM, start -> start + 5_000)
                 .filter(start -> switch (hubs.call(WEST, (hub, now) -> hub.answer("q", start, null, now))) {
-                    case Lookup.Found found when found.answer().isFinal() -> false;
-                    case Lookup.Expired _ -> true;
-                    case Lookup other -> throw new AssertionError(Timeline.format(start) + " is " + other);
+                    case AnswerReply.Found found when found.answer().isFinal() -> false;
+                    case AnswerReply.Expired _ -> true;
+                    case AnswerReply other ->
+                        throw new AssertionError(VirtualTimeScheduler.format(start) + " is " + other);
                 })
                 .boxed()
                 .toList();
@@ -99,7 +100,7 @@ class CopiedFinalsTest implements Seams {
 
     @Override
     public void onSend(String from, String to, byte[] message, long now) {
-        if (hasExpired && isGarbled.test(Messages.decode(message))) {
+        if (hasExpired && isGarbled.test(MessageCodec.decode(message))) {
             message[1] ^= 1;
         }
     }

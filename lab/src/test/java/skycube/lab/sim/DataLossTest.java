@@ -17,18 +17,18 @@ import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Follower;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.SiteStatus;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.SiteLog;
 import skycube.testing.KnownBug;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.PeerMessage;
 
 /** The site s1 is put back to an old copy of its log. Times are seconds into the simulation. */
@@ -36,7 +36,7 @@ import skycube.wire.PeerMessage;
 class DataLossTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
 
-    private TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @BeforeEach
     void putQuery() {
@@ -61,7 +61,7 @@ class DataLossTest {
     @Test
     void aHubKeepsWhatTheOtherHadHeardWhenThatOneLosesItsDisk() {
         SimulatedLog copy = leaveWestUnableToFollow();
-        hubs.machine(EAST).replaceDisk(new Disk());
+        hubs.machine(EAST).replaceDisk(new SimulatedHubStore());
 
         startOn(copy);
         mend("s1", "west");
@@ -75,7 +75,7 @@ class DataLossTest {
     void onCopiedFoldersASiteHasNoFinalUntilTheOtherHubHasCheckedItsLog() {
         Answer atEast = restoreWhileBothHubsAreDown(true);
 
-        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Lookup.NotYet.class);
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(AnswerReply.NotYet.class);
         assertThat(answer(WEST, 70).isFinal()).isFalse();
         assertThat(entry(answer(WEST, 70)).complete()).isTrue();
         assertThat(status(WEST).finalsHeldAfter()).isPresent();
@@ -106,10 +106,10 @@ class DataLossTest {
     void aHubThatHasLostItsDiskWaitsForThatCheckToo() {
         restoreWhileBothHubsAreDown(true);
 
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         runUntil(140);
 
-        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Lookup.NotYet.class);
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(AnswerReply.NotYet.class);
         assertThat(answer(WEST, 120).isFinal()).isFalse();
     }
 
@@ -119,7 +119,7 @@ class DataLossTest {
         runUntil(50);
 
         hubs.machine(EAST).kill();
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         runUntil(100);
 
         assertThat(answer(WEST, 30).isFinal()).isTrue();
@@ -158,13 +158,13 @@ class DataLossTest {
     @Test
     void hubsThatWereAwayForAllThoseElectionsStillNoticeTheRestore() {
         Answer atEast = restoreWhileBothHubsAreDown(true);
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.machine(WEST).kill();
         changeLeaderManyTimes();
 
         hubs.machine(WEST).start();
         hubs.run(30);
-        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Lookup.NotYet.class);
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(AnswerReply.NotYet.class);
         hubs.machine(EAST).start();
         hubs.run(30);
         assertThat(status(EAST).refusal()).isPresent();
@@ -198,7 +198,7 @@ class DataLossTest {
     /** Two sites are too few to witness each other's logs. */
     @Test
     void finalsThatDifferAfterASnapshotAreReportedByBothHubsAndEmptyingOneMakesThemEqual() {
-        hubs = new TwoHubs(Seams.UNTOUCHED, 2);
+        hubs = new TwoHubs(TestHooks.UNTOUCHED, 2);
         putQuery();
         Answer atEast = restoreWhileBothHubsAreDown(false);
         assertThat(answer(WEST, 30).isFinal()).isTrue();
@@ -217,7 +217,7 @@ class DataLossTest {
         assertThat(inDoubt.start()).isBetween(at(15), at(25));
         assertThat(inDoubt.end()).isBetween(at(110), at(125));
         hubs.machine(WEST).kill();
-        hubs.machine(WEST).replaceDisk(new Disk());
+        hubs.machine(WEST).replaceDisk(new SimulatedHubStore());
         hubs.machine(WEST).start();
         runUntil(260);
         for (int second = 20; second < 200; second += 5) {
@@ -324,7 +324,7 @@ class DataLossTest {
         runUntil(40);
         var hasSession = new AtomicBoolean();
         hubs.world().network().addTap((from, _, message, _) -> {
-            if (from.equals("east") && Messages.decode(message) instanceof PeerMessage.LogsHeard) {
+            if (from.equals("east") && MessageCodec.decode(message) instanceof PeerMessage.LogsHeard) {
                 hasSession.set(true);
             }
         });
@@ -385,7 +385,7 @@ class DataLossTest {
 
     private List<Answer> follow(int hub, int fromSecond) {
         var shown = new ArrayList<Answer>();
-        Follower follower = new Follower() {
+        AnswerFollower follower = new AnswerFollower() {
             @Override
             public void onAnswer(Answer answer) {
                 shown.add(answer);
@@ -457,15 +457,15 @@ class DataLossTest {
     }
 
     private Answer answer(int hub, int second) {
-        return ((Lookup.Found) hubs.call(hub, (it, now) -> it.answer("all", at(second), null, now))).answer();
+        return ((AnswerReply.Found) hubs.call(hub, (it, now) -> it.answer("all", at(second), null, now))).answer();
     }
 
     private void runUntil(int second) {
-        Timeline timeline = hubs.world().timeline();
+        VirtualTimeScheduler timeline = hubs.world().timeline();
         timeline.runFor(Math.max(0, at(second) - timeline.now()));
     }
 
     private static long at(int second) {
-        return Timeline.EPOCH + 1_000L * second;
+        return VirtualTimeScheduler.EPOCH + 1_000L * second;
     }
 }

@@ -12,18 +12,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Answer.Degradation;
-import skycube.hub.model.HubParts;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
+import skycube.hub.model.HubDependencies;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Row;
 import skycube.wire.Report;
 
 /** Each degradation is chosen when it should be, and saves what it should. */
 class DegradationsTest {
-    private static final Load LOAD = new Load(200, 20_000, 1.1, false, 45);
-    private static final Question LISTING = Question.by("domain", Value.HITS, Value.ERROR_RATE);
+    private static final TrafficSettings LOAD = new TrafficSettings(200, 20_000, 1.1, false, 45);
+    private static final QueryModel LISTING = QueryModel.by("domain", SelectedValue.HITS, SelectedValue.ERROR_RATE);
     private static final int FLOOD_KEYS_PER_SECOND = 500;
 
     @Test
@@ -35,7 +35,7 @@ class DegradationsTest {
                 30_000,
                 1_000,
                 false,
-                Timeline.EPOCH,
+                VirtualTimeScheduler.EPOCH,
                 OptionalLong.empty(),
                 OptionalLong.empty(),
                 true);
@@ -71,14 +71,14 @@ class DegradationsTest {
     @Test
     @Execution(CONCURRENT)
     void sketchATopListSendsItsHeavyKeysAndACap() {
-        var bytes = Question.by("domain", Value.TOTAL_BYTES);
+        var bytes = QueryModel.by("domain", SelectedValue.TOTAL_BYTES);
 
         var whole = Recording.of(Scenario.calm(LOAD, StandingQuery.of(bytes, 30)));
         var statuses = new ArrayList<Report.Status>();
         var top = Recording.of(
-                Scenario.calm(LOAD, StandingQuery.of(bytes.first(10, Question.Order.DESC), 30)), new Seams() {
+                Scenario.calm(LOAD, StandingQuery.of(bytes.first(10, QueryModel.Order.DESC), 30)), new TestHooks() {
                     @Override
-                    public HubParts hub(HubParts parts) {
+                    public HubDependencies hub(HubDependencies parts) {
                         return Tampering.decoding(parts, report -> {
                             statuses.addAll(report.statuses());
                             return report;
@@ -98,10 +98,11 @@ class DegradationsTest {
     @Test
     @Execution(CONCURRENT)
     void sketchAPercentileSendsBucketsAndIsExactInTheEndForUnderAByteARecord() {
-        var load = new Load(2_000, 10, 1.1, false, 0);
-        var run = Recording.of(Scenario.calm(load, StandingQuery.of(Question.by("region", Value.P50, Value.P99), 30)));
+        var load = new TrafficSettings(2_000, 10, 1.1, false, 0);
+        var run = Recording.of(Scenario.calm(
+                load, StandingQuery.of(QueryModel.by("region", SelectedValue.P50, SelectedValue.P99), 30)));
 
-        long records = load.recordsPerSecond() * (run.outcome().endedAt() - Timeline.EPOCH) / 1_000;
+        long records = load.recordsPerSecond() * (run.outcome().endedAt() - VirtualTimeScheduler.EPOCH) / 1_000;
         assertThat(run.live("q0", 40, 60)).isNotEmpty().allMatch(seen -> seen.isDegradedBy("s0", Degradation.SKETCH));
         assertThat(run.outcome().uplinkBytes().getFirst()).isLessThan(records);
     }

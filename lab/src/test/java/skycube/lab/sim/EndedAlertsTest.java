@@ -11,18 +11,18 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import skycube.hub.alerts.Notice;
+import skycube.hub.alerts.AlertmanagerNotice;
 import skycube.hub.alerts.RuleAlerts;
 import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.AlertRule;
 
 /** Alerts fire until the traffic stops at second 60. West later copies their finals from east, which has restarted since. */
-class EndedAlertsTest implements Seams, AlertingHub.Witness {
+class EndedAlertsTest implements TestHooks, AlertingHub.Witness {
     private final TwoHubs hubs = new TwoHubs(this);
-    private final List<Notice> notices = new ArrayList<>();
+    private final List<AlertmanagerNotice> notices = new ArrayList<>();
 
     @BeforeEach
     void addRule() {
@@ -71,7 +71,7 @@ class EndedAlertsTest implements Seams, AlertingHub.Witness {
 
     private void emptyWest() {
         hubs.machine(WEST).kill();
-        hubs.machine(WEST).replaceDisk(new Disk());
+        hubs.machine(WEST).replaceDisk(new SimulatedHubStore());
         hubs.machine(WEST).start();
     }
 
@@ -88,7 +88,7 @@ class EndedAlertsTest implements Seams, AlertingHub.Witness {
     }
 
     @Override
-    public void onDelivered(Notice notice) {
+    public void onDelivered(AlertmanagerNotice notice) {
         if (notice.labels().containsValue("rule")) {
             notices.add(notice);
         }

@@ -8,17 +8,18 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Span;
-import skycube.hub.model.Lookup;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
+import skycube.hub.model.AnswerReply;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.Cube;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.ExpiredException;
 
 /** The sites refuse one span as expired, and can still answer older ones, as they do from their roll-ups. */
-class ExpiredSpansTest implements Seams {
+class ExpiredSpansTest implements TestHooks {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
-    private static final Span EXPIRED = new Span(Timeline.EPOCH + 110_000, Timeline.EPOCH + 125_000);
+    private static final Span EXPIRED =
+            new Span(VirtualTimeScheduler.EPOCH + 110_000, VirtualTimeScheduler.EPOCH + 125_000);
 
     @Test
     void oneExpiredSpanDoesNotSpoilOlderOnesOfTheSamePlan() {
@@ -26,15 +27,15 @@ class ExpiredSpansTest implements Seams {
         hubs.put(EAST, "q", COUNT);
         hubs.run(180);
 
-        assertThat(lookBack(hubs, EXPIRED)).isInstanceOf(Lookup.Expired.class);
-        assertThat(lookBack(hubs, new Span(Timeline.EPOCH, Timeline.EPOCH + 120_000)))
+        assertThat(lookBack(hubs, EXPIRED)).isInstanceOf(AnswerReply.Expired.class);
+        assertThat(lookBack(hubs, new Span(VirtualTimeScheduler.EPOCH, VirtualTimeScheduler.EPOCH + 120_000)))
                 .isInstanceOfSatisfying(
-                        Lookup.Found.class,
+                        AnswerReply.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
-        assertThat(lookBack(hubs, EXPIRED)).isInstanceOf(Lookup.Expired.class);
+        assertThat(lookBack(hubs, EXPIRED)).isInstanceOf(AnswerReply.Expired.class);
     }
 
-    private static Lookup lookBack(TwoHubs hubs, Span span) {
+    private static AnswerReply lookBack(TwoHubs hubs, Span span) {
         return hubs.call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now));
     }
 

@@ -11,15 +11,15 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.hub.model.Registration;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.Retention;
 
 /** When a hub calls a window expired, and that it stands by that. */
@@ -30,9 +30,9 @@ class ExpiredWindowsTest {
 
     private static final long MINUTE = 60_000;
     private static final Retention BRIEF = new Retention(20_000, 600 * MINUTE, 6_000 * MINUTE);
-    private static final long START = Timeline.EPOCH + MINUTE;
+    private static final long START = VirtualTimeScheduler.EPOCH + MINUTE;
 
-    private final TwoHubs hubs = new TwoHubs(new Seams() {
+    private final TwoHubs hubs = new TwoHubs(new TestHooks() {
         /** Records would be late once a test has put the clocks forward. */
         @Override
         public boolean isIdle(String site, long time) {
@@ -48,13 +48,13 @@ class ExpiredWindowsTest {
 
         restartEastAlone();
 
-        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(AnswerReply.Expired.class);
     }
 
     @Test
     void aWindowThatWasGivenUpDoesNotStopALaterQueryThatDoesWithoutTheSite() {
         giveUpTheFirstWindow();
-        hubs.call(EAST, (hub, now) -> hub.writeOff("s2", Timeline.EPOCH, now));
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s2", VirtualTimeScheduler.EPOCH, now));
 
         assertOnlyALaterQueryGetsTheWindow();
     }
@@ -76,7 +76,7 @@ class ExpiredWindowsTest {
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
         read(EAST, "q", START + 30_000);
         hubs.run(15);
-        assertThat(read(EAST, "q", START + 30_000)).isInstanceOf(Lookup.Expired.class);
+        assertThat(read(EAST, "q", START + 30_000)).isInstanceOf(AnswerReply.Expired.class);
 
         read(EAST, "q");
         hubs.run(15);
@@ -89,12 +89,12 @@ class ExpiredWindowsTest {
         hubs.keepFinalsFor(Duration.ofSeconds(30));
         put("q", MINUTE);
         hubs.run(150);
-        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(AnswerReply.Expired.class);
 
         east.machine().setClockOff(-2 * MINUTE);
         restartEastAlone();
 
-        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(AnswerReply.Expired.class);
     }
 
     @Test
@@ -104,16 +104,16 @@ class ExpiredWindowsTest {
         hubs.run(150);
         hubs.setAllClocksOff(120 * MINUTE);
         hubs.run(60);
-        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(AnswerReply.Expired.class);
 
         hubs.keepFinalsFor(Duration.ofDays(1));
-        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(AnswerReply.Expired.class);
 
         east.kill();
-        east.replaceDisk(new Disk());
+        east.replaceDisk(new SimulatedHubStore());
         east.start();
         hubs.run(20);
-        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(AnswerReply.Expired.class);
 
         assertOnlyALaterQueryGetsTheWindow();
     }
@@ -136,7 +136,7 @@ class ExpiredWindowsTest {
     @Test
     void aRetiredSiteThatStillRunsDoesNotEndAWindowThatItIsOutside() {
         forgetful.expireAfter(BRIEF);
-        east.setFile(Topologies.withUntil(hubs.world().layout(), "s2", START - 5_000));
+        east.setFile(TopologyEdits.withUntil(hubs.world().layout(), "s2", START - 5_000));
         restartEast();
         put("q", 30 * MINUTE);
         hubs.run(660);
@@ -147,8 +147,8 @@ class ExpiredWindowsTest {
         forgetful.nodes().forEach(SimulatedNode::start);
         hubs.run(30);
 
-        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Found.class);
-        assertThat(read(WEST, "q")).isInstanceOf(Lookup.Found.class);
+        assertThat(read(EAST, "q")).isInstanceOf(AnswerReply.Found.class);
+        assertThat(read(WEST, "q")).isInstanceOf(AnswerReply.Found.class);
     }
 
     private void giveUpTheFirstWindow() {
@@ -156,7 +156,7 @@ class ExpiredWindowsTest {
         hubs.run(660);
         put("q", MINUTE);
         hubs.run(30);
-        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(AnswerReply.Expired.class);
     }
 
     /** Its final may differ from one that the first query has shown. */
@@ -169,7 +169,7 @@ class ExpiredWindowsTest {
         hubs.run(2);
 
         assertIsFinal(read(EAST, "later"));
-        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(AnswerReply.Expired.class);
         assertThat(followedBefore)
                 .isNotEmpty()
                 .noneMatch(answer -> answer.window().start() == START);
@@ -193,22 +193,22 @@ class ExpiredWindowsTest {
     private void put(String name, long windowMillis) {
         var request =
                 new QueryRequest(name, BY_PATH, windowMillis, MINUTE, 5_000, false, OptionalLong.of(START), "test");
-        assertThat(hubs.<Registration>call(EAST, (hub, now) -> hub.register(request, now)))
-                .isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.<RegistrationResult>call(EAST, (hub, now) -> hub.register(request, now)))
+                .isInstanceOf(RegistrationResult.Registered.class);
     }
 
-    private Lookup read(int hub, String name) {
+    private AnswerReply read(int hub, String name) {
         return read(hub, name, START);
     }
 
-    private Lookup read(int hub, String name, long start) {
+    private AnswerReply read(int hub, String name, long start) {
         return hubs.call(hub, (it, now) -> it.answer(name, start, null, now));
     }
 
-    private static void assertIsFinal(Lookup lookup) {
+    private static void assertIsFinal(AnswerReply lookup) {
         assertThat(lookup)
                 .isInstanceOfSatisfying(
-                        Lookup.Found.class,
+                        AnswerReply.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 }

@@ -22,17 +22,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
-import skycube.cube.Series;
+import skycube.cube.WindowSeries;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.wire.CatalogMessage;
-import skycube.wire.Chain;
-import skycube.wire.Definition;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.LogHistory;
 import skycube.wire.Message;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
+import skycube.wire.QueryDefinition;
 import skycube.wire.SchemaFormat;
 import skycube.wire.SessionMessage;
 import skycube.wire.SignedEntry;
@@ -103,7 +103,7 @@ class FalseClaimsTest {
         liar.changeFacts(facts -> {
             var loss = new LogHistory.Epoch(ids.incrementAndGet(), 0, 0, at(0), true);
             return new EncodedFrame(
-                    new Chain(ids.get(), 0),
+                    new FrameChainId(ids.get(), 0),
                     0,
                     FrameMessage.Role.LEAD,
                     facts.progress(),
@@ -141,11 +141,11 @@ class FalseClaimsTest {
         var hubs = new TwoHubs(liar, 1);
         var ids = new AtomicLong();
         Supplier<Message> piece = () -> new CatalogMessage.Definitions(
-                SignedEntry.unsigned(List.of(new Definition(
+                SignedEntry.unsigned(List.of(new QueryDefinition(
                         ids.incrementAndGet(),
                         "q",
                         "x".repeat(4_000_000),
-                        new Series(5_000, 5_000, 0),
+                        new WindowSeries(5_000, 5_000, 0),
                         5_000,
                         false,
                         "",
@@ -155,7 +155,7 @@ class FalseClaimsTest {
         var heard = new ArrayList<Message>();
         hubs.world().network().addTap((_, to, message, _) -> {
             if (to.equals(LyingSite.NAME) && ids.get() > 0) {
-                heard.add(Messages.decode(message));
+                heard.add(MessageCodec.decode(message));
             }
         });
         liar.replaceMessages(message -> ids.get() > 0

@@ -21,18 +21,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.ByteWriter;
-import skycube.cube.Cells;
 import skycube.cube.Column;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Partial;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.KeyedTotals;
+import skycube.cube.PartialTotals;
 import skycube.cube.Schema;
-import skycube.cube.Series;
-import skycube.cube.Shape;
 import skycube.cube.Span;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Capacity;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
+import skycube.hub.model.HubCapacity;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.wire.Report;
@@ -47,7 +47,7 @@ class FalseReportsTest {
             "SELECT region, domain, avg(bytes) AS a, max(bytes) AS m FROM requests GROUP BY region, domain",
             "SELECT domain, count(*) FILTER (WHERE status = 200) / count(*) AS r FROM requests GROUP BY domain HAVING r > 0.5",
             "SELECT domain, percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes) AS p FROM requests GROUP BY domain");
-    private static final Shape OTHER_SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
+    private static final ViewShape OTHER_SHAPE = new ViewShape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
 
     private final LyingSite liar = new LyingSite();
     private final TwoHubs hubs = new TwoHubs(liar);
@@ -115,7 +115,7 @@ class FalseReportsTest {
                 report.view(),
                 report.shape(),
                 report.position(),
-                List.of(new Series(5_000, 0, 0)),
+                List.of(new WindowSeries(5_000, 0, 0)),
                 false,
                 report.blocks(),
                 report.statuses())));
@@ -153,8 +153,8 @@ class FalseReportsTest {
         List<Span> windows = IntStream.range(0, 80_000)
                 .mapToObj(n -> new Span(5_000L * n, 5_000L * n + 5_000))
                 .toList();
-        var block = new Report.Block(windows, Partial.empty(OTHER_SHAPE));
-        liar.changeHubs(parts -> Tampering.replace(parts, Capacity.class, Capacity.USUAL.within(256 << 20)));
+        var block = new Report.Block(windows, PartialTotals.empty(OTHER_SHAPE));
+        liar.changeHubs(parts -> Tampering.replace(parts, HubCapacity.class, HubCapacity.USUAL.within(256 << 20)));
         hubs.machine(WEST).kill();
         hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
         hubs.run(20);
@@ -170,14 +170,14 @@ class FalseReportsTest {
     @Test
     void aSiteThatSendsWindowsWithoutEndIsRefusedAndTheOthersGoOn() {
         hubs.put(EAST, "all", COUNT);
-        liar.changeHubs(parts -> Tampering.replace(parts, Capacity.class, Capacity.USUAL.within(16 << 20)));
+        liar.changeHubs(parts -> Tampering.replace(parts, HubCapacity.class, HubCapacity.USUAL.within(16 << 20)));
         hubs.machine(WEST).kill();
         hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
         var views = new AtomicLong();
         List<Span> windows = IntStream.range(1_000, 31_000)
                 .mapToObj(n -> new Span(at(5 * n), at(5 * n + 5)))
                 .toList();
-        var block = new Report.Block(windows, Partial.empty(OTHER_SHAPE));
+        var block = new Report.Block(windows, PartialTotals.empty(OTHER_SHAPE));
         liar.replaceReports(_ -> List.of(
                 new Report(views.incrementAndGet(), OTHER_SHAPE, 0, List.of(), false, List.of(block), List.of())));
         hubs.runUntil(54);
@@ -216,8 +216,8 @@ class FalseReportsTest {
     @Test
     void norDoThoseOfAOneTimeQuestionThatEndsFarAhead() {
         var span = new Span(at(0), at(100_000_000));
-        assertThat(hubs.<Lookup>call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now)))
-                .isInstanceOf(Lookup.Found.class);
+        assertThat(hubs.<AnswerReply>call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now)))
+                .isInstanceOf(AnswerReply.Found.class);
         assertThat(storedEntriesOf(span)).isPositive();
         hubs.run(40);
 
@@ -237,7 +237,7 @@ class FalseReportsTest {
                             1,
                             OTHER_SHAPE,
                             real.position(),
-                            List.of(Series.once(new Span(at(5 * n), at(5 * n + 5)))),
+                            List.of(WindowSeries.once(new Span(at(5 * n), at(5 * n + 5)))),
                             false,
                             List.of(),
                             List.of()))
@@ -259,8 +259,8 @@ class FalseReportsTest {
                 answer -> rows.addAll(answer.rows().page(0, 100)));
         liar.replaceReports(report -> {
             for (Report.Block block : report.blocks()) {
-                Cells groups = block.totals().groups();
-                groups.set(groups.row(new Key().text("x".repeat(100_000))), 0, 1);
+                KeyedTotals groups = block.totals().groups();
+                groups.set(groups.row(new GroupKeyBuilder().text("x".repeat(100_000))), 0, 1);
             }
             return List.of(report);
         });

@@ -14,11 +14,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.AnswerReply;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.FleetMessage;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.VoteRequest;
 
 /** A hub has a quorum of the sites record a claim before it makes a window final. */
@@ -30,7 +30,7 @@ class FinalClaimsTest {
 
     @Test
     void withoutAQuorumAnAnswerIsExactAndCompleteButNotFinal() {
-        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         hubs.put(EAST, "s0", OF_S0);
         hubs.separate("s1", "east", "west");
         hubs.separate("s2", "east", "west");
@@ -62,7 +62,7 @@ class FinalClaimsTest {
         var claimedAt = new ArrayList<Long>();
         hubs.world().network().addTap((from, _, bytes, now) -> {
             if (from.equals("east")
-                    && Messages.decode(bytes) instanceof FleetMessage.ToVoter(VoteRequest.Claim claim)
+                    && MessageCodec.decode(bytes) instanceof FleetMessage.ToVoter(VoteRequest.Claim claim)
                     && claim.claims().latestEnd() == at(40)) {
                 claimedAt.add(now);
             }
@@ -101,7 +101,7 @@ class FinalClaimsTest {
 
     @Test
     void oneOfTwoSitesIsEnoughForItsOwnWindows() {
-        var hubs = new TwoHubs(Seams.UNTOUCHED, 2);
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2);
         hubs.put(EAST, "s0", OF_S0);
         hubs.stopSite(1);
         hubs.machine(WEST).kill();
@@ -115,7 +115,7 @@ class FinalClaimsTest {
     void aSecondProcessOfAHubLeavesItsClaimsAtTheSites() {
         TwoHubs hubs = TwoHubs.countingAll();
         hubs.runUntil(25);
-        Disk own = hubs.machine(EAST).copyOfDisk();
+        SimulatedHubStore own = hubs.machine(EAST).copyOfDisk();
         hubs.separate("west", "east", "s1");
         hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
         hubs.runUntil(60);
@@ -127,7 +127,7 @@ class FinalClaimsTest {
         hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
         hubs.run(20);
 
-        assertThat(hubs.read(WEST, "all", 40)).isInstanceOf(Lookup.Expired.class);
+        assertThat(hubs.read(WEST, "all", 40)).isInstanceOf(AnswerReply.Expired.class);
         assertThat(hubs.answer(WEST, "all", 70).isFinal())
                 .as("a window that nobody has claimed")
                 .isTrue();
@@ -144,7 +144,7 @@ class FinalClaimsTest {
         hubs.world().network().setRate("east", "west", 10_000);
 
         for (int hub : List.of(WEST, EAST)) {
-            hubs.restartOn(hub, new Disk());
+            hubs.restartOn(hub, new SimulatedHubStore());
             hubs.runWhile(() -> hubs.machine(hub)
                     .serving()
                     .filter(it -> it.healthWaitsFor().isEmpty())
@@ -161,14 +161,14 @@ class FinalClaimsTest {
     }
 
     private static long bytesOfClaimsInAMinute(int queries) {
-        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         for (int query = 0; query < queries; query++) {
             hubs.put(EAST, "q" + query, "SELECT count(*) + " + query + " AS n FROM requests");
         }
         hubs.runUntil(100);
         var bytes = new AtomicLong();
         hubs.world().network().addTap((_, to, message, _) -> {
-            if (to.equals("s0") && Messages.decode(message) instanceof FleetMessage.ToVoter(VoteRequest.Claim _)) {
+            if (to.equals("s0") && MessageCodec.decode(message) instanceof FleetMessage.ToVoter(VoteRequest.Claim _)) {
                 bytes.addAndGet(message.length);
             }
         });

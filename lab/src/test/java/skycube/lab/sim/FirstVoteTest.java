@@ -16,11 +16,11 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.ByteWriter;
-import skycube.hub.model.HubParts;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
@@ -66,17 +66,17 @@ class FirstVoteTest {
         motions.loseNone();
         hubs.runUntil(150);
 
-        Lookup found = hubs.read(WEST, "all", 40);
-        assertThat(found instanceof Lookup.Found(var answer) && answer.isFinal())
+        AnswerReply found = hubs.read(WEST, "all", 40);
+        assertThat(found instanceof AnswerReply.Found(var answer) && answer.isFinal())
                 .isEqualTo(!isSuspected);
-        assertThat(found instanceof Lookup.Expired).isEqualTo(isSuspected);
+        assertThat(found instanceof AnswerReply.Expired).isEqualTo(isSuspected);
     }
 
-    private Seams earlierRelease(UnaryOperator<Fleet> edit, List<Store.Change> notes) {
+    private TestHooks earlierRelease(UnaryOperator<Fleet> edit, List<Store.Change> notes) {
         Set<String> started = new HashSet<>();
-        return new Seams() {
+        return new TestHooks() {
             @Override
-            public HubParts hub(HubParts parts) {
+            public HubDependencies hub(HubDependencies parts) {
                 if (started.add(parts.name())) {
                     Fleet file = edit.apply(parts.draft());
                     var out = new ByteWriter();

@@ -1,13 +1,13 @@
 package skycube.lab.sim;
 
-import skycube.hub.model.HubParts;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.HubDependencies;
+import skycube.lab.sim.world.TestHooks;
 
 /** Makes the hubs keep their finals for five minutes only. */
-final class FiveMinuteFinals implements Seams {
+final class FiveMinuteFinals implements TestHooks {
     @Override
-    public HubParts hub(HubParts parts) {
-        return new HubParts(
+    public HubDependencies hub(HubDependencies parts) {
+        return new HubDependencies(
                 parts.layout(),
                 parts.name(),
                 parts.store(),

@@ -5,39 +5,39 @@ import static skycube.lab.sim.judge.Promise.FINALS_ARE_EQUAL;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
-import skycube.lab.sim.Action.Kind;
+import skycube.lab.sim.OperatorAction.Kind;
 import skycube.lab.sim.judge.Promise;
-import skycube.lab.sim.world.Seams;
-import skycube.site.ControlLog;
+import skycube.lab.sim.world.TestHooks;
+import skycube.site.CatalogAndVoteLog;
 import skycube.site.uplink.Uplink;
 import skycube.wire.LogHistory;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.vote.LogMark;
-import skycube.wire.vote.LogTrail;
+import skycube.wire.vote.SealDigest;
+import skycube.wire.vote.SealDigestHistory;
 
 /** Bugs that only an operator's actions bring out, planted between the product's parts. */
-enum FleetBug implements Seams {
+enum FleetBug implements TestHooks {
     /** Every log of a site claims to be the same, so that a hub cannot see a fork. */
     A_SITE_HIDES_ITS_NEW_LOG(ANSWERS_MIX_NOTHING, Kind.RESTORE_SITE) {
         @Override
         public Uplink.Parts uplink(Uplink.Parts parts) {
             return Tampering.replace(
                     inOneEpoch(parts),
-                    ControlLog.class,
+                    CatalogAndVoteLog.class,
                     Tampering.changing(
-                            ControlLog.class,
+                            CatalogAndVoteLog.class,
                             withAllMarksAlike(parts.catalog()),
                             "newestMark",
-                            (LogMark mark) -> mark.equals(LogMark.NONE) ? mark : markAt(mark.sealedBefore())));
+                            (SealDigest mark) -> mark.equals(SealDigest.NONE) ? mark : markAt(mark.sealedBefore())));
         }
     },
     /** It then makes them again, and after a write-off they come out otherwise. */
     A_HUB_FORGETS_ITS_FINALS_AT_A_RESTART(FINALS_ARE_EQUAL, Kind.WRITE_OFF) {
         @Override
-        public HubParts hub(HubParts parts) {
+        public HubDependencies hub(HubDependencies parts) {
             parts.store().write(List.of(new Store.Delete(new byte[] {'f'}), new Store.Delete(new byte[] {'p'})));
             return parts;
         }
@@ -72,22 +72,22 @@ enum FleetBug implements Seams {
                 parts.clock());
     }
 
-    private static ControlLog withAllMarksAlike(ControlLog log) {
+    private static CatalogAndVoteLog withAllMarksAlike(CatalogAndVoteLog log) {
         return Tampering.around(
-                ControlLog.class,
+                CatalogAndVoteLog.class,
                 log,
                 "vote",
                 (arguments, real) -> arguments[0] instanceof VoteRequest.ReadLog(long id, var times)
                         ? CompletableFuture.completedFuture(new VoteReply.LogRead(
                                 id,
                                 0,
-                                new LogTrail(
+                                new SealDigestHistory(
                                         times.stream().map(FleetBug::markAt).toList())))
                         : real.get());
     }
 
-    private static LogMark markAt(long time) {
-        return new LogMark(time, 1);
+    private static SealDigest markAt(long time) {
+        return new SealDigest(time, 1);
     }
 
     Promise breaks() {

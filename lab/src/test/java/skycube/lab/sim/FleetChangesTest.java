@@ -16,32 +16,32 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.SiteStatus;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
-import skycube.lab.sim.world.Timeline;
-import skycube.wire.Definition;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.wire.ClusterLayout;
 import skycube.wire.FleetMessage;
-import skycube.wire.Layout;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
+import skycube.wire.QueryDefinition;
 
 /** One test for each way in which an operator's action gave, or could give, a wrong final answer. */
 @Execution(CONCURRENT)
 class FleetChangesTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
 
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
-    private final Layout founded = hubs.world().layout();
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
+    private final ClusterLayout founded = hubs.world().layout();
     private final List<String> refusals = new ArrayList<>();
 
     @BeforeEach
@@ -65,7 +65,7 @@ class FleetChangesTest {
     void aSiteIsNotRetiredWhileAWindowWithItIsOpen() {
         var minute = new QueryRequest("minute", COUNT, 60_000, 60_000, 5_000, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(minute, now));
-        restart(EAST, file -> Topologies.withUntil(file, "s1", at(65)));
+        restart(EAST, file -> TopologyEdits.withUntil(file, "s1", at(65)));
 
         runUntil(110);
         assertThat(status(WEST, "s1").isRetired()).isFalse();
@@ -83,22 +83,22 @@ class FleetChangesTest {
                         10_000,
                         hubs.machine(EAST).machine().now());
         hubs.run(1);
-        restart(EAST, file -> Topologies.withUntil(file, "s1", at(45)));
+        restart(EAST, file -> TopologyEdits.withUntil(file, "s1", at(45)));
         runUntil(35);
         writeOff(WEST, "s2", 5);
 
         runUntil(70);
         assertThat(status(WEST, "s1").isRetired()).isTrue();
-        assertThat(site(0).catalog().live()).anyMatch(Definition::isLookBack);
+        assertThat(site(0).catalog().live()).anyMatch(QueryDefinition::isLookBack);
         runUntil(3_750);
-        assertThat(site(0).catalog().live()).noneMatch(Definition::isLookBack);
+        assertThat(site(0).catalog().live()).noneMatch(QueryDefinition::isLookBack);
     }
 
     @Test
     void aHubWithAnOutdatedFileCountsTheSiteThatTheOtherAdded() {
-        var added = new Layout.Site(new Place("n0", "r0"), "east", at(40), Long.MAX_VALUE);
-        hubs.world().addSite(added, Topologies.with(founded, added));
-        restart(EAST, file -> Topologies.with(file, added));
+        var added = new ClusterLayout.Site(new SiteLocation("n0", "r0"), "east", at(40), Long.MAX_VALUE);
+        hubs.world().addSite(added, TopologyEdits.with(founded, added));
+        restart(EAST, file -> TopologyEdits.with(file, added));
         runUntil(30);
         restart(WEST, file -> file);
         runUntil(60);
@@ -113,8 +113,8 @@ class FleetChangesTest {
 
     @Test
     void anOutdatedFileNeverMovesAnUntilBackButANewValueDoes() {
-        Layout outdated = Topologies.withUntil(founded, "s1", at(200));
-        Layout newest = Topologies.withUntil(founded, "s1", at(220));
+        ClusterLayout outdated = TopologyEdits.withUntil(founded, "s1", at(200));
+        ClusterLayout newest = TopologyEdits.withUntil(founded, "s1", at(220));
         restartAndSettle(EAST, outdated);
         restartAndSettle(EAST, newest);
 
@@ -127,15 +127,15 @@ class FleetChangesTest {
         assertThat(status(EAST, "s1").member().until()).isEqualTo(at(220));
         assertThat(warningOf(WEST)).contains("it is outdated", "the until of s1");
 
-        restartAndSettle(WEST, Topologies.withUntil(founded, "s1", at(205)));
+        restartAndSettle(WEST, TopologyEdits.withUntil(founded, "s1", at(205)));
         assertThat(status(EAST, "s1").member().until()).isEqualTo(at(205));
     }
 
     @Test
     void anOutdatedFileDoesNotRemoveAHubThatWasAddedAgain() {
-        Layout alone = Topologies.withHubs(founded, List.of("east"));
+        ClusterLayout alone = TopologyEdits.withHubs(founded, List.of("east"));
         hubs.machine(WEST).kill();
-        Disk backup = hubs.machine(EAST).copyOfDisk();
+        SimulatedHubStore backup = hubs.machine(EAST).copyOfDisk();
         hubs.run(20);
         restartAndSettle(EAST, alone);
         restartAndSettle(EAST, founded);
@@ -168,21 +168,21 @@ class FleetChangesTest {
 
     @Test
     void aSiteWhoseSinceHasPassedIsRefused() {
-        var late = new Layout.Site(new Place("n0", "r0"), "east", at(10), Long.MAX_VALUE);
+        var late = new ClusterLayout.Site(new SiteLocation("n0", "r0"), "east", at(10), Long.MAX_VALUE);
 
-        assertRefused(file -> Topologies.with(file, late), "has passed");
+        assertRefused(file -> TopologyEdits.with(file, late), "has passed");
     }
 
     @Test
     void aHubAloneWithASlowClockAlsoRefusesASinceThatHasPassed() {
         hubs.machine(WEST).kill();
         runUntil(40);
-        restart(EAST, file -> Topologies.withHubs(file, List.of("east")));
+        restart(EAST, file -> TopologyEdits.withHubs(file, List.of("east")));
         runUntil(60);
         hubs.machine(EAST).machine().setClockOff(-300_000);
-        var late = new Layout.Site(new Place("n0", "r0"), "east", at(30), Long.MAX_VALUE);
+        var late = new ClusterLayout.Site(new SiteLocation("n0", "r0"), "east", at(30), Long.MAX_VALUE);
 
-        restart(EAST, file -> Topologies.with(file, late));
+        restart(EAST, file -> TopologyEdits.with(file, late));
         hubs.run(10);
 
         assertThat(refusals).singleElement().asString().contains("has passed");
@@ -190,24 +190,24 @@ class FleetChangesTest {
 
     @Test
     void aNameCannotBeUsedAgain() {
-        assertRefused(file -> Topologies.withSince(file, "s1", at(60)), "A name cannot be used twice");
+        assertRefused(file -> TopologyEdits.withSince(file, "s1", at(60)), "A name cannot be used twice");
     }
 
     @Test
     void anEditedRuleIsRefused() {
-        assertRefused(Topologies::withOtherRule, "it cannot change");
+        assertRefused(TopologyEdits::withOtherRule, "it cannot change");
     }
 
     @Test
     void aRunningHubIsNotRemoved() {
-        assertRefused(file -> Topologies.withHubs(file, List.of("east")), "which is running");
+        assertRefused(file -> TopologyEdits.withHubs(file, List.of("east")), "which is running");
     }
 
     @Test
     void aSiteNodeWithAnotherRuleStops() {
         SimulatedNode node = site(1).nodes().getFirst();
 
-        node.restartWith(Topologies.withOtherRule(founded));
+        node.restartWith(TopologyEdits.withOtherRule(founded));
         hubs.run(5);
 
         assertThat(node.machine().isUp()).isFalse();
@@ -267,7 +267,7 @@ class FleetChangesTest {
     void aProposerWhoseOtherHubDiesHasTheSitesEndTheDoubtAlsoAfterARestart() {
         hubs.world().network().addTap((from, _, message, _) -> {
             if (from.equals("east")
-                    && Messages.decode(message) instanceof FleetMessage.Proposal
+                    && MessageCodec.decode(message) instanceof FleetMessage.Proposal
                     && hubs.machine(WEST).machine().isUp()) {
                 hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
             }
@@ -289,7 +289,7 @@ class FleetChangesTest {
     @Test
     void aWriteOffThatHoldsIsNotCalledUnchangedBecauseALaterOneIsInDoubt() {
         hubs.world().network().addTap((_, _, message, _) -> {
-            if (Messages.decode(message) instanceof FleetMessage.Proposal proposal
+            if (MessageCodec.decode(message) instanceof FleetMessage.Proposal proposal
                     && proposal.next().version() == 3) {
                 hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
             }
@@ -318,8 +318,8 @@ class FleetChangesTest {
     void aHubOnAnEmptiedFolderCanStillRemoveTheOther() {
         hubs.machine(WEST).kill();
         hubs.machine(EAST).kill();
-        hubs.machine(EAST).replaceDisk(new Disk());
-        hubs.machine(EAST).setFile(Topologies.withHubs(founded, List.of("east")));
+        hubs.machine(EAST).replaceDisk(new SimulatedHubStore());
+        hubs.machine(EAST).setFile(TopologyEdits.withHubs(founded, List.of("east")));
         hubs.machine(EAST).start();
         runUntil(40);
         assertThat(hubs.hub(EAST).fleet().hubNames())
@@ -329,7 +329,7 @@ class FleetChangesTest {
 
         restart(EAST, _ -> founded);
         runUntil(55);
-        restart(EAST, file -> Topologies.withHubs(file, List.of("east")));
+        restart(EAST, file -> TopologyEdits.withHubs(file, List.of("east")));
         runUntil(70);
 
         assertThat(hubs.hub(EAST).fleet().hubNames()).containsExactly("east");
@@ -343,7 +343,7 @@ class FleetChangesTest {
         hubs.machine(WEST).kill();
         site(1).nodes().forEach(SimulatedNode::kill);
         runUntil(60);
-        hubs.machine(EAST).setFile(Topologies.withHubs(founded, List.of("east")));
+        hubs.machine(EAST).setFile(TopologyEdits.withHubs(founded, List.of("east")));
         hubs.machine(EAST).start(hub -> hub.declareLost("west"));
         runUntil(75);
         writeOff(EAST, "s1", 20);
@@ -355,7 +355,7 @@ class FleetChangesTest {
         runUntil(130);
 
         for (int hub : List.of(EAST, WEST)) {
-            assertThat(hubs.read(hub, "all", 25)).isInstanceOf(Lookup.Expired.class);
+            assertThat(hubs.read(hub, "all", 25)).isInstanceOf(AnswerReply.Expired.class);
         }
         assertThat(sitesOfFinal(WEST, 90)).isEqualTo(sitesOfFinal(EAST, 90)).doesNotContain("s1");
     }
@@ -406,7 +406,7 @@ class FleetChangesTest {
     void aHubThatWasDownDuringARestoreLearnsOfTheLossFromTheOther(boolean isEmptied) {
         hubs.machine(WEST).kill();
         if (isEmptied) {
-            hubs.machine(WEST).replaceDisk(new Disk());
+            hubs.machine(WEST).replaceDisk(new SimulatedHubStore());
         }
         runUntil(22);
         SimulatedLog copy = site(1).log().copy();
@@ -453,7 +453,7 @@ class FleetChangesTest {
         assertThat(status(EAST, "s1").member().losses()).isEmpty();
     }
 
-    private void assertRefused(UnaryOperator<Layout> edit, String reason) {
+    private void assertRefused(UnaryOperator<ClusterLayout> edit, String reason) {
         restart(EAST, edit);
         hubs.run(10);
 
@@ -461,14 +461,14 @@ class FleetChangesTest {
         assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(1);
     }
 
-    private void restart(int number, UnaryOperator<Layout> edit) {
+    private void restart(int number, UnaryOperator<ClusterLayout> edit) {
         SimulatedHub hub = hubs.machine(number);
         hub.kill();
         hub.setFile(edit.apply(hub.file()));
         hub.start();
     }
 
-    private void restartAndSettle(int hub, Layout file) {
+    private void restartAndSettle(int hub, ClusterLayout file) {
         restart(hub, _ -> file);
         hubs.run(15);
     }
@@ -503,7 +503,7 @@ class FleetChangesTest {
     }
 
     private Answer answer(int hub, String query, int second) {
-        return ((Lookup.Found) hubs.call(hub, (it, now) -> it.answer(query, at(second), null, now))).answer();
+        return ((AnswerReply.Found) hubs.call(hub, (it, now) -> it.answer(query, at(second), null, now))).answer();
     }
 
     private List<String> sitesOfFinal(int hub, int second) {
@@ -513,11 +513,11 @@ class FleetChangesTest {
     }
 
     private void runUntil(int second) {
-        Timeline timeline = hubs.world().timeline();
+        VirtualTimeScheduler timeline = hubs.world().timeline();
         timeline.runFor(Math.max(0, at(second) - timeline.now()));
     }
 
     private static long at(int second) {
-        return Timeline.EPOCH + 1_000L * second;
+        return VirtualTimeScheduler.EPOCH + 1_000L * second;
     }
 }

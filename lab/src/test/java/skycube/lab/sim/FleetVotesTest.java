@@ -15,10 +15,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
-import skycube.lab.sim.world.Disk;
+import skycube.hub.model.AnswerReply;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.wire.FleetMessage;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.VoteRequest;
 
 /** The sites decide on each change of the fleet, and the hubs override those that are written off. */
@@ -34,7 +34,7 @@ class FleetVotesTest {
         Class<?> last = isAccepted ? VoteRequest.Accept.class : VoteRequest.Fence.class;
         hubs.world().network().addTap((from, _, bytes, _) -> {
             if (from.equals("east")
-                    && Messages.decode(bytes) instanceof FleetMessage.ToVoter(var request)
+                    && MessageCodec.decode(bytes) instanceof FleetMessage.ToVoter(var request)
                     && last.isInstance(request)) {
                 List.of("s0", "s2", "west")
                         .forEach(other -> hubs.world().network().cut(other, "east"));
@@ -69,7 +69,7 @@ class FleetVotesTest {
         TwoHubs hubs = cluster(3);
         hubs.stopSite(1);
         hubs.runUntil(70);
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(20);
         hubs.separate("s2", "east", "west");
         hubs.run(20);
@@ -118,7 +118,7 @@ class FleetVotesTest {
         assertThat(writeOff(hubs, "s2")).isInstanceOf(ChangeOutcome.Made.class);
 
         hubs.separate("west", "east", "s0");
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.join("west", "s1", "s2");
         hubs.runUntil(140);
 
@@ -146,7 +146,7 @@ class FleetVotesTest {
         assertIsFinalWithout(hubs.answer(EAST, "all", 60), "s1");
         assertThat(hubs.read(EAST, "s1", 60))
                 .as("a window that only s1 can have recorded")
-                .isInstanceOf(Lookup.Expired.class);
+                .isInstanceOf(AnswerReply.Expired.class);
         assertIsFinalWithout(hubs.answer(EAST, "s1", 100), "s1");
     }
 
@@ -173,14 +173,14 @@ class FleetVotesTest {
         hubs.runUntil(60);
         assertThat(hubs.answer(EAST, "all", 40).isFinal()).isTrue();
         hubs.stopSite(0);
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.machine(WEST).start();
         hubs.runUntil(90);
 
         assertThat(writeOff(hubs, "s0")).isInstanceOf(ChangeOutcome.Made.class);
         hubs.run(20);
 
-        assertThat(hubs.read(WEST, "all", 40)).isInstanceOf(Lookup.Expired.class);
+        assertThat(hubs.read(WEST, "all", 40)).isInstanceOf(AnswerReply.Expired.class);
         assertIsFinalWithout(hubs.answer(WEST, "all", 70), "s0");
     }
 
@@ -207,7 +207,7 @@ class FleetVotesTest {
     void aRetiredSiteVotesUntilItHasHandedOver() {
         TwoHubs hubs = cluster(3);
         hubs.machine(EAST).kill();
-        hubs.machine(EAST).setFile(Topologies.withUntil(hubs.machine(EAST).file(), "s1", at(60)));
+        hubs.machine(EAST).setFile(TopologyEdits.withUntil(hubs.machine(EAST).file(), "s1", at(60)));
         hubs.machine(EAST).start();
         hubs.runUntil(55);
         assertThat(hubs.hub(WEST).fleet().voters()).containsExactly("s0", "s1", "s2");

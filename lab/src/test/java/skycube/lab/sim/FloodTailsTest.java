@@ -7,16 +7,16 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import skycube.hub.model.Capacity;
-import skycube.hub.model.HubParts;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.HubCapacity;
+import skycube.hub.model.HubDependencies;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.world.TestHooks;
 
 /** Faults while the tails of a flooded window cross thin links. The simulator checks every answer, and the 15 s. */
 @Execution(ExecutionMode.CONCURRENT)
 class FloodTailsTest {
-    private static final Question LISTING = Question.by("domain", Value.HITS, Value.ERROR_RATE);
+    private static final QueryModel LISTING = QueryModel.by("domain", SelectedValue.HITS, SelectedValue.ERROR_RATE);
     private static final int NAMES_PER_SECOND = 600;
     private static final int FLOOD_SECONDS = 50;
 
@@ -45,7 +45,7 @@ class FloodTailsTest {
     }
 
     private static Scenario flooded() {
-        return Scenario.calm(new Load(200, 300, 1.1, false, NAME_BYTES), StandingQuery.of(LISTING, 60))
+        return Scenario.calm(new TrafficSettings(200, 300, 1.1, false, NAME_BYTES), StandingQuery.of(LISTING, 60))
                 .with(Fault.Kind.FLOOD, 0, 70, FLOOD_SECONDS, NAMES_PER_SECOND)
                 .with(Fault.Kind.STARVE, 0, 70, 200, STARVED_BYTES_PER_SECOND);
     }
@@ -61,12 +61,12 @@ class FloodTailsTest {
         assertThat(hubs.bytesFromFloodedSite).isLessThan(TAIL_BYTES * 13 / 10);
     }
 
-    private static final class SmallHubs implements Seams {
+    private static final class SmallHubs implements TestHooks {
         long bytesFromFloodedSite;
 
         @Override
-        public HubParts hub(HubParts parts) {
-            return Tampering.replace(parts, Capacity.class, new Capacity(5_000, 2_000_000));
+        public HubDependencies hub(HubDependencies parts) {
+            return Tampering.replace(parts, HubCapacity.class, new HubCapacity(5_000, 2_000_000));
         }
 
         @Override

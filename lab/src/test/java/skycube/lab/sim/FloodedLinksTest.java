@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.parallel.Execution;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
 import skycube.testing.KnownBug;
 
 /** Every site is flooded with long names while its link has a tenth of its capacity, and a hub is killed meanwhile. */
@@ -37,11 +37,11 @@ class FloodedLinksTest {
 
     private static void assertThresholdsStayFreshInAFloodOf(int seconds) {
         StandingQuery[] queries = IntStream.range(0, 8)
-                .mapToObj(
-                        n -> StandingQuery.of(Question.by("domain", Value.HITS).havingAtLeast(1 + n % 2), 5 + 5 * n))
+                .mapToObj(n -> StandingQuery.of(
+                        QueryModel.by("domain", SelectedValue.HITS).havingAtLeast(1 + n % 2), 5 + 5 * n))
                 .toArray(StandingQuery[]::new);
-        var scenario =
-                Scenario.calm(new Load(30, 5_000, 1.1, false, 170), queries).with(KILL_HUB, 0, 30, 10, 0);
+        var scenario = Scenario.calm(new TrafficSettings(30, 5_000, 1.1, false, 170), queries)
+                .with(KILL_HUB, 0, 30, 10, 0);
 
         assertThat(Simulation.run(floodedOnThinLinks(scenario, 20, seconds, 1_000))
                         .report())
@@ -65,8 +65,9 @@ class FloodedLinksTest {
     }
 
     private static void assertTopListStaysNarrow(long seed, int hubLostAt, int floodFrom) {
-        var top = StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
-        Scenario calm = Scenario.calm(new Load(30, 5_000, 1.1, false, 400), top);
+        var top = StandingQuery.of(
+                QueryModel.by("domain", SelectedValue.TOTAL_BYTES).first(100, QueryModel.Order.DESC), 60);
+        Scenario calm = Scenario.calm(new TrafficSettings(30, 5_000, 1.1, false, 400), top);
         var scenario = new Scenario(
                         seed, calm.sites(), calm.load(), calm.memoryBytes(), calm.queries(), List.of(), List.of())
                 .with(KILL_HUB, 0, hubLostAt, 8, 0);

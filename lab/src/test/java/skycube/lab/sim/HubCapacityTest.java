@@ -14,14 +14,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Capacity;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubCapacity;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Result;
 import skycube.sql.Row;
 
@@ -32,8 +32,9 @@ class HubCapacityTest {
     /** Two refreshes' names. Until then a single record is a share of its window that a listing must show. */
     private static final int EARLY_ROWS = 16_000;
 
-    private static final Question LISTING = Question.by("domain", Value.HITS, Value.ERROR_RATE);
-    private static final Seams SMALL_BOARDS = hubsOf(new Capacity(BOARD_KEYS, Capacity.USUAL.backlogBytesPerSecond()));
+    private static final QueryModel LISTING = QueryModel.by("domain", SelectedValue.HITS, SelectedValue.ERROR_RATE);
+    private static final TestHooks SMALL_BOARDS =
+            hubsOf(new HubCapacity(BOARD_KEYS, HubCapacity.USUAL.backlogBytesPerSecond()));
 
     @Test
     @Execution(CONCURRENT)
@@ -57,13 +58,13 @@ class HubCapacityTest {
     @Execution(CONCURRENT)
     void aRankingThatComesToAViewWithTailsStillBecomesFinal() {
         var ranking = new StandingQuery(
-                LISTING.first(10, Question.Order.ASC),
+                LISTING.first(10, QueryModel.Order.ASC),
                 60_000,
                 60_000,
                 5_000,
                 false,
-                Timeline.EPOCH + 150_000,
-                OptionalLong.of(Timeline.EPOCH),
+                VirtualTimeScheduler.EPOCH + 150_000,
+                OptionalLong.of(VirtualTimeScheduler.EPOCH),
                 OptionalLong.empty(),
                 true);
         var run = Recording.of(
@@ -71,7 +72,7 @@ class HubCapacityTest {
 
         assertThat(run.seen())
                 .anyMatch(seen -> seen.query().equals("q1")
-                        && seen.answer().window().start() == Timeline.EPOCH + 60_000
+                        && seen.answer().window().start() == VirtualTimeScheduler.EPOCH + 60_000
                         && seen.answer().isFinal());
     }
 
@@ -83,7 +84,7 @@ class HubCapacityTest {
                 .with(OUTAGE, 1, 65, 57, 0)
                 .with(OUTAGE, 2, 65, 57, 0);
 
-        var run = Recording.of(scenario, hubsOf(new Capacity(1_000_000, 15_000)));
+        var run = Recording.of(scenario, hubsOf(new HubCapacity(1_000_000, 15_000)));
 
         // About 1 MB is left at second 122. A link would carry that in under a second.
         assertThat(secondOfLargeFinal(run)).isBetween(150L, 220L);
@@ -92,7 +93,7 @@ class HubCapacityTest {
     @Test
     @Execution(CONCURRENT)
     void tailsDoNotWaitForThePaceOfFrames() {
-        var run = Recording.of(flooded(StandingQuery.of(LISTING, 60)), hubsOf(new Capacity(BOARD_KEYS, 15_000)));
+        var run = Recording.of(flooded(StandingQuery.of(LISTING, 60)), hubsOf(new HubCapacity(BOARD_KEYS, 15_000)));
 
         // About 1 MB is left at second 120. A link carries that in under a second.
         assertThat(secondOfLargeFinal(run)).isLessThan(130);
@@ -107,12 +108,12 @@ class HubCapacityTest {
                 5_000,
                 5_000,
                 false,
-                Timeline.EPOCH,
+                VirtualTimeScheduler.EPOCH,
                 OptionalLong.empty(),
                 OptionalLong.empty(),
                 false);
-        Scenario scenario =
-                Scenario.calm(new Load(20, 300, 1.1, false, 45), sliding).with(FLOOD, 0, 25, 5, 3_000);
+        Scenario scenario = Scenario.calm(new TrafficSettings(20, 300, 1.1, false, 45), sliding)
+                .with(FLOOD, 0, 25, 5, 3_000);
 
         assertThat(Recording.of(scenario, SMALL_BOARDS).seen())
                 .anyMatch(
@@ -122,8 +123,8 @@ class HubCapacityTest {
     @Test
     @Execution(CONCURRENT)
     void aRankingsRowsDoNotKeepTheGroupsThatTheyWereChosenFrom() {
-        var run = Recording.of(
-                flooded(StandingQuery.of(LISTING, 60), StandingQuery.of(LISTING.first(100, Question.Order.DESC), 60)));
+        var run = Recording.of(flooded(
+                StandingQuery.of(LISTING, 60), StandingQuery.of(LISTING.first(100, QueryModel.Order.DESC), 60)));
 
         assertThat(run.live("q1", 90, 120))
                 .isNotEmpty()
@@ -135,7 +136,7 @@ class HubCapacityTest {
     @Execution(CONCURRENT)
     void aHubThatMissedPartOfAFloodFollowsTheOtherLongBeforeTheSitesHaveSentItAgain() {
         Scenario scenario = Scenario.calm(
-                        new Load(400, 300, 1.1, false, 150),
+                        new TrafficSettings(400, 300, 1.1, false, 150),
                         StandingQuery.of(LISTING, 60),
                         StandingQuery.of(LISTING, 60),
                         StandingQuery.of(LISTING, 120))
@@ -144,10 +145,10 @@ class HubCapacityTest {
             scenario = scenario.with(FLOOD, site, 70, 50, 100).with(STARVE, site, 70, 50, 5_000);
         }
 
-        var run = Recording.of(scenario, hubsOf(new Capacity(1_000_000, 15_000)));
+        var run = Recording.of(scenario, hubsOf(new HubCapacity(1_000_000, 15_000)));
 
         assertThat(run.seen().stream()
-                        .filter(seen -> seen.answer().window().start() == Timeline.EPOCH + 60_000
+                        .filter(seen -> seen.answer().window().start() == VirtualTimeScheduler.EPOCH + 60_000
                                 && !seen.answer().exact())
                         .mapToLong(Recording.Seen::second)
                         .max()
@@ -159,19 +160,20 @@ class HubCapacityTest {
     @Test
     @Execution(CONCURRENT)
     void aGroupThatRisesAtTheEndOfAFullBoardsWindowIsExactLongBeforeTheTailsHaveCome() {
-        Scenario scenario = Scenario.calm(new Load(400, 20_000, 1.1, false, 12), StandingQuery.of(LISTING, 10))
+        Scenario scenario = Scenario.calm(
+                        new TrafficSettings(400, 20_000, 1.1, false, 12), StandingQuery.of(LISTING, 10))
                 .with(FLOOD, 0, 20, 10, 3_000)
                 .with(FLOOD, 1, 20, 10, 3_000)
                 .with(OUTAGE, 2, 21, 14, 0)
                 .with(STARVE, 0, 30, 60, 15_000)
                 .with(STARVE, 1, 30, 60, 15_000);
 
-        var run = Recording.of(scenario, hubsOf(new Capacity(BOARD_KEYS, 9_000)));
+        var run = Recording.of(scenario, hubsOf(new HubCapacity(BOARD_KEYS, 9_000)));
 
         List<Answer> waiting = run.seen().stream()
                 .filter(seen -> seen.second() > 45 && !seen.answer().isFinal())
                 .map(Recording.Seen::answer)
-                .filter(answer -> answer.window().start() == Timeline.EPOCH + 20_000)
+                .filter(answer -> answer.window().start() == VirtualTimeScheduler.EPOCH + 20_000)
                 .toList();
         assertThat(waiting.stream().map(HubCapacityTest::wideLargeGroups))
                 .isNotEmpty()
@@ -183,9 +185,9 @@ class HubCapacityTest {
     @Execution(CONCURRENT)
     void aHubsThreadDoesNotReadEveryOwedWindowFromDiskWhenASiteReturns() {
         var readAlone = new AtomicInteger();
-        var seams = new Seams() {
+        var seams = new TestHooks() {
             @Override
-            public HubParts hub(HubParts parts) {
+            public HubDependencies hub(HubDependencies parts) {
                 Store counting = Tampering.around(Store.class, parts.store(), "scan", (_, scan) -> {
                     readAlone.addAndGet(isInCrew() ? 0 : 1);
                     return scan.get();
@@ -196,7 +198,7 @@ class HubCapacityTest {
         int owedWindows = 200;
 
         Recording.of(
-                Scenario.calm(new Load(10, 300, 1.1, false, 170), StandingQuery.of(LISTING, 5))
+                Scenario.calm(new TrafficSettings(10, 300, 1.1, false, 170), StandingQuery.of(LISTING, 5))
                         .with(OUTAGE, 1, 20, 5 * owedWindows, 0),
                 seams);
 
@@ -223,18 +225,18 @@ class HubCapacityTest {
                 .count();
     }
 
-    private static Seams hubsOf(Capacity capacity) {
-        return new Seams() {
+    private static TestHooks hubsOf(HubCapacity capacity) {
+        return new TestHooks() {
             @Override
-            public HubParts hub(HubParts parts) {
-                return Tampering.replace(parts, Capacity.class, capacity);
+            public HubDependencies hub(HubDependencies parts) {
+                return Tampering.replace(parts, HubCapacity.class, capacity);
             }
         };
     }
 
     /** 75,000 new names in the window from second 60. */
     private static Scenario flooded(StandingQuery... queries) {
-        return Scenario.calm(new Load(200, 300, 1.1, false, 12), queries)
+        return Scenario.calm(new TrafficSettings(200, 300, 1.1, false, 12), queries)
                 .with(FLOOD, 0, 70, 50, 500)
                 .with(FLOOD, 1, 70, 50, 500)
                 .with(FLOOD, 2, 70, 50, 500);

@@ -17,29 +17,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.hub.Hub;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Follower;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
-import skycube.wire.Layout;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.VoteRequest;
 
 /** How a hub starts, confirms changes of the fleet, and is removed from it. */
 @Execution(CONCURRENT)
 class HubMembershipTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
-    private static final Layout.Site ADDED = new Layout.Site(new Place("n0", "r0"), "east", at(90), Long.MAX_VALUE);
+    private static final ClusterLayout.Site ADDED =
+            new ClusterLayout.Site(new SiteLocation("n0", "r0"), "east", at(90), Long.MAX_VALUE);
 
     private final List<String> refusals = new ArrayList<>();
     private final LostMotions motions = new LostMotions();
@@ -56,7 +57,8 @@ class HubMembershipTest {
     @ParameterizedTest(name = "it is empty: {0}")
     @ValueSource(booleans = {false, true})
     void aHubOnAnEmptyOrOldDiskDoesNotServeUntilItHasHeardSomebody(boolean isEmpty) {
-        Disk replacement = isEmpty ? new Disk() : hubs.machine(WEST).copyOfDisk();
+        SimulatedHubStore replacement =
+                isEmpty ? new SimulatedHubStore() : hubs.machine(WEST).copyOfDisk();
         hubs.put(EAST, "later", COUNT);
         hubs.cutOff(WEST);
         hubs.machine(WEST).kill();
@@ -159,7 +161,7 @@ class HubMembershipTest {
         hubs.machine(WEST).kill();
         site(1).nodes().forEach(SimulatedNode::kill);
         runUntil(30);
-        restart(EAST, file -> Topologies.withHubs(file, List.of("east")));
+        restart(EAST, file -> TopologyEdits.withHubs(file, List.of("east")));
         while (hubs.machine(EAST).serving().isEmpty() && hubs.world().timeline().now() < at(60)) {
             hubs.world().timeline().runFor(1);
         }
@@ -173,7 +175,7 @@ class HubMembershipTest {
     @ValueSource(booleans = {false, true})
     void aSiteThatHasReportedCannotBeginLater(boolean isHiddenFromEast) {
         putMinutes();
-        restart(EAST, file -> Topologies.with(file, ADDED));
+        restart(EAST, file -> TopologyEdits.with(file, ADDED));
         runUntil(40);
         if (isHiddenFromEast) {
             hubs.machine(EAST).kill();
@@ -186,7 +188,7 @@ class HubMembershipTest {
             hubs.machine(EAST).start();
         }
 
-        restart(EAST, file -> Topologies.withSince(file, "n0", at(130)));
+        restart(EAST, file -> TopologyEdits.withSince(file, "n0", at(130)));
         runUntil(80);
 
         assertThat(refusals).singleElement().asString().contains("n0 has reported already");
@@ -196,16 +198,16 @@ class HubMembershipTest {
     @Test
     void aSiteIsNotShownWhileALaterSinceForItIsInDoubt() {
         putMinutes();
-        restart(EAST, file -> Topologies.with(file, ADDED));
+        restart(EAST, file -> TopologyEdits.with(file, ADDED));
         runUntil(40);
         motions.lose(VoteRequest.Fence.class);
         hubs.world().network().addTap((_, _, message, _) -> {
-            if (Messages.decode(message) instanceof FleetMessage.Proposal
+            if (MessageCodec.decode(message) instanceof FleetMessage.Proposal
                     && hubs.machine(WEST).machine().isUp()) {
                 hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
             }
         });
-        restart(EAST, file -> Topologies.withSince(file, "n0", at(130)));
+        restart(EAST, file -> TopologyEdits.withSince(file, "n0", at(130)));
         runUntil(50);
 
         hubs.world().addSite(ADDED, hubs.machine(EAST).file());
@@ -216,10 +218,10 @@ class HubMembershipTest {
 
     @Test
     void aSiteThatHasNotReportedCanBeginLater() {
-        restart(EAST, file -> Topologies.with(file, ADDED));
+        restart(EAST, file -> TopologyEdits.with(file, ADDED));
         runUntil(40);
 
-        restart(EAST, file -> Topologies.withSince(file, "n0", at(130)));
+        restart(EAST, file -> TopologyEdits.withSince(file, "n0", at(130)));
         runUntil(60);
 
         assertThat(hubs.hub(WEST).fleet().site("n0").orElseThrow().since()).isEqualTo(at(130));
@@ -235,7 +237,7 @@ class HubMembershipTest {
         runUntil(30);
         restart(
                 1 - removed,
-                file -> Topologies.withHubs(
+                file -> TopologyEdits.withHubs(
                         file, List.of(hubs.machine(1 - removed).name())));
         runUntil(50);
 
@@ -258,7 +260,7 @@ class HubMembershipTest {
         hideWestWithSiteOne();
         removeWest();
 
-        restart(EAST, file -> Topologies.with(file, ADDED));
+        restart(EAST, file -> TopologyEdits.with(file, ADDED));
         runUntil(120);
         assertThat(answer(EAST, "new", 95).missing()).contains("n0");
         assertThat(answer(WEST, "new", 95).isFinal()).isFalse();
@@ -297,7 +299,7 @@ class HubMembershipTest {
         removeWest();
         site(1).nodes().forEach(SimulatedNode::kill);
 
-        restart(EAST, file -> Topologies.with(file, ADDED));
+        restart(EAST, file -> TopologyEdits.with(file, ADDED));
         runUntil(70);
 
         assertThat(hubs.hub(EAST).fleet().site("n0")).isPresent();
@@ -309,7 +311,7 @@ class HubMembershipTest {
         hubs.cutOff(WEST);
         removeWest();
 
-        restart(EAST, file -> Topologies.with(file, ADDED));
+        restart(EAST, file -> TopologyEdits.with(file, ADDED));
         runUntil(120);
 
         assertThat(answer(EAST, "new", 95).missing()).containsExactly("n0");
@@ -385,14 +387,14 @@ class HubMembershipTest {
 
     private void removeWest() {
         runUntil(40);
-        restart(EAST, file -> Topologies.withHubs(file, List.of("east")));
+        restart(EAST, file -> TopologyEdits.withHubs(file, List.of("east")));
         runUntil(55);
         Fleet fleet = hubs.hub(EAST).fleet();
         assertThat(fleet.hubNames()).containsExactly("east");
     }
 
-    private static Follower onRemoval(AtomicBoolean flag) {
-        return new Follower() {
+    private static AnswerFollower onRemoval(AtomicBoolean flag) {
+        return new AnswerFollower() {
             @Override
             public void onAnswer(Answer answer) {}
 
@@ -426,7 +428,7 @@ class HubMembershipTest {
     private void emptyBothHubs() {
         for (SimulatedHub hub : hubs.world().hubs()) {
             hub.kill();
-            hub.replaceDisk(new Disk());
+            hub.replaceDisk(new SimulatedHubStore());
         }
         hubs.world().hubs().forEach(SimulatedHub::start);
     }
@@ -446,7 +448,7 @@ class HubMembershipTest {
         hubs.world().network().mend(other, one);
     }
 
-    private void restart(int number, UnaryOperator<Layout> edit) {
+    private void restart(int number, UnaryOperator<ClusterLayout> edit) {
         SimulatedHub hub = hubs.machine(number);
         hub.kill();
         hub.setFile(edit.apply(hub.file()));
@@ -462,7 +464,7 @@ class HubMembershipTest {
     }
 
     private Answer answer(int hub, String query, int second) {
-        return ((Lookup.Found) hubs.call(hub, (it, now) -> it.answer(query, at(second), null, now))).answer();
+        return ((AnswerReply.Found) hubs.call(hub, (it, now) -> it.answer(query, at(second), null, now))).answer();
     }
 
     private static List<String> sitesOf(Answer answer) {
@@ -470,11 +472,11 @@ class HubMembershipTest {
     }
 
     private void runUntil(int second) {
-        Timeline timeline = hubs.world().timeline();
+        VirtualTimeScheduler timeline = hubs.world().timeline();
         timeline.runFor(Math.max(0, at(second) - timeline.now()));
     }
 
     private static long at(int second) {
-        return Timeline.EPOCH + 1_000L * second;
+        return VirtualTimeScheduler.EPOCH + 1_000L * second;
     }
 }

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.Fault.Kind.FLOOD;
 import static skycube.lab.sim.Fault.Kind.KILL_HUB;
 import static skycube.lab.sim.Fault.Kind.KILL_LEADER;
-import static skycube.lab.sim.judge.Question.Order.DESC;
+import static skycube.lab.sim.judge.QueryModel.Order.DESC;
 
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -20,18 +20,18 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Keys;
+import skycube.cube.NumberedKeySet;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Capacity;
-import skycube.hub.model.HubParts;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
+import skycube.hub.model.HubCapacity;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Store;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
-import skycube.sql.Listing;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.sql.ListedGroups;
 
 /**
  * Floods at hubs with little memory. The simulator checks every answer against the records, and that every window
@@ -41,26 +41,28 @@ class HubMemoryTest {
     /** All three sites get 100 new names a second, from second 60 to second 120. */
     private static final int FLOOD_NAMES = 18_000;
 
-    private static final Question LISTING = Question.by("domain", Value.HITS, Value.ERROR_RATE);
-    private static final Question HAVING = LISTING.havingAtLeast(1);
-    private static final Question PERCENTILES = Question.by("domain", Value.P99, Value.P50, Value.P90_ERROR_BYTES);
-    private static final Capacity FEW_GROUPS = new Capacity(5_000, 2_000_000);
-    private static final Capacity NO_BOARD_FITS = new Capacity(6_000_000, 2_000_000, 600);
+    private static final QueryModel LISTING = QueryModel.by("domain", SelectedValue.HITS, SelectedValue.ERROR_RATE);
+    private static final QueryModel HAVING = LISTING.havingAtLeast(1);
+    private static final QueryModel PERCENTILES =
+            QueryModel.by("domain", SelectedValue.P99, SelectedValue.P50, SelectedValue.P90_ERROR_BYTES);
+    private static final HubCapacity FEW_GROUPS = new HubCapacity(5_000, 2_000_000);
+    private static final HubCapacity NO_BOARD_FITS = new HubCapacity(6_000_000, 2_000_000, 600);
 
-    static Stream<Question> plans() {
+    static Stream<QueryModel> plans() {
         return Stream.of(
-                new Question(
+                new QueryModel(
                         LISTING.keys(), LISTING.values(), LISTING.where(), Optional.empty(), DESC, OptionalInt.empty()),
                 HAVING,
-                Question.by("site domain", Value.HITS),
+                QueryModel.by("site domain", SelectedValue.HITS),
                 PERCENTILES,
-                Question.by("domain region", Value.P50, Value.HITS).first(9_000, DESC));
+                QueryModel.by("domain region", SelectedValue.P50, SelectedValue.HITS)
+                        .first(9_000, DESC));
     }
 
     @ParameterizedTest
     @MethodSource("plans")
     @Execution(CONCURRENT)
-    void aFloodStaysOffTheBoardWhateverThePlanAndIsAllInTheFinalAnswer(Question plan) {
+    void aFloodStaysOffTheBoardWhateverThePlanAndIsAllInTheFinalAnswer(QueryModel plan) {
         var run = Recording.of(flooded(StandingQuery.of(plan, 60)), hubsOf(FEW_GROUPS));
 
         assertThat(mostKeys(run)).isLessThan(FLOOD_NAMES / 2);
@@ -74,7 +76,7 @@ class HubMemoryTest {
                 .with(KILL_LEADER, 0, 135, 5, 0)
                 .with(KILL_HUB, 0, 140, 5, 0);
 
-        var run = Recording.of(scenario, hubsOf(new Capacity(5_000, 6_000)));
+        var run = Recording.of(scenario, hubsOf(new HubCapacity(5_000, 6_000)));
 
         assertThat(mostFinalRows(run)).isGreaterThan(FLOOD_NAMES * 9 / 10);
     }
@@ -84,7 +86,7 @@ class HubMemoryTest {
     @Execution(CONCURRENT)
     void aBoardIsFullBeforeItIsTooLargeToEvaluateSoItsAnswersOnlyDegrade() {
         var run = Recording.of(
-                flooded(StandingQuery.of(HAVING, 60)), hubsOf(new Capacity(6_000_000, 2_000_000, 6 << 20)));
+                flooded(StandingQuery.of(HAVING, 60)), hubsOf(new HubCapacity(6_000_000, 2_000_000, 6 << 20)));
 
         assertThat(run.live("q0", 112, 120)).isNotEmpty();
         assertThat(mostFinalRows(run)).isGreaterThan(FLOOD_NAMES * 9 / 10);
@@ -94,22 +96,22 @@ class HubMemoryTest {
     @ParameterizedTest
     @ValueSource(strings = {"count(*)", "percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes)"})
     void aHubThatStartsOnABoardTooLargeToEvaluateRefusesThatWindowUntilItHasMergedIt(String value) {
-        var capacity = new AtomicReference<>(Capacity.USUAL);
-        var hubs = new TwoHubs(hubs(parts -> Tampering.replace(parts, Capacity.class, capacity.get())));
+        var capacity = new AtomicReference<>(HubCapacity.USUAL);
+        var hubs = new TwoHubs(hubs(parts -> Tampering.replace(parts, HubCapacity.class, capacity.get())));
         String sql = "SELECT domain, " + value + " AS v FROM requests GROUP BY domain ORDER BY v";
         putByTheMinute(hubs, sql);
         hubs.run(10);
-        assertThat(read(hubs, TwoHubs.EAST)).isInstanceOf(Lookup.Found.class);
+        assertThat(read(hubs, TwoHubs.EAST)).isInstanceOf(AnswerReply.Found.class);
 
         capacity.set(NO_BOARD_FITS);
         hubs.machine(TwoHubs.EAST).kill();
         hubs.machine(TwoHubs.EAST).start();
         hubs.run(15);
-        assertThat(read(hubs, TwoHubs.EAST)).isInstanceOf(Lookup.NotYet.class);
+        assertThat(read(hubs, TwoHubs.EAST)).isInstanceOf(AnswerReply.NotYet.class);
 
         hubs.run(40); // Less than it takes to ask the other hub for a copy.
-        Answer merged = ((Lookup.Found) read(hubs, TwoHubs.EAST)).answer();
-        Answer evaluated = ((Lookup.Found) read(hubs, TwoHubs.WEST)).answer();
+        Answer merged = ((AnswerReply.Found) read(hubs, TwoHubs.EAST)).answer();
+        Answer evaluated = ((AnswerReply.Found) read(hubs, TwoHubs.WEST)).answer();
         assertThat(merged.isFinal()).isTrue();
         assertThat(merged.rows().page(0, 10))
                 .isNotEmpty()
@@ -119,8 +121,8 @@ class HubMemoryTest {
     @Test
     void theTimeToFinalCountsAMergeThatIsStillUnderWay() {
         Executor neverDone = _ -> {};
-        var hubs = new TwoHubs(hubs(parts ->
-                Tampering.replace(Tampering.replace(parts, Capacity.class, NO_BOARD_FITS), Executor.class, neverDone)));
+        var hubs = new TwoHubs(hubs(parts -> Tampering.replace(
+                Tampering.replace(parts, HubCapacity.class, NO_BOARD_FITS), Executor.class, neverDone)));
         putByTheMinute(hubs, "SELECT domain, count(*) FROM requests GROUP BY domain");
 
         hubs.runUntil(95);
@@ -141,7 +143,7 @@ class HubMemoryTest {
                 }
                 return get.get();
             });
-            return Tampering.replace(Tampering.replace(parts, Store.class, store), Capacity.class, NO_BOARD_FITS);
+            return Tampering.replace(Tampering.replace(parts, Store.class, store), HubCapacity.class, NO_BOARD_FITS);
         }));
         hubs.world().hubs().forEach(hub -> hub.onWindowFailure((_, _) -> {}));
         putByTheMinute(hubs, "SELECT domain, count(*) AS n FROM requests GROUP BY domain ORDER BY n");
@@ -162,29 +164,30 @@ class HubMemoryTest {
     }
 
     private static void putByTheMinute(TwoHubs hubs, String sql) {
-        var request = new QueryRequest("q", sql, 60_000, 60_000, 5_000, false, OptionalLong.of(Timeline.EPOCH), "test");
+        var request = new QueryRequest(
+                "q", sql, 60_000, 60_000, 5_000, false, OptionalLong.of(VirtualTimeScheduler.EPOCH), "test");
         hubs.call(TwoHubs.EAST, (hub, now) -> hub.register(request, now));
     }
 
-    private static Lookup read(TwoHubs hubs, int at) {
-        return hubs.call(at, (hub, now) -> hub.answer("q", Timeline.EPOCH, null, now));
+    private static AnswerReply read(TwoHubs hubs, int at) {
+        return hubs.call(at, (hub, now) -> hub.answer("q", VirtualTimeScheduler.EPOCH, null, now));
     }
 
     private static Scenario flooded(StandingQuery query) {
-        return Scenario.calm(new Load(20, 30, 1.1, false, 12), query)
+        return Scenario.calm(new TrafficSettings(20, 30, 1.1, false, 12), query)
                 .with(FLOOD, 0, 60, 60, 100)
                 .with(FLOOD, 1, 60, 60, 100)
                 .with(FLOOD, 2, 60, 60, 100);
     }
 
-    private static Seams hubsOf(Capacity capacity) {
-        return hubs(parts -> Tampering.replace(parts, Capacity.class, capacity));
+    private static TestHooks hubsOf(HubCapacity capacity) {
+        return hubs(parts -> Tampering.replace(parts, HubCapacity.class, capacity));
     }
 
-    private static Seams hubs(UnaryOperator<HubParts> change) {
-        return new Seams() {
+    private static TestHooks hubs(UnaryOperator<HubDependencies> change) {
+        return new TestHooks() {
             @Override
-            public HubParts hub(HubParts parts) {
+            public HubDependencies hub(HubDependencies parts) {
                 return change.apply(parts);
             }
         };
@@ -193,8 +196,8 @@ class HubMemoryTest {
     private static int mostKeys(Recording run) {
         return run.seen().stream()
                 .flatMap(seen -> seen.answer().rows().listing().stream())
-                .map(Listing::keys)
-                .mapToInt(Keys::size)
+                .map(ListedGroups::keys)
+                .mapToInt(NumberedKeySet::size)
                 .max()
                 .orElseThrow();
     }

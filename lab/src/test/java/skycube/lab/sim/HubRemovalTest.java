@@ -12,15 +12,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Place;
-import skycube.lab.sim.world.Seams;
+import skycube.cube.SiteLocation;
+import skycube.lab.sim.world.TestHooks;
 import skycube.testing.KnownBug;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /** East's topology leaves out west, which still runs. */
 @Execution(CONCURRENT)
 class HubRemovalTest {
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @BeforeEach
     void letEastExit() {
@@ -47,7 +47,7 @@ class HubRemovalTest {
     @Test
     void aHubThatIsHiddenWithARetiredSiteMakesNoFinalThatAnEditWouldChange() {
         hubs.put(EAST, "late", "SELECT count(*) AS n FROM requests WHERE site IN ('s1', 'n0')");
-        edit(file -> Topologies.withUntil(file, "s1", at(40)));
+        edit(file -> TopologyEdits.withUntil(file, "s1", at(40)));
         hubs.runUntil(60);
         hubs.separate("west", "east", "s0", "s2");
         hubs.separate("east", "s1");
@@ -56,7 +56,8 @@ class HubRemovalTest {
         hubs.run(30);
         assertThat(hubs.hub(EAST).fleet().hubNames()).containsExactly("east");
 
-        edit(file -> Topologies.with(file, new Layout.Site(new Place("n0", "r0"), "east", at(130), Long.MAX_VALUE)));
+        edit(file -> TopologyEdits.with(
+                file, new ClusterLayout.Site(new SiteLocation("n0", "r0"), "east", at(130), Long.MAX_VALUE)));
         hubs.runUntil(170);
 
         assertThat(hubs.answer(EAST, "late", 140).missing()).containsExactly("n0");
@@ -74,7 +75,7 @@ class HubRemovalTest {
     @Test
     @KnownBug(value = "an override cannot tell a hidden hub and site from lost ones", failsWith = "the hubs' finals")
     void alsoIfThatSiteIsOneOfTwo() {
-        var small = new TwoHubs(Seams.UNTOUCHED, 2);
+        var small = new TwoHubs(TestHooks.UNTOUCHED, 2);
         giveUpHiddenWestAndS1(small);
 
         assertThat(small.answer(EAST, "s1", 100).isFinal()).isTrue();
@@ -95,7 +96,7 @@ class HubRemovalTest {
         hubs.runUntil(130);
     }
 
-    private void edit(UnaryOperator<Layout> edit) {
+    private void edit(UnaryOperator<ClusterLayout> edit) {
         hubs.machine(EAST).kill();
         hubs.machine(EAST).setFile(edit.apply(hubs.machine(EAST).file()));
         hubs.machine(EAST).start();

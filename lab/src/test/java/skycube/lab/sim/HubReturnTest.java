@@ -12,15 +12,15 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import skycube.cube.Span;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.Cube;
 import skycube.site.uplink.Uplink;
 import skycube.wire.CopyMessage;
 import skycube.wire.FrameMessage;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 
 /** A hub returns while the other has been following the sites. The simulator checks every answer, and the 15 s. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -29,9 +29,11 @@ class HubReturnTest {
     @EnumSource(names = {"KILL_HUB", "WIPE_HUB"})
     void aFloodedOpenWindowIsNotLoadedAgain(Fault.Kind fault) {
         Scenario scenario = Scenario.calm(
-                        new Load(200, 3_000, 1.1, false, 12),
+                        new TrafficSettings(200, 3_000, 1.1, false, 12),
                         StandingQuery.of(
-                                Question.by("domain", Value.TOTAL_BYTES).first(20, Question.Order.DESC), 60))
+                                QueryModel.by("domain", SelectedValue.TOTAL_BYTES)
+                                        .first(20, QueryModel.Order.DESC),
+                                60))
                 .with(Fault.Kind.FLOOD, 0, 55, 45, 1_000)
                 .with(fault, 0, 80, 10, 0);
         var loads = new CountedLoads();
@@ -46,9 +48,9 @@ class HubReturnTest {
         Scenario scenario = new Scenario(
                         0,
                         40,
-                        new Load(5, 30, 1.1, false, 12),
+                        new TrafficSettings(5, 30, 1.1, false, 12),
                         64 << 20,
-                        List.of(StandingQuery.of(Question.by("domain", Value.HITS), 30)),
+                        List.of(StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS), 30)),
                         List.of(),
                         List.of())
                 .with(Fault.Kind.KILL_HUB, 0, 20, 5, 0);
@@ -57,7 +59,7 @@ class HubReturnTest {
         Recording.of(scenario, chains);
 
         List<Long> times = chains.newestBySite.values().stream().sorted().toList();
-        assertThat(times).hasSize(40).allMatch(time -> time > Timeline.EPOCH + 25_000);
+        assertThat(times).hasSize(40).allMatch(time -> time > VirtualTimeScheduler.EPOCH + 25_000);
         assertThat(times.get(16) - times.getFirst()).isGreaterThan(1_000);
     }
 
@@ -65,15 +67,16 @@ class HubReturnTest {
     @Test
     void aLargeFinalIsCopiedManyPartsAtATime() {
         Scenario scenario = Scenario.calm(
-                        new Load(50, 300, 1.1, false, 12), StandingQuery.of(Question.by("domain", Value.HITS), 30))
+                        new TrafficSettings(50, 300, 1.1, false, 12),
+                        StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS), 30))
                 .with(Fault.Kind.FLOOD, 0, 35, 20, 2_000)
                 .with(Fault.Kind.WIPE_HUB, 0, 80, 5, 0);
         var requestsByTime = new HashMap<Long, Integer>();
 
-        Recording.of(scenario, new Seams() {
+        Recording.of(scenario, new TestHooks() {
             @Override
             public void onSend(String from, String to, byte[] message, long now) {
-                if (Messages.decode(message) instanceof CopyMessage.FinalWanted wanted && wanted.part() > 1) {
+                if (MessageCodec.decode(message) instanceof CopyMessage.FinalWanted wanted && wanted.part() > 1) {
                     requestsByTime.merge(now, 1, Integer::sum);
                 }
             }
@@ -82,7 +85,7 @@ class HubReturnTest {
         assertThat(Collections.max(requestsByTime.values())).isGreaterThan(3);
     }
 
-    private static final class CountedLoads implements Seams {
+    private static final class CountedLoads implements TestHooks {
         int ofSecondMinute;
 
         @Override
@@ -90,19 +93,19 @@ class HubReturnTest {
             return Tampering.replace(
                     parts, Cube.class, Tampering.around(Cube.class, parts.cube(), "load", (arguments, load) -> {
                         boolean counts = parts.site().name().equals("s0")
-                                && ((Span) arguments[1]).start() == Timeline.EPOCH + 60_000;
+                                && ((Span) arguments[1]).start() == VirtualTimeScheduler.EPOCH + 60_000;
                         ofSecondMinute += counts ? 1 : 0;
                         return load.get();
                     }));
         }
     }
 
-    private static final class ChainStarts implements Seams {
+    private static final class ChainStarts implements TestHooks {
         final Map<String, Long> newestBySite = new HashMap<>();
 
         @Override
         public void onSend(String from, String to, byte[] message, long now) {
-            if (Messages.decode(message) instanceof FrameMessage.EncodedFrame frame && frame.number() == 0) {
+            if (MessageCodec.decode(message) instanceof FrameMessage.EncodedFrame frame && frame.number() == 0) {
                 newestBySite.put(from, now);
             }
         }

@@ -14,15 +14,15 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Store;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.lab.sim.world.TestHooks;
 
 /** A final must be kept for as long as it is promised, since it cannot be made again once one of its sites is written off. */
 @Execution(CONCURRENT)
@@ -31,7 +31,7 @@ class KeptFinalsTest {
     private static final int WINDOW_SECONDS = 60;
     private static final int HOUR = 3_600;
 
-    private final TwoHubs hubs = new TwoHubs(new Seams() {
+    private final TwoHubs hubs = new TwoHubs(new TestHooks() {
         /** Records would be late once a test has put the clocks forward. */
         @Override
         public boolean isIdle(String site, long time) {
@@ -60,7 +60,7 @@ class KeptFinalsTest {
         writeOffS1();
 
         for (int hub : List.of(EAST, WEST)) {
-            hubs.restartOn(hub, new Disk());
+            hubs.restartOn(hub, new SimulatedHubStore());
             hubs.run(30);
             assertThat(hubs.status(hub).isCopyingFinals()).isFalse();
         }
@@ -85,7 +85,7 @@ class KeptFinalsTest {
         }
         writeOffS1();
 
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.run(30);
 
         assertBothHubsStillGive(first);
@@ -116,11 +116,11 @@ class KeptFinalsTest {
     void aHubCopiesAgainWhenTheOtherIsBackOnItsOwnDiskAfterAWhileOnAnEmptyOne() {
         Answer first = putAndAwaitFinal("q", COUNT);
         writeOffS1();
-        Disk own = hubs.machine(WEST).copyOfDisk();
-        hubs.restartOn(WEST, new Disk());
-        hubs.restartOn(EAST, new Disk());
+        SimulatedHubStore own = hubs.machine(WEST).copyOfDisk();
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.run(60);
-        assertThat(hubs.read(EAST, "q", WINDOW_SECONDS)).isInstanceOf(Lookup.Expired.class);
+        assertThat(hubs.read(EAST, "q", WINDOW_SECONDS)).isInstanceOf(AnswerReply.Expired.class);
 
         hubs.restartOn(WEST, own);
         hubs.run(30);
@@ -147,7 +147,7 @@ class KeptFinalsTest {
         assertThat(hubs.status(WEST).isCopyingFinals()).isFalse();
         assertThat(hubs.read(WEST, "q", 0))
                 .isInstanceOfSatisfying(
-                        Lookup.Found.class,
+                        AnswerReply.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 
@@ -170,7 +170,7 @@ class KeptFinalsTest {
 
         for (int hub : List.of(EAST, WEST)) {
             assertThat(hubs.hub(hub).fleet().finalsMillis()).isEqualTo(6_000L * HOUR);
-            assertThat(hubs.read(hub, "q", WINDOW_SECONDS)).isInstanceOf(Lookup.Expired.class);
+            assertThat(hubs.read(hub, "q", WINDOW_SECONDS)).isInstanceOf(AnswerReply.Expired.class);
             assertThat(hubs.answer(hub, "q", 2 * HOUR + 600).isFinal()).isTrue();
         }
     }
@@ -205,7 +205,7 @@ class KeptFinalsTest {
             hubs.run(20);
             assertThat(hubs.read(hub, "q", WINDOW_SECONDS))
                     .isInstanceOfSatisfying(
-                            Lookup.Found.class,
+                            AnswerReply.Found.class,
                             found -> assertThat(found.answer().sites()).isEqualTo(first.sites()));
         }
     }

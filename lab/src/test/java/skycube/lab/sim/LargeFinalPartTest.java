@@ -10,15 +10,15 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteWriter;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.TestHooks;
 import skycube.sql.Row;
-import skycube.wire.Plain;
+import skycube.wire.StatelessValueCodec;
 
 /** East has a final answer as an earlier version stored it: with all rows in one part, however long they are. */
-class LargeFinalPartTest implements Seams {
+class LargeFinalPartTest implements TestHooks {
     private static final int LINK_LIMIT_BYTES = 32 << 20;
     private static final int SECOND = 20;
     private static final byte[] WINDOW_AND_PART = new ByteWriter()
@@ -28,8 +28,8 @@ class LargeFinalPartTest implements Seams {
             .toArray();
 
     private final String longName = randomText(LINK_LIMIT_BYTES + 100_000);
-    private final byte[] part =
-            Plain.compress(new ByteWriter().varint(1).oneByte(1).text(longName).toArray());
+    private final byte[] part = StatelessValueCodec.compress(
+            new ByteWriter().varint(1).oneByte(1).text(longName).toArray());
     private int longestMessage;
 
     @Test
@@ -39,7 +39,7 @@ class LargeFinalPartTest implements Seams {
         hubs.run(30);
         IntStream.range(0, 3).forEach(hubs::stopSite);
 
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(90);
 
         Row row = hubs.answer(WEST, "q", SECOND).rows().page(0, 1).getFirst();
@@ -51,7 +51,7 @@ class LargeFinalPartTest implements Seams {
     }
 
     @Override
-    public HubParts hub(HubParts parts) {
+    public HubDependencies hub(HubDependencies parts) {
         Store store = Tampering.around(
                 Store.class,
                 parts.store(),

@@ -3,31 +3,31 @@ package skycube.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.Fault.Kind.FLOOD;
 import static skycube.lab.sim.Fault.Kind.STARVE;
-import static skycube.lab.sim.judge.Question.Order.ASC;
-import static skycube.lab.sim.judge.Question.Order.DESC;
-import static skycube.lab.sim.judge.Value.ERROR_BYTES;
-import static skycube.lab.sim.judge.Value.HITS;
-import static skycube.lab.sim.judge.Value.P50;
-import static skycube.lab.sim.judge.Value.TOTAL_BYTES;
+import static skycube.lab.sim.judge.QueryModel.Order.ASC;
+import static skycube.lab.sim.judge.QueryModel.Order.DESC;
+import static skycube.lab.sim.judge.SelectedValue.ERROR_BYTES;
+import static skycube.lab.sim.judge.SelectedValue.HITS;
+import static skycube.lab.sim.judge.SelectedValue.P50;
+import static skycube.lab.sim.judge.SelectedValue.TOTAL_BYTES;
 
 import java.math.BigInteger;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.QueryModel;
 import skycube.sql.Row;
 
 /** The traffic and faults of the usual seeds, with responses so large that a few dozen of them pass 2^63. */
 class LargeSumsTest {
-    private static final List<Question> QUESTIONS = List.of(
-            Question.by("", TOTAL_BYTES, ERROR_BYTES),
-            Question.by("domain", TOTAL_BYTES, HITS),
-            Question.by("domain", TOTAL_BYTES).first(100, DESC),
-            Question.by("region domain", TOTAL_BYTES, ERROR_BYTES).first(3, DESC),
-            Question.by("domain", HITS, TOTAL_BYTES).first(10, DESC),
-            Question.by("section site", TOTAL_BYTES).first(3, ASC),
-            Question.by("domain", TOTAL_BYTES).havingAtLeast(0x1p64));
+    private static final List<QueryModel> QUESTIONS = List.of(
+            QueryModel.by("", TOTAL_BYTES, ERROR_BYTES),
+            QueryModel.by("domain", TOTAL_BYTES, HITS),
+            QueryModel.by("domain", TOTAL_BYTES).first(100, DESC),
+            QueryModel.by("region domain", TOTAL_BYTES, ERROR_BYTES).first(3, DESC),
+            QueryModel.by("domain", HITS, TOTAL_BYTES).first(10, DESC),
+            QueryModel.by("section site", TOTAL_BYTES).first(3, ASC),
+            QueryModel.by("domain", TOTAL_BYTES).havingAtLeast(0x1p64));
 
     @Test
     void everyPromiseHoldsForSumsBeyondALongThroughRandomFaults() {
@@ -57,8 +57,8 @@ class LargeSumsTest {
 
     @Test
     void aFloodsVictimHasItsLargeSumInTheRollups() {
-        var load = new Load(20, 300, 1.1, true, 45).withHugeResponses();
-        var run = Recording.of(Scenario.calm(load, StandingQuery.of(Question.by("domain", TOTAL_BYTES, HITS), 30))
+        var load = new TrafficSettings(20, 300, 1.1, true, 45).withHugeResponses();
+        var run = Recording.of(Scenario.calm(load, StandingQuery.of(QueryModel.by("domain", TOTAL_BYTES, HITS), 30))
                 .with(FLOOD, 0, 10, 50, 30)
                 .with(STARVE, 0, 10, 50, 1_000));
 
@@ -68,8 +68,8 @@ class LargeSumsTest {
 
     private static Scenario starved(Scenario storm) {
         var listing =
-                StandingQuery.of(Question.by("domain", TOTAL_BYTES, HITS), 60).refreshedEvery(1);
-        var load = new Load(200, 600, 0, false, 45).withHugeResponses();
+                StandingQuery.of(QueryModel.by("domain", TOTAL_BYTES, HITS), 60).refreshedEvery(1);
+        var load = new TrafficSettings(200, 600, 0, false, 45).withHugeResponses();
         List<Fault> pressure = Scenario.calm(load)
                 .with(STARVE, 0, 20, 60, 2_000)
                 .with(FLOOD, 0, 20, 60, 50)
@@ -87,13 +87,13 @@ class LargeSumsTest {
     }
 
     private static Scenario withLargeSums(Scenario usual) {
-        Question question = QUESTIONS.get((int) (usual.seed() % QUESTIONS.size()));
+        QueryModel question = QUESTIONS.get((int) (usual.seed() % QUESTIONS.size()));
         List<StandingQuery> queries = List.of(
-                Tampering.replace(usual.queries().getFirst(), Question.class, question),
-                StandingQuery.of(Question.by("domain", TOTAL_BYTES, HITS, P50), 30)
+                Tampering.replace(usual.queries().getFirst(), QueryModel.class, question),
+                StandingQuery.of(QueryModel.by("domain", TOTAL_BYTES, HITS, P50), 30)
                         .asBounded(),
                 // Sites send the groups with large sums at once, unless a query ranks by something else.
-                StandingQuery.of(Question.by("domain", HITS, ERROR_BYTES).first(3, DESC), 20)
+                StandingQuery.of(QueryModel.by("domain", HITS, ERROR_BYTES).first(3, DESC), 20)
                         .refreshedEvery(1));
         return new Scenario(
                 usual.seed(),

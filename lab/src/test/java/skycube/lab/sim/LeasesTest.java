@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Violation;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.TestHooks;
 import skycube.site.LeaseRequest;
 import skycube.site.log.state.Command;
 
@@ -27,7 +27,7 @@ class LeasesTest {
 
         List<String> reports = LongStream.rangeClosed(1, SEEDS)
                 .parallel()
-                .mapToObj(seed -> Simulation.runWithLeases(Scenario.of(seed), Seams.UNTOUCHED, counter))
+                .mapToObj(seed -> Simulation.runWithLeases(Scenario.of(seed), TestHooks.UNTOUCHED, counter))
                 .flatMap(outcome -> outcome.report().stream())
                 .toList();
 
@@ -39,7 +39,7 @@ class LeasesTest {
     @Test
     void aSiteThatForgetsALeaseIsCaught() {
         assertCaught(
-                new Seams() {
+                new TestHooks() {
                     @Override
                     public Command command(Command command) {
                         return command instanceof Command.NoteServing
@@ -54,7 +54,7 @@ class LeasesTest {
     @Test
     void aWaitThatNeverRunsOutIsCaught() {
         assertCaught(
-                new Seams() {
+                new TestHooks() {
                     @Override
                     public Command command(Command command) {
                         return command instanceof Command.Configure(var settings)
@@ -65,7 +65,7 @@ class LeasesTest {
                 Promise.LEASES_HOLD_FINALS);
     }
 
-    private static void assertCaught(Seams bug, Promise... promises) {
+    private static void assertCaught(TestHooks bug, Promise... promises) {
         assertThat(LongStream.rangeClosed(1, SEEDS)
                         .mapToObj(seed -> Simulation.runWithLeases(Scenario.of(seed), bug, (_, _, _) -> {}))
                         .flatMap(outcome -> outcome.violation().stream())

@@ -15,21 +15,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
 import skycube.hub.fleet.ChangeOutcome;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedNode;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /** Questions, queries and sites that are gone leave nothing behind in a hub's memory. */
 @Execution(CONCURRENT)
 class LeftoversTest {
     private static final String TOP =
             "SELECT domain, count(*) AS n FROM requests GROUP BY domain ORDER BY n DESC LIMIT 1";
-    private static final String MARK = "Coverage$Mark";
+    private static final String MARK = "SiteViewCoverage$Mark";
     private static final String SLOT = "WindowCache$Slot";
 
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @BeforeEach
     void putQuery() {
@@ -59,7 +59,7 @@ class LeftoversTest {
         hubs.run(700);
 
         Map<String, Integer> after = objectsOf(EAST);
-        assertThat(List.of("Coverage", "ViewCoverage", "Meter", "Backlog$Past", "StandingOrders"))
+        assertThat(List.of("SiteViewCoverage", "ViewCoverage", "ByteMeter", "BacklogForecast$Past", "SiteOrderTracker"))
                 .allSatisfy(kind -> assertThat(after.getOrDefault(kind, 0))
                         .as(kind)
                         .isLessThanOrEqualTo(Math.max(3, before.getOrDefault(kind, 0))));
@@ -102,13 +102,13 @@ class LeftoversTest {
     void aRetiredSiteLeavesNeitherSlotsNorBookmarks() {
         var machine = hubs.machine(EAST);
         machine.kill();
-        machine.setFile(Topologies.withUntil(hubs.world().layout(), "s2", at(170)));
+        machine.setFile(TopologyEdits.withUntil(hubs.world().layout(), "s2", at(170)));
         machine.start();
         hubs.run(60);
         stopSite();
 
         assertThatSlotsLevelOff();
-        assertThat(objectsOf(WEST)).containsEntry("Coverage", 2);
+        assertThat(objectsOf(WEST)).containsEntry("SiteViewCoverage", 2);
     }
 
     @Test
@@ -116,7 +116,7 @@ class LeftoversTest {
         stopSite();
         hubs.call(EAST, (hub, now) -> hub.writeOff("s2", at(120), now));
         hubs.run(120);
-        assertThat(objectsOf(EAST)).containsEntry("Coverage", 2);
+        assertThat(objectsOf(EAST)).containsEntry("SiteViewCoverage", 2);
 
         hubs.world().sites().get(2).nodes().forEach(SimulatedNode::start);
         hubs.run(60);
@@ -136,9 +136,9 @@ class LeftoversTest {
     }
 
     private void ask(String sql, Span span) {
-        assertThat(hubs.<Lookup>call(EAST, (hub, now) -> hub.lookBack(sql, span, 20_000, now)))
+        assertThat(hubs.<AnswerReply>call(EAST, (hub, now) -> hub.lookBack(sql, span, 20_000, now)))
                 .isInstanceOfSatisfying(
-                        Lookup.Found.class,
+                        AnswerReply.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 
@@ -147,6 +147,6 @@ class LeftoversTest {
     }
 
     private static long at(int second) {
-        return Timeline.EPOCH + 1_000L * second;
+        return VirtualTimeScheduler.EPOCH + 1_000L * second;
     }
 }

@@ -2,7 +2,7 @@ package skycube.lab.sim;
 
 import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
-import static skycube.lab.sim.judge.Value.HITS;
+import static skycube.lab.sim.judge.SelectedValue.HITS;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,25 +17,25 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
-import skycube.lab.sim.judge.History;
-import skycube.lab.sim.judge.Hit;
-import skycube.lab.sim.judge.Question;
+import skycube.hub.model.AnswerReply;
+import skycube.lab.sim.judge.LoggedRequest;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SiteReceiptHistory;
 import skycube.lab.sim.world.SimulatedHub;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Row;
 
 /** Hubs are asked for log lines, of sealed spans and open ones, beside the usual seeds' standing queries and faults. */
 class LogLinesTest {
-    private static final Comparator<Hit> TIES =
-            comparing(Hit::booked).thenComparing(hit -> hit.place().site());
+    private static final Comparator<LoggedRequest> TIES =
+            comparing(LoggedRequest::booked).thenComparing(hit -> hit.place().site());
 
-    private record Search(String clauses, Predicate<Hit> test, Comparator<Hit> order, int limit) {
+    private record Search(String clauses, Predicate<LoggedRequest> test, Comparator<LoggedRequest> order, int limit) {
         String sql() {
             return "SELECT ts, event_ts, site, domain, path, latency_us FROM requests " + clauses + " LIMIT " + limit;
         }
 
-        List<List<Object>> truth(List<Hit> hits) {
+        List<List<Object>> truth(List<LoggedRequest> hits) {
             return hits.stream()
                     .filter(test)
                     .sorted(order.thenComparing(TIES))
@@ -46,8 +46,8 @@ class LogLinesTest {
         }
     }
 
-    private static final Search NEWEST =
-            new Search("ORDER BY ts DESC", _ -> true, comparing(Hit::booked).reversed(), 300);
+    private static final Search NEWEST = new Search(
+            "ORDER BY ts DESC", _ -> true, comparing(LoggedRequest::booked).reversed(), 300);
 
     private static final List<Search> SEARCHES = List.of(
             NEWEST,
@@ -56,14 +56,14 @@ class LogLinesTest {
             new Search(
                     "WHERE region = 'r0' OR status = 404 ORDER BY status DESC, site DESC",
                     hit -> hit.place().region().equals("r0") || hit.status() == 404,
-                    comparing(Hit::status)
+                    comparing(LoggedRequest::status)
                             .thenComparing(hit -> hit.place().site())
                             .reversed(),
                     40),
             new Search(
                     "ORDER BY path, 6 DESC",
                     _ -> true,
-                    comparing(Hit::path).thenComparing(hit -> -hit.latency()),
+                    comparing(LoggedRequest::path).thenComparing(hit -> -hit.latency()),
                     100));
 
     @Test
@@ -90,12 +90,13 @@ class LogLinesTest {
     @ParameterizedTest(name = "a span that ends in second {0}")
     @CsvSource({"20, true", "40, true", "50, false", "3600, false"})
     void noMoreThanTheLimitCrossesAndTheAnswerDoesNotWaitForAFarSeal(int endSecond, boolean isFinal) {
-        Scenario calm = Scenario.calm(new Load(500, 300, 1.1, false, 45), StandingQuery.of(Question.by("", HITS), 30));
-        var span = new Span(Timeline.EPOCH, Timeline.EPOCH + 1_000L * endSecond);
+        Scenario calm = Scenario.calm(
+                new TrafficSettings(500, 300, 1.1, false, 45), StandingQuery.of(QueryModel.by("", HITS), 30));
+        var span = new Span(VirtualTimeScheduler.EPOCH, VirtualTimeScheduler.EPOCH + 1_000L * endSecond);
         var answers = new ArrayList<Answer>();
 
         Outcome asked = Simulation.runWith(calm, simulation -> {
-            Timeline timeline = simulation.world().timeline();
+            VirtualTimeScheduler timeline = simulation.world().timeline();
             timeline.after(41_000, () -> ask(simulation, 0, NEWEST, span, 60_000, answers::add));
             timeline.after(47_000, () -> assertThat(answers).hasSize(1));
         });
@@ -111,8 +112,9 @@ class LogLinesTest {
 
     @Test
     void aHubOfManySitesListsTheLinesOfAnOpenSpan() {
-        var many = new Scenario(1, 60, new Load(20, 300, 1.1, false, 45), 64 << 20, List.of(), List.of(), List.of());
-        var span = new Span(Timeline.EPOCH, Timeline.EPOCH + 3_600_000);
+        var many = new Scenario(
+                1, 60, new TrafficSettings(20, 300, 1.1, false, 45), 64 << 20, List.of(), List.of(), List.of());
+        var span = new Span(VirtualTimeScheduler.EPOCH, VirtualTimeScheduler.EPOCH + 3_600_000);
         var search = new Search("", _ -> true, TIES, 1_000);
         var answers = new ArrayList<Answer>();
 
@@ -131,7 +133,7 @@ class LogLinesTest {
 
     private static void askAtRandom(Simulation simulation, long seed, Consumer<Answer> audience) {
         var random = new SplittableRandom(seed);
-        Timeline timeline = simulation.world().timeline();
+        VirtualTimeScheduler timeline = simulation.world().timeline();
         for (long at = 10_000; at < 100_000; at += random.nextInt(12_000)) {
             timeline.after(at, () -> {
                 long end = Span.sliceOf(timeline.now() + random.nextInt(-30_000, 30_000));
@@ -150,16 +152,16 @@ class LogLinesTest {
                         serving.lookBack(
                                 search.sql(), span, timeout, hub.machine().now()),
                         lookup -> {
-                            if (lookup instanceof Lookup.Found(Answer answer)) {
+                            if (lookup instanceof AnswerReply.Found(Answer answer)) {
                                 check(search, answer, simulation.histories());
                                 audience.accept(answer);
                             }
                         }));
     }
 
-    private static void check(Search search, Answer answer, List<History> histories) {
-        var hits = new ArrayList<Hit>();
-        for (History site : histories) {
+    private static void check(Search search, Answer answer, List<SiteReceiptHistory> histories) {
+        var hits = new ArrayList<LoggedRequest>();
+        for (SiteReceiptHistory site : histories) {
             var coverage = answer.sites().stream()
                     .filter(one -> one.site().equals(site.name()))
                     .findAny();

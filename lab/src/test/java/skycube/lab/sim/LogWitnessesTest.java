@@ -17,19 +17,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.SiteStatus;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.lab.sim.world.TestHooks;
 import skycube.site.uplink.Uplink;
 import skycube.testing.KnownBug;
 import skycube.wire.FleetMessage;
 import skycube.wire.VoteReply;
-import skycube.wire.vote.LogMark;
-import skycube.wire.vote.LogTrail;
+import skycube.wire.vote.SealDigest;
+import skycube.wire.vote.SealDigestHistory;
 
 /** The site s1 goes back to a snapshot that leaves no trace on its machines. Times are seconds into the simulation. */
 @Execution(CONCURRENT)
@@ -37,7 +37,7 @@ class LogWitnessesTest {
     @ParameterizedTest(name = "{0} sites")
     @ValueSource(ints = {3, 4, 7})
     void aHubThatWasAwayRefusesTheRestoredLogAndLaterCopiesTheFirstFinal(int sites) {
-        TwoHubs hubs = start(Seams.UNTOUCHED, sites);
+        TwoHubs hubs = start(TestHooks.UNTOUCHED, sites);
         Answer atEast = restoreWithHubsAwayInTurn(hubs);
 
         assertThat(isFinal(hubs, WEST, 30)).isFalse();
@@ -56,7 +56,7 @@ class LogWitnessesTest {
 
     @Test
     void ofFourSitesOneMayHaveMissedTheFirstHistory() {
-        TwoHubs hubs = start(Seams.UNTOUCHED, 4);
+        TwoHubs hubs = start(TestHooks.UNTOUCHED, 4);
         restoreUnseenByTheLastSite(hubs, "s3");
 
         assertThat(isFinal(hubs, WEST, "s1", 30)).isFalse();
@@ -65,7 +65,7 @@ class LogWitnessesTest {
     @Test
     @KnownBug(value = "a quorum of three sites can forget what it has witnessed", failsWith = "a second final")
     void soMayOneOfThree() {
-        TwoHubs hubs = start(Seams.UNTOUCHED, 3);
+        TwoHubs hubs = start(TestHooks.UNTOUCHED, 3);
         restoreUnseenByTheLastSite(hubs, "s2");
 
         assertThat(isFinal(hubs, WEST, "s1", 30)).as("a second final").isFalse();
@@ -74,7 +74,7 @@ class LogWitnessesTest {
     @Test
     @KnownBug(value = "no witness has a record until a final rests on it", failsWith = "a final without the mark")
     void aLossThatNoFinalRestsOnIsReportedToo() {
-        TwoHubs hubs = start(Seams.UNTOUCHED, 4);
+        TwoHubs hubs = start(TestHooks.UNTOUCHED, 4);
         hubs.machine(WEST).kill();
         hubs.run(1);
         SimulatedLog copy = site(hubs).log().copy();
@@ -95,7 +95,7 @@ class LogWitnessesTest {
 
     @Test
     void theRefusalOutlastsARestartAndAnEmptiedDisk() {
-        TwoHubs hubs = start(Seams.UNTOUCHED, 4);
+        TwoHubs hubs = start(TestHooks.UNTOUCHED, 4);
         restoreWithHubsAwayInTurn(hubs);
 
         hubs.machine(WEST).kill();
@@ -103,7 +103,7 @@ class LogWitnessesTest {
         hubs.run(20);
         assertThat(status(hubs, WEST).refusal()).isPresent();
 
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(40);
         assertThat(status(hubs, WEST).refusal()).isPresent();
         assertThat(isFinal(hubs, WEST, 30)).isFalse();
@@ -112,7 +112,7 @@ class LogWitnessesTest {
     /** Machines that resume from their memory begin no new epoch, and two sites are too few for witnesses. */
     @Test
     void aHubNoticesAForkWithinOneEpochByItself() {
-        var inOneEpoch = new Seams() {
+        var inOneEpoch = new TestHooks() {
             @Override
             public Uplink.Parts uplink(Uplink.Parts parts) {
                 return FleetBug.inOneEpoch(parts);
@@ -136,7 +136,7 @@ class LogWitnessesTest {
     void aWitnessWithAStolenKeyCannotGetASiteRefused() {
         var thief = new LyingSite();
         TwoHubs hubs = start(thief, 4);
-        var invented = new TreeMap<>(Map.of("s1", new LogTrail(List.of(new LogMark(at(20), 1)))));
+        var invented = new TreeMap<>(Map.of("s1", new SealDigestHistory(List.of(new SealDigest(at(20), 1)))));
         thief.replaceMessages(message -> List.of(
                 message instanceof FleetMessage.FromVoter(VoteReply.Witnessed reply)
                         ? new FleetMessage.FromVoter(new VoteReply.Witnessed(reply.id(), false, invented))
@@ -147,7 +147,7 @@ class LogWitnessesTest {
         assertThat(isFinal(hubs, EAST, 40)).isTrue();
     }
 
-    private static TwoHubs start(Seams seams, int sites) {
+    private static TwoHubs start(TestHooks seams, int sites) {
         var hubs = new TwoHubs(seams, sites);
         hubs.put(EAST, "all", COUNT);
         hubs.runUntil(23);
@@ -195,7 +195,7 @@ class LogWitnessesTest {
     }
 
     private static boolean isFinal(TwoHubs hubs, int hub, String query, int second) {
-        return hubs.read(hub, query, second) instanceof Lookup.Found(Answer answer) && answer.isFinal();
+        return hubs.read(hub, query, second) instanceof AnswerReply.Found(Answer answer) && answer.isFinal();
     }
 
     private static SimulatedSite site(TwoHubs hubs) {

@@ -18,35 +18,35 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Now;
 import skycube.cube.Schema;
-import skycube.cube.Series;
 import skycube.cube.Span;
+import skycube.cube.WindowSeries;
 import skycube.hub.Hub;
 import skycube.hub.fleet.ChangeOutcome;
-import skycube.hub.model.Keeping;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.hub.model.Registration;
-import skycube.lab.sim.judge.Hit;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.RegistrationResult;
+import skycube.hub.model.RetentionHold;
+import skycube.lab.sim.judge.LoggedRequest;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
-import skycube.site.Horizon;
 import skycube.site.Retention;
+import skycube.site.RetentionHorizon;
 import skycube.sql.Row;
 
 /** A site or a hub is away for far longer than records are kept. The others keep totals for it, and let the records go. */
-class LongAbsenceTest implements Seams {
+class LongAbsenceTest implements TestHooks {
     private static final long MINUTE = 60_000;
     private static final Retention RETENTION = new Retention(2 * MINUTE, 600 * MINUTE, 6_000 * MINUTE);
-    private static final Load LOAD = new Load(10, 3_000, 0.5, false, 45);
+    private static final TrafficSettings LOAD = new TrafficSettings(10, 3_000, 0.5, false, 45);
 
-    private record Saved(long booked, Hit hit) {}
+    private record Saved(long booked, LoggedRequest hit) {}
 
-    private record Query(String name, Series windows, Function<List<Hit>, List<List<Object>>> oracle) {}
+    private record Query(String name, WindowSeries windows, Function<List<LoggedRequest>, List<List<Object>>> oracle) {}
 
     private final World world = new World(Scenario.calm(LOAD).layout(), 64 << 20, new SplittableRandom(1), this);
     private final SimulatedHub east = world.hubs().get(0);
@@ -69,7 +69,7 @@ class LongAbsenceTest implements Seams {
         run(12);
         cut(List.of("s2"), List.of("east", "west"));
         run(10);
-        putTopList(east, "added-meanwhile", "latency_us", Hit::latency);
+        putTopList(east, "added-meanwhile", "latency_us", LoggedRequest::latency);
         run(10);
 
         assertRecordsExpire(healthy);
@@ -144,7 +144,7 @@ class LongAbsenceTest implements Seams {
                 east,
                 "early",
                 sql,
-                new Series(MINUTE, MINUTE, Timeline.EPOCH + 9 * MINUTE),
+                new WindowSeries(MINUTE, MINUTE, VirtualTimeScheduler.EPOCH + 9 * MINUTE),
                 hits -> List.of(List.of((long) hits.size())));
         run(9);
 
@@ -197,8 +197,8 @@ class LongAbsenceTest implements Seams {
     }
 
     /** Anything but a final answer comes back as it is, for the failure to show. */
-    private static Object finalRows(Lookup lookup) {
-        return lookup instanceof Lookup.Found(var answer) && answer.isFinal()
+    private static Object finalRows(AnswerReply lookup) {
+        return lookup instanceof AnswerReply.Found(var answer) && answer.isFinal()
                 ? answer.rows().page(0, 100).stream()
                         .map(row -> row.values().stream()
                                 .map(value -> ((Row.Exact) value).value())
@@ -208,11 +208,11 @@ class LongAbsenceTest implements Seams {
     }
 
     private void putTopList(SimulatedHub hub, String name) {
-        putTopList(hub, name, "bytes", Hit::bytes);
+        putTopList(hub, name, "bytes", LoggedRequest::bytes);
     }
 
     /** Adds two lists. The long-term roll-up can answer the first, but not the second, which tests the path. */
-    private void putTopList(SimulatedHub hub, String name, String column, Function<Hit, Long> measure) {
+    private void putTopList(SimulatedHub hub, String name, String column, Function<LoggedRequest, Long> measure) {
         putTopList(hub, name, column, measure, "", _ -> true);
         putTopList(
                 hub,
@@ -227,9 +227,9 @@ class LongAbsenceTest implements Seams {
             SimulatedHub hub,
             String name,
             String column,
-            Function<Hit, Long> measure,
+            Function<LoggedRequest, Long> measure,
             String where,
-            Predicate<Hit> filter) {
+            Predicate<LoggedRequest> filter) {
         String sql = "SELECT domain, sum(%s) AS total FROM requests %s GROUP BY domain ORDER BY total DESC LIMIT 10";
         put(
                 hub,
@@ -237,24 +237,24 @@ class LongAbsenceTest implements Seams {
                 sql.formatted(column, where),
                 MINUTE,
                 MINUTE,
-                hits ->
-                        hits.stream()
-                                .filter(filter)
-                                .collect(Collectors.toMap(Hit::domain, measure, Long::sum))
-                                .entrySet()
-                                .stream()
-                                .sorted(Map.Entry.<String, Long>comparingByValue(Comparator.reverseOrder())
-                                        .thenComparing(Map.Entry::getKey))
-                                .limit(10)
-                                .map(entry -> List.<Object>of(entry.getKey(), entry.getValue()))
-                                .toList());
+                hits -> hits.stream()
+                        .filter(filter)
+                        .collect(Collectors.toMap(LoggedRequest::domain, measure, Long::sum))
+                        .entrySet()
+                        .stream()
+                        .sorted(Map.Entry.<String, Long>comparingByValue(Comparator.reverseOrder())
+                                .thenComparing(Map.Entry::getKey))
+                        .limit(10)
+                        .map(entry -> List.<Object>of(entry.getKey(), entry.getValue()))
+                        .toList());
     }
 
     /** Its windows do not end on minutes, so it is retained by slices. */
     private void putPercentile(SimulatedHub hub, String name) {
         String sql = "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY latency_us) AS p FROM requests";
         put(hub, name, sql, 50_000, 25_000, hits -> {
-            List<Long> rising = hits.stream().map(Hit::latency).sorted().toList();
+            List<Long> rising =
+                    hits.stream().map(LoggedRequest::latency).sorted().toList();
             return List.of(List.of(rising.get((rising.size() - 1) / 2)));
         });
     }
@@ -265,21 +265,26 @@ class LongAbsenceTest implements Seams {
             String sql,
             long window,
             long slide,
-            Function<List<Hit>, List<List<Object>>> oracle) {
-        put(hub, name, sql, new Series(window, slide, Math.ceilDiv(now(), slide) * slide), oracle);
+            Function<List<LoggedRequest>, List<List<Object>>> oracle) {
+        put(hub, name, sql, new WindowSeries(window, slide, Math.ceilDiv(now(), slide) * slide), oracle);
     }
 
     private void put(
-            SimulatedHub hub, String name, String sql, Series windows, Function<List<Hit>, List<List<Object>>> oracle) {
+            SimulatedHub hub,
+            String name,
+            String sql,
+            WindowSeries windows,
+            Function<List<LoggedRequest>, List<List<Object>>> oracle) {
         var request = new QueryRequest(
                 name, sql, windows.length(), windows.slide(), 5_000, false, OptionalLong.of(windows.first()), "test");
-        Registration registration = call(hub, (it, now) -> it.register(request, now));
-        assertThat(registration).isInstanceOf(Registration.Registered.class);
+        RegistrationResult registration = call(hub, (it, now) -> it.register(request, now));
+        assertThat(registration).isInstanceOf(RegistrationResult.Registered.class);
         queries.add(new Query(name, windows, oracle));
     }
 
     private void produce(SimulatedSite site) {
-        List<Hit> hits = Stream.generate(() -> LOAD.hit(now(), site.layout().place(), world.random()))
+        List<LoggedRequest> hits = Stream.generate(
+                        () -> LOAD.hit(now(), site.layout().place(), world.random()))
                 .limit(LOAD.recordsPerSecond())
                 .toList();
         var batch = new BatchBuilder(Schema.CDN);
@@ -299,7 +304,7 @@ class LongAbsenceTest implements Seams {
 
     private void replaceDisk(SimulatedHub hub) {
         hub.kill();
-        hub.replaceDisk(new Disk());
+        hub.replaceDisk(new SimulatedHubStore());
         hub.start();
     }
 
@@ -317,7 +322,7 @@ class LongAbsenceTest implements Seams {
                 .forEach(other -> world.network().mend(one, other)));
     }
 
-    private Keeping keeping(String site) {
+    private RetentionHold keeping(String site) {
         return east.serving().orElseThrow().status(east.machine().now()).sites().stream()
                 .filter(status -> status.site().equals(site))
                 .findFirst()
@@ -325,7 +330,7 @@ class LongAbsenceTest implements Seams {
                 .keeping();
     }
 
-    private static Horizon horizon(SimulatedSite site) {
+    private static RetentionHorizon horizon(SimulatedSite site) {
         return site.leader().orElseThrow().horizon();
     }
 

@@ -16,11 +16,11 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.SimulatedHub;
-import skycube.wire.Layout;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.wire.ClusterLayout;
 
 /** What becomes of the finals that only the hubs have, when their disks are lost. */
 @Execution(CONCURRENT)
@@ -37,7 +37,7 @@ class LostHubDisksTest {
         hubs.run(60);
 
         for (int hub : List.of(WEST, EAST)) {
-            hubs.restartOn(hub, new Disk());
+            hubs.restartOn(hub, new SimulatedHubStore());
             hubs.awaitServing(hub);
             assertThat(hubs.status(hub).isCopyingFinals()).isTrue();
             hubs.run(10);
@@ -54,7 +54,7 @@ class LostHubDisksTest {
         hubs.runUntil(50);
         hubs.stopSite(1);
         hubs.machine(EAST).kill();
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(30);
 
         hubs.askToRemoveOtherAt(WEST);
@@ -75,12 +75,12 @@ class LostHubDisksTest {
 
     @Test
     void anEmptiedHubThatBeganWithoutTheOtherInItsFileCanStillRemoveItWhileASiteIsLost() {
-        Layout both = hubs.machine(WEST).file();
+        ClusterLayout both = hubs.machine(WEST).file();
         hubs.stopSite(1);
         hubs.machine(EAST).kill();
         hubs.machine(WEST).setLostHub(Optional.of("east"));
-        hubs.machine(WEST).setFile(Topologies.withHubs(both, List.of("west")));
-        hubs.restartOn(WEST, new Disk());
+        hubs.machine(WEST).setFile(TopologyEdits.withHubs(both, List.of("west")));
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(20);
         hubs.machine(WEST).kill();
         hubs.machine(WEST).setFile(both);
@@ -96,10 +96,10 @@ class LostHubDisksTest {
     @Test
     void aHubOnABackupStillSaysAfterARestartThatItMayLackFinals() {
         hubs.machine(EAST).kill();
-        hubs.machine(EAST).setFile(Topologies.withUntil(hubs.machine(EAST).file(), "s1", at(60)));
+        hubs.machine(EAST).setFile(TopologyEdits.withUntil(hubs.machine(EAST).file(), "s1", at(60)));
         hubs.machine(EAST).start();
         hubs.runUntil(40);
-        Disk backup = hubs.machine(WEST).copyOfDisk();
+        SimulatedHubStore backup = hubs.machine(WEST).copyOfDisk();
         hubs.runUntil(80);
         hubs.stopSite(1);
         hubs.machine(EAST).kill();
@@ -116,8 +116,8 @@ class LostHubDisksTest {
     @ParameterizedTest(name = "they have backups: {0}")
     @ValueSource(booleans = {false, true})
     void aFinalWithAWrittenOffSiteIsNotMadeAgainWithoutIt(boolean haveBackups) {
-        List<Disk> disks = hubs.world().hubs().stream()
-                .map(hub -> haveBackups ? hub.copyOfDisk() : new Disk())
+        List<SimulatedHubStore> disks = hubs.world().hubs().stream()
+                .map(hub -> haveBackups ? hub.copyOfDisk() : new SimulatedHubStore())
                 .toList();
         writeOffAfterAFinal();
 
@@ -128,7 +128,7 @@ class LostHubDisksTest {
         hubs.run(60);
 
         for (int hub : List.of(WEST, EAST)) {
-            assertThat(hubs.read(hub, "all", 30)).isInstanceOf(Lookup.Expired.class);
+            assertThat(hubs.read(hub, "all", 30)).isInstanceOf(AnswerReply.Expired.class);
             assertThat(hubs.answer(hub, "all", 55).isFinal())
                     .as("s1 never sealed it")
                     .isTrue();
@@ -140,7 +140,7 @@ class LostHubDisksTest {
         Answer first = writeOffAfterAFinal();
 
         for (int hub : List.of(WEST, EAST, WEST)) {
-            hubs.restartOn(hub, new Disk());
+            hubs.restartOn(hub, new SimulatedHubStore());
             hubs.run(20);
             assertThat(hubs.answer(hub, "all", 30).sites()).isEqualTo(first.sites());
         }
@@ -152,7 +152,7 @@ class LostHubDisksTest {
         hubs.runUntil(50);
         assertThat(hubs.answer(EAST, "all", 30).isFinal()).isTrue();
         hubs.stopSite(1);
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.machine(WEST).start();
 
         writeOffAt(WEST);
@@ -178,7 +178,7 @@ class LostHubDisksTest {
 
     @Test
     void norIsOneThatIsInNeitherBackupOfHubsThatHaveRebooted() {
-        List<Disk> backups =
+        List<SimulatedHubStore> backups =
                 hubs.world().hubs().stream().map(SimulatedHub::copyOfDisk).toList();
         hubs.runUntil(50);
         hubs.stopSite(1);
@@ -200,9 +200,9 @@ class LostHubDisksTest {
         hubs.machine(WEST).kill();
         hubs.machine(WEST).start();
         writeOffAt(WEST);
-        Layout both = hubs.machine(WEST).file();
+        ClusterLayout both = hubs.machine(WEST).file();
         hubs.machine(EAST).kill();
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(20);
         hubs.machine(WEST).setLostHub(Optional.of("east"));
         hubs.askToRemoveOtherAt(WEST);
@@ -215,7 +215,7 @@ class LostHubDisksTest {
         hubs.run(60);
 
         assertThat(hubs.answer(EAST, "all", 55).isFinal()).isTrue();
-        assertThat(hubs.read(WEST, "all", 55)).as("the hubs' replies").isInstanceOf(Lookup.Found.class);
+        assertThat(hubs.read(WEST, "all", 55)).as("the hubs' replies").isInstanceOf(AnswerReply.Found.class);
     }
 
     @Test
@@ -239,7 +239,7 @@ class LostHubDisksTest {
         hubs.runUntil(120);
         hubs.machine(WEST).start();
         hubs.run(20);
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
 
         writeOffAt(WEST);
 
@@ -253,7 +253,7 @@ class LostHubDisksTest {
         hubs.runUntil(50);
         assertThat(hubs.answer(EAST, "all", 30).isFinal()).isTrue();
         hubs.stopSite(1);
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.reconnect(WEST);
 
         writeOffAt(WEST);
@@ -268,7 +268,7 @@ class LostHubDisksTest {
         hubs.stopSite(1);
         hubs.machine(WEST).kill();
         hubs.machine(WEST).start();
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.reconnect(WEST);
 
         writeOffAt(WEST);
@@ -332,12 +332,12 @@ class LostHubDisksTest {
 
     private void assertOnlyLaterWindowsBecomeFinal(int... atHubs) {
         for (int hub : atHubs) {
-            assertThat(hubs.read(hub, "all", 30)).isInstanceOf(Lookup.Expired.class);
+            assertThat(hubs.read(hub, "all", 30)).isInstanceOf(AnswerReply.Expired.class);
             assertThat(hubs.answer(hub, "all", 85).isFinal()).isTrue();
         }
     }
 
-    private void assertOtherHubStaysAfterRestoring(Disk backup) {
+    private void assertOtherHubStaysAfterRestoring(SimulatedHubStore backup) {
         hubs.runUntil(50);
         hubs.stopSite(1);
         hubs.machine(EAST).kill();

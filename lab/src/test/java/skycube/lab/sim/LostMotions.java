@@ -2,16 +2,16 @@ package skycube.lab.sim;
 
 import java.util.Optional;
 import java.util.function.Predicate;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.Endpoint;
 import skycube.wire.FleetMessage;
 import skycube.wire.Message;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.PeerMessage;
 import skycube.wire.VoteRequest;
 
 /** Keeps some requests for votes from the sites, while all else reaches them. */
-final class LostMotions implements Seams {
+final class LostMotions implements TestHooks {
     private Predicate<VoteRequest> isLost = _ -> false;
 
     void lose(Class<? extends VoteRequest> kind) {
@@ -33,7 +33,7 @@ final class LostMotions implements Seams {
     }
 
     static Optional<VoteRequest> requestIn(byte[] message) {
-        return requestIn(Messages.decode(message));
+        return requestIn(MessageCodec.decode(message));
     }
 
     private static Optional<VoteRequest> requestIn(Message message) {

@@ -7,26 +7,28 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import skycube.hub.model.Capacity;
-import skycube.hub.model.HubParts;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.HubCapacity;
+import skycube.hub.model.HubDependencies;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.Endpoint;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.OrderMessage.Orders;
 
 /**
  * Each seed has the faults of that {@link Scenario}, and a flood at every site that fills the hubs' windows. One record at each site would
  * reach the floors, so the finals rest on filters of the withheld keys. {@code -Dfloors.from=100 -Dfloors.to=200} runs other seeds.
  */
-class LowFloorsTest implements Seams {
-    private static final Capacity FEW_GROUPS = new Capacity(2_500, 2_000_000);
+class LowFloorsTest implements TestHooks {
+    private static final HubCapacity FEW_GROUPS = new HubCapacity(2_500, 2_000_000);
 
     private static final List<StandingQuery> QUERIES = List.of(
-            StandingQuery.of(Question.by("domain", Value.HITS).havingAtLeast(2), 20),
+            StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS).havingAtLeast(2), 20),
             StandingQuery.of(
-                    Question.by("domain path", Value.HITS, Value.TOTAL_BYTES).havingAtLeast(3), 30));
+                    QueryModel.by("domain path", SelectedValue.HITS, SelectedValue.TOTAL_BYTES)
+                            .havingAtLeast(3),
+                    30));
 
     private final AtomicInteger askedFilters = new AtomicInteger();
 
@@ -41,14 +43,14 @@ class LowFloorsTest implements Seams {
     }
 
     @Override
-    public HubParts hub(HubParts parts) {
-        return Tampering.replace(parts, Capacity.class, FEW_GROUPS);
+    public HubDependencies hub(HubDependencies parts) {
+        return Tampering.replace(parts, HubCapacity.class, FEW_GROUPS);
     }
 
     @Override
     public Endpoint endpoint(Endpoint real) {
         return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
-            if (Messages.decode((byte[]) arguments[1]) instanceof Orders orders) {
+            if (MessageCodec.decode((byte[]) arguments[1]) instanceof Orders orders) {
                 orders.asks()
                         .forEach(ask -> askedFilters.addAndGet(ask.filters().size()));
             }
@@ -61,7 +63,7 @@ class LowFloorsTest implements Seams {
         var scenario = new Scenario(
                 seed,
                 usual.sites(),
-                new Load(25, 2_000, 0.9, false, 8),
+                new TrafficSettings(25, 2_000, 0.9, false, 8),
                 usual.memoryBytes(),
                 QUERIES,
                 List.of(),

@@ -3,24 +3,24 @@ package skycube.lab.sim;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import skycube.hub.model.HubParts;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.HubDependencies;
+import skycube.lab.sim.world.TestHooks;
 import skycube.site.uplink.Uplink;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage;
 import skycube.wire.Message;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.Report;
 
 /** A simulated cluster whose first site changes what it sends, as the holder of a stolen key could. */
-final class LyingSite implements Seams {
+final class LyingSite implements TestHooks {
     static final String NAME = "s0";
 
     private Function<Report, List<Report>> reportLie = List::of;
     private Function<Message, List<Message>> messageLie = List::of;
-    private UnaryOperator<HubParts> hubChange = UnaryOperator.identity();
+    private UnaryOperator<HubDependencies> hubChange = UnaryOperator.identity();
 
     /** From now on the site sends these reports in place of each of its own. */
     void replaceReports(Function<Report, List<Report>> lie) {
@@ -38,7 +38,7 @@ final class LyingSite implements Seams {
     }
 
     /** It holds for the hubs that start from now on. */
-    void changeHubs(UnaryOperator<HubParts> change) {
+    void changeHubs(UnaryOperator<HubDependencies> change) {
         hubChange = change;
     }
 
@@ -48,7 +48,7 @@ final class LyingSite implements Seams {
     }
 
     @Override
-    public HubParts hub(HubParts parts) {
+    public HubDependencies hub(HubDependencies parts) {
         return hubChange.apply(parts);
     }
 
@@ -68,8 +68,8 @@ final class LyingSite implements Seams {
             if (!((Connection) arguments[0]).peer().equals(NAME)) {
                 return deliver.get();
             }
-            for (Message lie : messageLie.apply(Messages.decode((byte[]) arguments[1]))) {
-                arguments[1] = Messages.encode(lie);
+            for (Message lie : messageLie.apply(MessageCodec.decode((byte[]) arguments[1]))) {
+                arguments[1] = MessageCodec.encode(lie);
                 deliver.get();
             }
             return null;

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.TestHooks;
 import skycube.sql.Row;
 
 /** More queries than a hub evaluates or stores in one turn, whose windows all end together. */
@@ -19,7 +19,7 @@ class ManyQueriesTest {
 
     @Test
     void allBecomeFinalUnreadAndTheirListAddsUpTheSites() {
-        var hubs = new TwoHubs(Seams.UNTOUCHED, SITES);
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, SITES);
         for (int n = 0; n < QUERIES; n++) {
             var request = new QueryRequest(
                     "q" + n,
@@ -49,14 +49,14 @@ class ManyQueriesTest {
 
     /** No time passes, so the reader cannot have caused the answer. */
     private static long storedHits(TwoHubs hubs, int query) {
-        Lookup reply = hubs.hub(EAST)
+        AnswerReply reply = hubs.hub(EAST)
                 .answer(
                         "q" + query,
                         TwoHubs.at(20),
                         null,
                         hubs.machine(EAST).machine().now())
                 .resultNow();
-        Answer answer = ((Lookup.Found) reply).answer();
+        Answer answer = ((AnswerReply.Found) reply).answer();
         assertThat(answer.isFinal()).isTrue();
         return (Long) ((Row.Exact) answer.rows().page(0, 1).getFirst().values().getFirst()).value();
     }

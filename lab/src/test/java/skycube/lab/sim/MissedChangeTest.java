@@ -14,20 +14,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.AnswerReply;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.TestHooks;
 import skycube.sql.Row;
 import skycube.testing.KnownBug;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /** West loses its disk, and then hears only the site s1, which was cut off while the fleet changed. */
 @Execution(CONCURRENT)
 class MissedChangeTest {
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @BeforeEach
     void putQueries() {
@@ -39,7 +39,7 @@ class MissedChangeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void itMakesNoFinalUntilItHasTheFleet(boolean hasBackup) {
-        Disk disk = hasBackup ? hubs.machine(WEST).copyOfDisk() : new Disk();
+        SimulatedHubStore disk = hasBackup ? hubs.machine(WEST).copyOfDisk() : new SimulatedHubStore();
         hubs.separate("s1", "east", "west");
         hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
         hubs.runUntil(50);
@@ -59,8 +59,8 @@ class MissedChangeTest {
     @ParameterizedTest(name = "they have backups: {0}")
     @ValueSource(booleans = {false, true})
     void twoHubsOnOtherDisksDoNotProveTheFleetToEachOther(boolean haveBackups) {
-        List<Disk> disks = hubs.world().hubs().stream()
-                .map(hub -> haveBackups ? hub.copyOfDisk() : new Disk())
+        List<SimulatedHubStore> disks = hubs.world().hubs().stream()
+                .map(hub -> haveBackups ? hub.copyOfDisk() : new SimulatedHubStore())
                 .toList();
         hubs.separate("s1", "east", "west");
         hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
@@ -86,8 +86,8 @@ class MissedChangeTest {
 
     @Test
     void itPutsNoSiteInARegionUntilItHasHeardEverySite() {
-        restartBesideS1(new Disk());
-        assertThat(hubs.read(WEST, "regions", 50)).isInstanceOf(Lookup.NotYet.class);
+        restartBesideS1(new SimulatedHubStore());
+        assertThat(hubs.read(WEST, "regions", 50)).isInstanceOf(AnswerReply.NotYet.class);
 
         hubs.join("west", "s0", "s2");
         hubs.run(40);
@@ -97,17 +97,17 @@ class MissedChangeTest {
 
     @Test
     void anEditOfTheSitesWaitsUntilAQuorumCanVoteOnIt() {
-        var idle = new Layout.Site(new Place("n0", "r0"), "east", at(9_000), Long.MAX_VALUE);
-        hubs.world().addSite(idle, Topologies.with(hubs.world().layout(), idle));
+        var idle = new ClusterLayout.Site(new SiteLocation("n0", "r0"), "east", at(9_000), Long.MAX_VALUE);
+        hubs.world().addSite(idle, TopologyEdits.with(hubs.world().layout(), idle));
         hubs.machine(EAST).kill();
-        hubs.machine(EAST).setFile(Topologies.with(hubs.world().layout(), idle));
+        hubs.machine(EAST).setFile(TopologyEdits.with(hubs.world().layout(), idle));
         hubs.machine(EAST).start();
         hubs.run(20);
         hubs.separate("east", "s0", "s1", "s2");
         hubs.separate("west", "s0", "s1", "s2");
         hubs.run(20);
         hubs.machine(EAST).kill();
-        hubs.machine(EAST).setFile(Topologies.withUntil(hubs.machine(EAST).file(), "s2", at(600)));
+        hubs.machine(EAST).setFile(TopologyEdits.withUntil(hubs.machine(EAST).file(), "s2", at(600)));
         hubs.machine(EAST).start();
         hubs.run(30);
         assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(2);
@@ -223,13 +223,13 @@ class MissedChangeTest {
     }
 
     private static TwoHubs moveOnlySiteWhileItIsAway() {
-        var single = new TwoHubs(Seams.UNTOUCHED, 1);
+        var single = new TwoHubs(TestHooks.UNTOUCHED, 1);
         single.put(EAST, "old", "SELECT count(*) FILTER (WHERE region = 'r0') AS n FROM requests");
         single.runUntil(25);
         single.separate("s0", "east", "west");
         single.machine(EAST).kill();
         single.machine(EAST)
-                .setFile(Topologies.withOtherRegion(single.machine(EAST).file(), "s0"));
+                .setFile(TopologyEdits.withOtherRegion(single.machine(EAST).file(), "s0"));
         single.machine(EAST).start();
         single.runUntil(80);
         return single;
@@ -251,7 +251,8 @@ class MissedChangeTest {
     private void changeRegionWithoutSites() {
         cutOffAllSites();
         hubs.machine(EAST).kill();
-        hubs.machine(EAST).setFile(Topologies.withOtherRegion(hubs.machine(EAST).file(), "s1"));
+        hubs.machine(EAST)
+                .setFile(TopologyEdits.withOtherRegion(hubs.machine(EAST).file(), "s1"));
         hubs.machine(EAST).start();
         hubs.runUntil(60);
         assertThat(hubs.hub(WEST).fleet().regionChanges()).isZero();
@@ -259,7 +260,7 @@ class MissedChangeTest {
 
     private void emptyWestBesideAllSites() {
         hubs.separate("west", "east");
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.join("west", "s0", "s1", "s2");
         hubs.runUntil(120);
     }
@@ -291,7 +292,7 @@ class MissedChangeTest {
         assertThat(hubs.answer(EAST, query, 240).isFinal()).isTrue();
     }
 
-    private void restartBesideS1(Disk disk) {
+    private void restartBesideS1(SimulatedHubStore disk) {
         hubs.separate("west", "east", "s0", "s2");
         hubs.restartOn(WEST, disk);
         hubs.join("s1", "west");

@@ -17,17 +17,17 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.CorruptException;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Store;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.Endpoint;
 import skycube.wire.FrameMessage;
 import skycube.wire.GuardedEndpoint;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.OrderMessage;
 
 /** Changed messages and stored items may make answers wrong, since nothing can prove them false. They must not stop a node. */
@@ -58,7 +58,7 @@ class MutatedInputTest {
         putQueries(hubs, "during");
         hubs.run(10);
         // An empty hub is sent the catalog, the histories of the logs and copies of final answers.
-        restart(hubs.machine(WEST), new Disk());
+        restart(hubs.machine(WEST), new SimulatedHubStore());
         hubs.run(20);
         isMutating = false;
         restart(hubs.machine(EAST), hubs.machine(EAST).copyOfDisk());
@@ -70,13 +70,13 @@ class MutatedInputTest {
     @Test
     void aSiteThatFailsOnItsOrdersBeginsANewChainAndGoesOn() {
         var failures = new ArrayList<RuntimeException>();
-        var hubs = new TwoHubs(new Seams() {
+        var hubs = new TwoHubs(new TestHooks() {
             @Override
             public Endpoint endpoint(Endpoint real) {
                 var hasOrders = new AtomicBoolean();
                 Endpoint told = Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
                     hasOrders.compareAndSet(
-                            false, Messages.decode((byte[]) arguments[1]) instanceof OrderMessage.Orders);
+                            false, MessageCodec.decode((byte[]) arguments[1]) instanceof OrderMessage.Orders);
                     return deliver.get();
                 });
                 Endpoint failing = Tampering.around(Endpoint.class, told, "poll", (_, poll) -> {
@@ -94,23 +94,24 @@ class MutatedInputTest {
         hubs.run(40);
 
         assertThat(failures).hasSize(1);
-        assertThat(hubs.<Lookup>call(EAST, (hub, now) -> hub.answer("p90", start, null, now)))
+        assertThat(hubs.<AnswerReply>call(EAST, (hub, now) -> hub.answer("p90", start, null, now)))
                 .isInstanceOfSatisfying(
-                        Lookup.Found.class,
+                        AnswerReply.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 
     @Test
     void aFrameDatedCenturiesAheadFromTheOnlySiteInReachDoesNotStopTheHub() {
-        var hubs = new TwoHubs(new Seams() {
+        var hubs = new TwoHubs(new TestHooks() {
             @Override
             public Endpoint endpoint(Endpoint real) {
                 return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
                     if (isMutating
-                            && Messages.decode((byte[]) arguments[1]) instanceof FrameMessage.EncodedFrame facts
+                            && MessageCodec.decode((byte[]) arguments[1]) instanceof FrameMessage.EncodedFrame facts
                             && facts.frame().length > 0) {
                         var ahead = new FrameMessage.Progress(facts.progress().position(), 0, 0, 1L << 45, 250, 0);
-                        arguments[1] = Messages.encode(Tampering.replace(facts, FrameMessage.Progress.class, ahead));
+                        arguments[1] =
+                                MessageCodec.encode(Tampering.replace(facts, FrameMessage.Progress.class, ahead));
                         isMutating = false;
                     }
                     return deliver.get();
@@ -131,11 +132,11 @@ class MutatedInputTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void aStoredItemIsUsableOrReportedAsCorrupt(long seed) {
-        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         hubs.machine(WEST).onRefusal(_ -> {});
         putQueries(hubs, "q");
         hubs.run(22);
-        Disk disk = hubs.machine(WEST).copyOfDisk();
+        SimulatedHubStore disk = hubs.machine(WEST).copyOfDisk();
         mutateOneItem(disk, seed);
 
         try {
@@ -147,7 +148,7 @@ class MutatedInputTest {
     }
 
     /** Consecutive seeds take the tables in turn. */
-    private static void mutateOneItem(Disk disk, long seed) {
+    private static void mutateOneItem(SimulatedHubStore disk, long seed) {
         var items = new ArrayList<Store.Put>();
         disk.scan(new byte[0], (key, value) -> items.add(new Store.Put(key, value)));
         List<Byte> tables = items.stream().map(item -> item.key()[0]).distinct().toList();
@@ -157,10 +158,10 @@ class MutatedInputTest {
         disk.sync();
     }
 
-    private Seams mutating(long seed) {
+    private TestHooks mutating(long seed) {
         var mutations = new Mutations(seed);
         var random = new SplittableRandom(seed);
-        return new Seams() {
+        return new TestHooks() {
             @Override
             public Endpoint endpoint(Endpoint real) {
                 Endpoint guarded = new GuardedEndpoint(real, (_, _) -> {});
@@ -184,7 +185,7 @@ class MutatedInputTest {
         }
     }
 
-    private static void restart(SimulatedHub hub, Disk disk) {
+    private static void restart(SimulatedHub hub, SimulatedHubStore disk) {
         hub.kill();
         hub.replaceDisk(disk);
         hub.start();

@@ -11,11 +11,11 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import skycube.cube.Cells;
 import skycube.cube.Fold;
-import skycube.cube.Shape;
+import skycube.cube.KeyedTotals;
+import skycube.cube.ViewShape;
 import skycube.wire.FrameCodec;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.Report;
 
 /** Makes one small random change to bytes or to a message. */
@@ -33,7 +33,7 @@ final class Mutations {
     /** Half of the results are well formed, with one field changed, so that they get past the decoder. */
     byte[] ofMessage(byte[] message) {
         try {
-            return random.nextBoolean() ? ofBytes(message) : Messages.encode(of(Messages.decode(message)));
+            return random.nextBoolean() ? ofBytes(message) : MessageCodec.encode(of(MessageCodec.decode(message)));
         } catch (RuntimeException _) {
             return ofBytes(message); // That value has no encoding.
         }
@@ -74,18 +74,18 @@ final class Mutations {
         return new Report(report.view(), report.shape(), report.position(), report.series(), false, blocks, statuses);
     }
 
-    private Report.Status withholding(Report.Status status, Shape shape) {
+    private Report.Status withholding(Report.Status status, ViewShape shape) {
         Supplier<long[]> totals =
                 () -> LongStream.generate(this::extreme).limit(shape.width()).toArray();
-        var coarse = random.nextBoolean() ? null : new Report.Coarse(new Cells(shape.folds()), totals.get());
+        var coarse = random.nextBoolean() ? null : new Report.Coarse(new KeyedTotals(shape.folds()), totals.get());
         return Tampering.replace(
                 status,
                 Report.Withheld.class,
                 new Report.Withheld(totals.get(), totals.get(), random.nextBoolean(), coarse));
     }
 
-    private Cells ofCells(Cells cells) {
-        var changed = new Cells(Collections.nCopies(cells.width(), Fold.COUNT));
+    private KeyedTotals ofCells(KeyedTotals cells) {
+        var changed = new KeyedTotals(Collections.nCopies(cells.width(), Fold.COUNT));
         changed.addAll(cells);
         int measure = random.nextInt(cells.width());
         long value = extreme();
@@ -111,7 +111,7 @@ final class Mutations {
                     case Boolean flag -> !flag;
                     case String text -> text.substring(0, random.nextInt(text.length() + 1));
                     case byte[] bytes -> ofBytes(bytes);
-                    case Cells cells -> ofCells(cells);
+                    case KeyedTotals cells -> ofCells(cells);
                     case Optional<?> optional -> optional.map(this::of);
                     case List<?> list -> ofList(list);
                     case Record record -> ofRecord(record);

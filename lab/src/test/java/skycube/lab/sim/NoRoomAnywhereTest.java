@@ -16,18 +16,18 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
 import skycube.cube.SlabPlacement;
-import skycube.cube.Spill;
+import skycube.cube.SpillFiles;
 import skycube.hub.model.Answer;
-import skycube.hub.model.HubParts;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.judge.FleetJudge;
-import skycube.lab.sim.judge.History;
+import skycube.lab.sim.judge.FullyReadAnswer;
 import skycube.lab.sim.judge.Oracle;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Revision;
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.judge.SiteReceiptHistory;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.GuardedEndpoint;
@@ -37,10 +37,11 @@ import skycube.wire.GuardedEndpoint;
  * failed yet. A hub stops then, and is started again. A site must go on.
  */
 class NoRoomAnywhereTest {
-    private static final List<Question> QUESTIONS = List.of(
-            Question.by("domain", Value.HITS, Value.TOTAL_BYTES),
-            Question.by("domain", Value.TOTAL_BYTES, Value.P99).first(3, Question.Order.DESC),
-            Question.by("domain path", Value.HITS).havingAtLeast(2));
+    private static final List<QueryModel> QUESTIONS = List.of(
+            QueryModel.by("domain", SelectedValue.HITS, SelectedValue.TOTAL_BYTES),
+            QueryModel.by("domain", SelectedValue.TOTAL_BYTES, SelectedValue.P99)
+                    .first(3, QueryModel.Order.DESC),
+            QueryModel.by("domain path", SelectedValue.HITS).havingAtLeast(2));
 
     private static final int FROM_SECOND = 20;
     private static final int UNTIL_SECOND = 110;
@@ -51,10 +52,10 @@ class NoRoomAnywhereTest {
     private static final long EMPTY_BYTES = 64;
 
     private final TwoHubs hubs = new TwoHubs(new HubsThatStop(), 2);
-    private final List<History> histories =
+    private final List<SiteReceiptHistory> histories =
             List.of(hubs.producer(0).history(), hubs.producer(1).history());
     private final FleetJudge judge = new FleetJudge(hubs.world(), histories);
-    private final Map<List<Integer>, Revision> latest = new HashMap<>();
+    private final Map<List<Integer>, FullyReadAnswer> latest = new HashMap<>();
     /** Each by the methods that had called for a table to grow. */
     private final Set<List<String>> refusals = new HashSet<>();
 
@@ -90,7 +91,7 @@ class NoRoomAnywhereTest {
     private @Nullable MemorySegment refuseIfDueAndNew(long bytes) {
         if (isRefusalDue && bytes > EMPTY_BYTES && refusals.add(callers())) {
             isRefusalDue = false;
-            throw new Spill.NoRoomException(bytes, new IOException("the disk is full"));
+            throw new SpillFiles.NoRoomException(bytes, new IOException("the disk is full"));
         }
         return null;
     }
@@ -109,10 +110,10 @@ class NoRoomAnywhereTest {
         for (int hub : List.of(EAST, WEST)) {
             for (int query = 0; query < QUESTIONS.size(); query++) {
                 if (hubs.machine(hub).serving().isPresent()
-                        && hubs.read(hub, "q" + query, second) instanceof Lookup.Found(Answer answer)) {
-                    Revision revision = new Oracle(QUESTIONS.get(query), histories, judge)
+                        && hubs.read(hub, "q" + query, second) instanceof AnswerReply.Found(Answer answer)) {
+                    FullyReadAnswer revision = new Oracle(QUESTIONS.get(query), histories, judge)
                             .check(answer, false, hubs.world().timeline().now());
-                    if (latest.put(List.of(hub, query, second), revision) instanceof Revision earlier) {
+                    if (latest.put(List.of(hub, query, second), revision) instanceof FullyReadAnswer earlier) {
                         revision.requireNoRegressFrom(earlier, judge.withdrawnSites(earlier, revision));
                     }
                     answers.add(answer);
@@ -123,11 +124,11 @@ class NoRoomAnywhereTest {
     }
 
     /** Runs all endpoints as real nodes do. A site's failure fails the test. */
-    private final class HubsThatStop implements Seams {
+    private final class HubsThatStop implements TestHooks {
         private @Nullable String startingHub;
 
         @Override
-        public HubParts hub(HubParts parts) {
+        public HubDependencies hub(HubDependencies parts) {
             startingHub = parts.name();
             return parts;
         }

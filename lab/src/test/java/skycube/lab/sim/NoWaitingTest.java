@@ -15,24 +15,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.hub.Hub;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Store;
-import skycube.lab.sim.world.Machine;
 import skycube.lab.sim.world.Network;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedProcess;
 import skycube.lab.sim.world.SimulatedSite;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /** The site s0, whose home is east, does not wait for a slow hub, and its batches do not wait for an absent site. */
 @Execution(CONCURRENT)
-class NoWaitingTest implements Seams {
+class NoWaitingTest implements TestHooks {
     private static final long WINDOW_MILLIS = 3_600_000;
 
     private long syncMillis = 3_000;
     private String hubWithSlowDisk = "";
     private final TwoHubs hubs = new TwoHubs(this);
-    private final Timeline timeline = hubs.world().timeline();
+    private final VirtualTimeScheduler timeline = hubs.world().timeline();
     private final Network network = hubs.world().network();
 
     @ParameterizedTest
@@ -168,10 +168,10 @@ class NoWaitingTest implements Seams {
     }
 
     @Override
-    public HubParts hub(HubParts parts) {
+    public HubDependencies hub(HubDependencies parts) {
         Store disk = Tampering.around(Store.class, parts.store(), "sync", (_, sync) -> {
             if (parts.name().equals(hubWithSlowDisk)) {
-                Machine machine =
+                SimulatedProcess machine =
                         hubs.machine(parts.name().equals("east") ? EAST : WEST).machine();
                 if (machine.isRunning() && syncMillis > 0) {
                     machine.pause();

@@ -14,8 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A site has a link while any of its nodes can reach a hub. Every run checks the 15 s from receipt to coverage. */
 @Execution(CONCURRENT)
 class NodeCutsTest {
-    private static final Scenario CALM =
-            Scenario.calm(new Load(10, 300, 1.1, false, 45), ThreeFailuresTest.ERRORS, ThreeFailuresTest.TOP);
+    private static final Scenario CALM = Scenario.calm(
+            new TrafficSettings(10, 300, 1.1, false, 45), ThreeFailuresTest.ERRORS, ThreeFailuresTest.TOP);
 
     @ParameterizedTest
     @EnumSource(

@@ -10,16 +10,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Row;
 
 /** The hubs keep finals for five minutes here, and the sites keep their records for longer. */
 @Execution(CONCURRENT)
 class OldQuestionsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
-    private static final Span OLD = new Span(Timeline.EPOCH + 60_000, Timeline.EPOCH + 120_000);
+    private static final Span OLD = new Span(VirtualTimeScheduler.EPOCH + 60_000, VirtualTimeScheduler.EPOCH + 120_000);
 
     private final TwoHubs hubs = new TwoHubs(new FiveMinuteFinals());
     private List<Row> expected;
@@ -30,7 +30,7 @@ class OldQuestionsTest {
         hubs.run(150);
         expected = rowsOfFinal(read("early"));
         hubs.run(300);
-        assertThat(read("early")).isInstanceOf(Lookup.Expired.class);
+        assertThat(read("early")).isInstanceOf(AnswerReply.Expired.class);
     }
 
     @Test
@@ -47,7 +47,7 @@ class OldQuestionsTest {
         assertThat(rowsOfFinal(read("late"))).isEqualTo(expected);
 
         hubs.run(300);
-        assertThat(read("late")).isInstanceOf(Lookup.Expired.class);
+        assertThat(read("late")).isInstanceOf(AnswerReply.Expired.class);
     }
 
     private void register(String name, String sql) {
@@ -55,15 +55,15 @@ class OldQuestionsTest {
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
     }
 
-    private Lookup read(String name) {
+    private AnswerReply read(String name) {
         return hubs.call(EAST, (hub, now) -> hub.answer(name, OLD.start(), null, now));
     }
 
-    private static List<Row> rowsOfFinal(Lookup lookup) {
+    private static List<Row> rowsOfFinal(AnswerReply lookup) {
         assertThat(lookup)
                 .isInstanceOfSatisfying(
-                        Lookup.Found.class,
+                        AnswerReply.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
-        return ((Lookup.Found) lookup).answer().rows().page(0, 10);
+        return ((AnswerReply.Found) lookup).answer().rows().page(0, 10);
     }
 }

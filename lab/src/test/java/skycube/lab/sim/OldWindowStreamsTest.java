@@ -12,13 +12,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.TestHooks;
 
 /** Streams that begin long before the present. */
 @Execution(CONCURRENT)
 class OldWindowStreamsTest {
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @Test
     void everyWindowIsShownAlthoughASiteIsAway() {

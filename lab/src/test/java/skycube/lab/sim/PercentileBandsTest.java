@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
 
 /**
  * Each seed has the faults of that {@link Scenario}, under percentiles whose histograms cross in bands. Some of the queries
@@ -15,13 +15,17 @@ import skycube.lab.sim.judge.Value;
  */
 class PercentileBandsTest {
     private static final List<StandingQuery> QUERIES = List.of(
-            StandingQuery.of(Question.by("section", Value.P50), 30),
-            StandingQuery.of(Question.by("site section", Value.P99), 10),
-            StandingQuery.of(Question.by("region status_class", Value.P50, Value.P99), 20),
-            StandingQuery.of(Question.by("parent_domain", Value.P50), 5),
-            StandingQuery.of(Question.by("domain", Value.P50), 15),
-            StandingQuery.of(Question.by("path", Value.P99, Value.P50).first(5, Question.Order.DESC), 20),
-            StandingQuery.of(Question.by("domain section", Value.P99, Value.P50).havingAtLeast(40_000), 15));
+            StandingQuery.of(QueryModel.by("section", SelectedValue.P50), 30),
+            StandingQuery.of(QueryModel.by("site section", SelectedValue.P99), 10),
+            StandingQuery.of(QueryModel.by("region status_class", SelectedValue.P50, SelectedValue.P99), 20),
+            StandingQuery.of(QueryModel.by("parent_domain", SelectedValue.P50), 5),
+            StandingQuery.of(QueryModel.by("domain", SelectedValue.P50), 15),
+            StandingQuery.of(
+                    QueryModel.by("path", SelectedValue.P99, SelectedValue.P50).first(5, QueryModel.Order.DESC), 20),
+            StandingQuery.of(
+                    QueryModel.by("domain section", SelectedValue.P99, SelectedValue.P50)
+                            .havingAtLeast(40_000),
+                    15));
 
     @Test
     void everyPromiseHoldsThroughRandomFaults() {
@@ -34,7 +38,7 @@ class PercentileBandsTest {
 
     private static Scenario scenario(long seed) {
         Scenario usual = Scenario.of(seed);
-        var load = new Load(50, 40, 1.1, false, usual.load().floodNameBytes());
+        var load = new TrafficSettings(50, 40, 1.1, false, usual.load().floodNameBytes());
         return new Scenario(seed, usual.sites(), load, usual.memoryBytes(), QUERIES, List.of(), usual.faults());
     }
 }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import skycube.lab.sim.judge.Promise;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.TestHooks;
 
 /** The simulator is only worth what it can catch. */
 class PlantedBugsTest {
@@ -43,7 +43,7 @@ class PlantedBugsTest {
 
     private static boolean isOperatedFirst(Scenario scenario) {
         long firstAction =
-                scenario.actions().stream().mapToLong(Action::at).min().orElseThrow();
+                scenario.actions().stream().mapToLong(OperatorAction::at).min().orElseThrow();
         return scenario.faults().stream().allMatch(fault -> fault.from() > firstAction);
     }
 
@@ -51,7 +51,7 @@ class PlantedBugsTest {
         return LongStream.rangeClosed(1, MOST_SEEDS);
     }
 
-    private static void requireCaught(Seams bug, Promise promise, Stream<Scenario> scenarios) {
+    private static void requireCaught(TestHooks bug, Promise promise, Stream<Scenario> scenarios) {
         Optional<Outcome> caught = scenarios
                 .map(scenario -> Simulation.run(scenario, bug, (_, _, _) -> {}))
                 .filter(outcome -> outcome.violation()

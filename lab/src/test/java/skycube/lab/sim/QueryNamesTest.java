@@ -1,10 +1,10 @@
 package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static skycube.hub.model.Deletion.AMBIGUOUS;
-import static skycube.hub.model.Deletion.DELETED;
-import static skycube.hub.model.Deletion.UNCONFIRMED;
-import static skycube.hub.model.Deletion.UNKNOWN;
+import static skycube.hub.model.DeletionResult.AMBIGUOUS;
+import static skycube.hub.model.DeletionResult.DELETED;
+import static skycube.hub.model.DeletionResult.UNCONFIRMED;
+import static skycube.hub.model.DeletionResult.UNKNOWN;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 
@@ -13,18 +13,18 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.hub.model.Deletion;
+import skycube.hub.model.DeletionResult;
 import skycube.hub.model.QueryRequest;
-import skycube.hub.model.Registration;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.RegistrationResult;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.TestHooks;
 
 /** A request that is repeated touches no query but the one that it was meant for. */
 class QueryNamesTest {
     private static final String FIRST = "SELECT count(*) AS n FROM requests";
     private static final String SECOND = "SELECT max(bytes) AS n FROM requests";
 
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @Test
     void theYoungerQueryDoesNotInheritTheNameOfTheOlder() {
@@ -125,7 +125,7 @@ class QueryNamesTest {
     @Test
     void aHubOnAnOldDiskDoesNotAcknowledgeAQueryThatWasDeleted() {
         hubs.put(EAST, "q", FIRST);
-        Disk old = hubs.machine(EAST).copyOfDisk();
+        SimulatedHubStore old = hubs.machine(EAST).copyOfDisk();
         assertThat(delete(EAST, "q")).isEqualTo(DELETED);
         hubs.machine(EAST).kill();
         // The machine was rolled back with its hint, or the hub would not serve while it is cut off.
@@ -140,8 +140,8 @@ class QueryNamesTest {
                 hubs.hub(EAST).register(request, hubs.machine(EAST).machine().now());
         hubs.reconnect(EAST);
 
-        assertThat(reply).isCompletedWithValue(new Registration.Unconfirmed());
-        assertThat(hubs.put(EAST, "q", FIRST)).isInstanceOf(Registration.Registered.class);
+        assertThat(reply).isCompletedWithValue(new RegistrationResult.Unconfirmed());
+        assertThat(hubs.put(EAST, "q", FIRST)).isInstanceOf(RegistrationResult.Registered.class);
         assertBothList("q " + FIRST);
     }
 
@@ -168,7 +168,7 @@ class QueryNamesTest {
         hubs.run(20);
         assertThat(delete(EAST, "q")).isEqualTo(DELETED);
 
-        assertThat(hubs.put(WEST, "q", FIRST)).isEqualTo(new Registration.Unconfirmed());
+        assertThat(hubs.put(WEST, "q", FIRST)).isEqualTo(new RegistrationResult.Unconfirmed());
         hubs.reconnect(EAST);
         hubs.reconnect(WEST);
 
@@ -184,16 +184,16 @@ class QueryNamesTest {
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.cut(WEST, "s0");
         hubs.run(20);
-        assertThat(delete(EAST, "q")).isEqualTo(Deletion.DELETED);
+        assertThat(delete(EAST, "q")).isEqualTo(DeletionResult.DELETED);
         hubs.cut(EAST, "s0");
         hubs.join("east", "west", "s1", "s2");
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.run(30);
 
-        assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Registration.Unconfirmed.class);
+        assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
         hubs.join("s0", "east", "west");
         hubs.run(30);
-        assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(RegistrationResult.Registered.class);
 
         hubs.run(5);
         assertBothList("q " + FIRST);
@@ -205,22 +205,22 @@ class QueryNamesTest {
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.cut(WEST, "s0");
         hubs.run(20);
-        long id = ((Registration.Registered) hubs.put(EAST, "q", FIRST))
+        long id = ((RegistrationResult.Registered) hubs.put(EAST, "q", FIRST))
                 .query()
                 .definition()
                 .id();
         hubs.cut(EAST, "s0");
         hubs.join("east", "west", "s1", "s2");
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.run(30);
 
-        assertThat(delete(hub, "q", id)).isEqualTo(Deletion.UNCONFIRMED);
-        assertThat(delete(hub, "q")).isEqualTo(Deletion.UNCONFIRMED);
+        assertThat(delete(hub, "q", id)).isEqualTo(DeletionResult.UNCONFIRMED);
+        assertThat(delete(hub, "q")).isEqualTo(DeletionResult.UNCONFIRMED);
         hubs.join("s0", "east", "west");
         hubs.run(30);
 
-        assertThat(delete(hub, "q", id)).isEqualTo(Deletion.DELETED);
-        assertThat(delete(hub, "never")).isEqualTo(Deletion.UNKNOWN);
+        assertThat(delete(hub, "q", id)).isEqualTo(DeletionResult.DELETED);
+        assertThat(delete(hub, "never")).isEqualTo(DeletionResult.UNKNOWN);
         assertBothList();
     }
 
@@ -249,7 +249,7 @@ class QueryNamesTest {
         hubs.run(20);
         assertThat(delete(EAST, "q")).isEqualTo(DELETED);
         loseEastsDiskAndWriteOffS0();
-        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(RegistrationResult.Registered.class);
 
         hubs.join("s0", "east", "west");
         hubs.run(30);
@@ -260,7 +260,7 @@ class QueryNamesTest {
     @Test
     void aRetiredSiteDoesNotBringBackAQueryThatWasCalledUnknown() {
         hubs.machine(EAST).kill();
-        hubs.machine(EAST).setFile(Topologies.withUntil(hubs.machine(EAST).file(), "s0", TwoHubs.at(70)));
+        hubs.machine(EAST).setFile(TopologyEdits.withUntil(hubs.machine(EAST).file(), "s0", TwoHubs.at(70)));
         hubs.machine(EAST).start();
         hubs.run(15);
         hubs.cut(EAST, "west", "s1", "s2");
@@ -287,7 +287,7 @@ class QueryNamesTest {
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.run(20);
 
-        assertThat(hubs.put(EAST, "q", FIRST)).isInstanceOf(Registration.Unconfirmed.class);
+        assertThat(hubs.put(EAST, "q", FIRST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
     }
 
     @Test
@@ -297,8 +297,8 @@ class QueryNamesTest {
         hubs.run(5);
         hubs.stopSite(1);
         hubs.stopSite(2);
-        hubs.restartOn(EAST, new Disk());
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(30);
 
         assertBothList("q " + FIRST);
@@ -307,7 +307,7 @@ class QueryNamesTest {
     private void loseEastsDiskAndS0() {
         hubs.cut(EAST, "s0");
         hubs.join("east", "west", "s1", "s2");
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.run(30);
     }
 
@@ -321,10 +321,10 @@ class QueryNamesTest {
     void aLostDiskHoldsUpNoQueryThatIsNewerAndNoneOnceEverySiteHasReplied() {
         hubs.put(EAST, "old", FIRST);
         hubs.separate("s0", "east", "west");
-        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.run(20);
         hubs.put(EAST, "new", SECOND);
-        assertThat(hubs.put(WEST, "new", SECOND)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(WEST, "new", SECOND)).isInstanceOf(RegistrationResult.Registered.class);
 
         hubs.join("s0", "east", "west");
         hubs.run(20);
@@ -333,7 +333,7 @@ class QueryNamesTest {
         hubs.machine(WEST).start();
         hubs.run(20);
 
-        assertThat(hubs.put(WEST, "old", FIRST)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(WEST, "old", FIRST)).isInstanceOf(RegistrationResult.Registered.class);
     }
 
     @Test
@@ -343,10 +343,10 @@ class QueryNamesTest {
         long id = idAt(WEST);
 
         hubs.cut(WEST, "s0");
-        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(RegistrationResult.Registered.class);
         hubs.reconnect(WEST);
         hubs.machine(EAST).kill();
-        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(RegistrationResult.Registered.class);
 
         assertThat(idAt(WEST)).isEqualTo(id);
     }
@@ -362,15 +362,15 @@ class QueryNamesTest {
         hubs.put(EAST, "q", FIRST);
         hubs.run(5);
         assertThat(delete(EAST, "q", idAt(EAST))).isEqualTo(DELETED);
-        assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(RegistrationResult.Registered.class);
 
         assertBothList("q " + SECOND);
     }
 
     /** The first try may only find out that the query has been deleted. */
     private void putUntilAcknowledged(int hub) {
-        if (!(hubs.put(hub, "q", FIRST) instanceof Registration.Registered)) {
-            assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Registration.Registered.class);
+        if (!(hubs.put(hub, "q", FIRST) instanceof RegistrationResult.Registered)) {
+            assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(RegistrationResult.Registered.class);
         }
     }
 
@@ -379,18 +379,18 @@ class QueryNamesTest {
         hubs.cutOff(EAST);
         hubs.put(EAST, "q", FIRST);
         hubs.run(20);
-        assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(RegistrationResult.Registered.class);
     }
 
     private long idAt(int hub) {
         return hubs.hub(hub).query("q").orElseThrow().definition().id();
     }
 
-    private Deletion delete(int hub, String name) {
+    private DeletionResult delete(int hub, String name) {
         return hubs.call(hub, (it, now) -> it.delete(name, OptionalLong.empty(), now));
     }
 
-    private Deletion delete(int hub, String name, long id) {
+    private DeletionResult delete(int hub, String name, long id) {
         return hubs.call(hub, (it, now) -> it.delete(name, OptionalLong.of(id), now));
     }
 

@@ -39,8 +39,8 @@ class RandomOperatorsTest {
                 .isEmpty();
         assertThat(outcomes.stream()
                         .flatMap(outcome -> outcome.scenario().actions().stream())
-                        .map(Action::kind))
-                .contains(Action.Kind.values());
+                        .map(OperatorAction::kind))
+                .contains(OperatorAction.Kind.values());
     }
 
     @Test

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import skycube.hub.model.Answer;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /** A run that broke no promise, and the answers that were read in it. */
 record Recording(Outcome outcome, List<Seen> seen) {
@@ -18,15 +18,15 @@ record Recording(Outcome outcome, List<Seen> seen) {
     }
 
     static Recording of(Scenario scenario) {
-        return of(scenario, Seams.UNTOUCHED);
+        return of(scenario, TestHooks.UNTOUCHED);
     }
 
-    static Recording of(Scenario scenario, Seams seams) {
+    static Recording of(Scenario scenario, TestHooks seams) {
         var seen = new ArrayList<Seen>();
         Outcome outcome = Simulation.run(
                 scenario,
                 seams,
-                (query, answer, now) -> seen.add(new Seen(query, answer, (now - Timeline.EPOCH) / 1_000)));
+                (query, answer, now) -> seen.add(new Seen(query, answer, (now - VirtualTimeScheduler.EPOCH) / 1_000)));
         assertThat(outcome.report()).isEmpty();
         return new Recording(outcome, seen);
     }
@@ -35,7 +35,7 @@ record Recording(Outcome outcome, List<Seen> seen) {
     List<Seen> live(String query, int fromSecond, int toSecond) {
         return seen.stream()
                 .filter(one -> one.query().equals(query) && fromSecond <= one.second() && one.second() < toSecond)
-                .filter(one -> one.answer().window().contains(Timeline.EPOCH + 1_000 * one.second()))
+                .filter(one -> one.answer().window().contains(VirtualTimeScheduler.EPOCH + 1_000 * one.second()))
                 .toList();
     }
 }

@@ -15,19 +15,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.sql.Row;
 import skycube.testing.KnownBug;
+import skycube.wire.ClusterLayout;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
 import skycube.wire.FlowMessage;
-import skycube.wire.Layout;
 import skycube.wire.Message;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.VoteRequest;
 
 /** The site s1 goes from the region r0, which it shares with s0, to r1, where s2 is. */
@@ -43,8 +43,8 @@ class RegionChangesTest {
 
     private final LostMotions motions = new LostMotions();
     private final TwoHubs hubs = new TwoHubs(motions);
-    private final Layout founded = hubs.world().layout();
-    private final Layout moved = Topologies.withOtherRegion(founded, "s1");
+    private final ClusterLayout founded = hubs.world().layout();
+    private final ClusterLayout moved = TopologyEdits.withOtherRegion(founded, "s1");
 
     @BeforeEach
     void putQueries() {
@@ -93,7 +93,7 @@ class RegionChangesTest {
         List<FleetSite.RegionChange> changes = changes();
         hubs.run(60);
         hubs.world().hubs().forEach(SimulatedHub::kill);
-        hubs.world().hubs().forEach(hub -> hub.replaceDisk(new Disk()));
+        hubs.world().hubs().forEach(hub -> hub.replaceDisk(new SimulatedHubStore()));
         hubs.machine(WEST).setFile(moved);
         hubs.world().hubs().forEach(SimulatedHub::start);
         hubs.run(60);
@@ -178,7 +178,7 @@ class RegionChangesTest {
         List<String> others = List.of("west", "s0", "s1", "s2");
         var isProposed = new AtomicBoolean();
         hubs.world().network().addTap((_, _, message, _) -> {
-            if (Messages.decode(message) instanceof FleetMessage.Proposal && !isProposed.getAndSet(true)) {
+            if (MessageCodec.decode(message) instanceof FleetMessage.Proposal && !isProposed.getAndSet(true)) {
                 others.forEach(other -> hubs.world().network().cut(other, "east"));
             }
         });
@@ -192,9 +192,9 @@ class RegionChangesTest {
                 .getFirst()
                 .from();
         assertThat(changes()).isEmpty();
-        assertThat(hubs.<Lookup>call(EAST, (hub, now) -> hub.answer("nowhere", from, null, now)))
+        assertThat(hubs.<AnswerReply>call(EAST, (hub, now) -> hub.answer("nowhere", from, null, now)))
                 .isInstanceOfSatisfying(
-                        Lookup.Found.class,
+                        AnswerReply.Found.class,
                         found -> assertThat(found.answer().isFinal()).isFalse());
 
         others.forEach(other -> hubs.world().network().mend(other, "east"));
@@ -211,7 +211,7 @@ class RegionChangesTest {
         var isProposed = new AtomicBoolean();
         var hasWholeCatalog = new AtomicBoolean(true);
         hubs.world().network().addTap((from, to, bytes, _) -> {
-            Message message = Messages.decode(bytes);
+            Message message = MessageCodec.decode(bytes);
             if (message instanceof FleetMessage.Proposal && !isProposed.getAndSet(true)) {
                 hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
             } else if (message instanceof FlowMessage.FlowControl flowControl
@@ -237,7 +237,7 @@ class RegionChangesTest {
         put("by-region", "SELECT region, count(*) AS n FROM requests GROUP BY region", OptionalLong.empty());
         var from = new AtomicLong();
         hubs.world().network().addTap((_, _, message, _) -> {
-            if (Messages.decode(message) instanceof FleetMessage.Proposal proposal && from.get() == 0) {
+            if (MessageCodec.decode(message) instanceof FleetMessage.Proposal proposal && from.get() == 0) {
                 from.set(proposal.next()
                         .site("s1")
                         .orElseThrow()
@@ -283,7 +283,7 @@ class RegionChangesTest {
         motions.lose(VoteRequest.Fence.class);
         restart(EAST, moved);
         hubs.run(20);
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
 
         assertRegionStaysInDoubtAt(WEST);
     }
@@ -295,7 +295,7 @@ class RegionChangesTest {
         motions.lose(VoteRequest.Fence.class);
         restart(EAST, moved);
         hubs.separate("west", "east");
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(30);
         long askedAt = now();
 
@@ -338,7 +338,7 @@ class RegionChangesTest {
         hubs.run(20);
         hubs.join("east", "s0", "s1", "s2");
         hubs.join("west", "s0", "s1", "s2");
-        hubs.world().hubs().forEach(hub -> hub.replaceDisk(new Disk()));
+        hubs.world().hubs().forEach(hub -> hub.replaceDisk(new SimulatedHubStore()));
         hubs.world().hubs().forEach(SimulatedHub::start);
     }
 
@@ -350,7 +350,7 @@ class RegionChangesTest {
             hubs.run(1);
             if (hubs.machine(hub).serving().isPresent()
                     && hubs.call(hub, (it, now) -> it.answer("labelled", start, null, now))
-                            instanceof Lookup.Found found) {
+                            instanceof AnswerReply.Found found) {
                 missing.add(found.answer().missing());
             }
         }
@@ -359,7 +359,8 @@ class RegionChangesTest {
     }
 
     private Answer answer(String query, long start) {
-        return ((Lookup.Found) hubs.<Lookup>call(EAST, (hub, now) -> hub.answer(query, start, null, now))).answer();
+        return ((AnswerReply.Found) hubs.<AnswerReply>call(EAST, (hub, now) -> hub.answer(query, start, null, now)))
+                .answer();
     }
 
     /** Holds both hubs' finals against the count of a query that does not name the region. */
@@ -380,8 +381,8 @@ class RegionChangesTest {
         return rowsOf(hubs.call(hub, (it, now) -> it.answer(query, start, null, now)));
     }
 
-    private static List<List<Object>> rowsOf(Lookup lookup) {
-        Answer answer = ((Lookup.Found) lookup).answer();
+    private static List<List<Object>> rowsOf(AnswerReply lookup) {
+        Answer answer = ((AnswerReply.Found) lookup).answer();
         assertThat(answer.isFinal()).as("%s is final", answer).isTrue();
         return answer.rows().page(0, 10).stream()
                 .map(row -> row.values().stream()
@@ -395,7 +396,7 @@ class RegionChangesTest {
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
     }
 
-    private void restart(int number, Layout file) {
+    private void restart(int number, ClusterLayout file) {
         SimulatedHub hub = hubs.machine(number);
         hub.kill();
         hub.setFile(file);

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
 
 /**
  * Each seed has the faults of that {@link Scenario}, under queries that make the sites withhold in proportion. The groups are so
@@ -17,14 +17,17 @@ class RelativeCapsTest {
     /** Here a site is asked for a lower cap while its link has room for only some of the groups. */
     private static final long STARVED_SEED = 147;
 
-    private static final List<Question> QUESTIONS = List.of(
-            Question.by("domain", Value.ERROR_RATE, Value.HITS).havingAtLeast(0.5),
-            Question.by("domain", Value.ERROR_RATE, Value.HITS).havingAtLeast(0.4),
-            Question.by("domain", Value.MEAN).havingAtLeast(12_000),
-            Question.by("region parent_domain", Value.MEAN).first(5, Question.Order.DESC),
-            Question.by("domain", Value.P50).havingAtLeast(9_000),
-            Question.by("site", Value.P99).havingAtLeast(45_000),
-            Question.by("domain path", Value.TOTAL_BYTES, Value.HITS).havingAtLeast(4_000));
+    private static final List<QueryModel> QUESTIONS = List.of(
+            QueryModel.by("domain", SelectedValue.ERROR_RATE, SelectedValue.HITS)
+                    .havingAtLeast(0.5),
+            QueryModel.by("domain", SelectedValue.ERROR_RATE, SelectedValue.HITS)
+                    .havingAtLeast(0.4),
+            QueryModel.by("domain", SelectedValue.MEAN).havingAtLeast(12_000),
+            QueryModel.by("region parent_domain", SelectedValue.MEAN).first(5, QueryModel.Order.DESC),
+            QueryModel.by("domain", SelectedValue.P50).havingAtLeast(9_000),
+            QueryModel.by("site", SelectedValue.P99).havingAtLeast(45_000),
+            QueryModel.by("domain path", SelectedValue.TOTAL_BYTES, SelectedValue.HITS)
+                    .havingAtLeast(4_000));
 
     @Test
     void everyPromiseHoldsThroughRandomFaults() {
@@ -43,7 +46,7 @@ class RelativeCapsTest {
         return new Scenario(
                 seed,
                 usual.sites(),
-                new Load(25, 300, 0.9, false, usual.load().floodNameBytes()),
+                new TrafficSettings(25, 300, 0.9, false, usual.load().floodNameBytes()),
                 usual.memoryBytes(),
                 QUESTIONS.stream()
                         .map(question -> StandingQuery.of(question, 30))

@@ -12,24 +12,24 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.fleet.ChangeOutcome;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.TestHooks;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
-import skycube.wire.Layout;
 
 /** The region of s1 is changed while s1 is away. Both hubs then go back to backups from before that, and hear only s1. */
 @Execution(CONCURRENT)
 class RestoredHubsTest {
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
     private Fleet changed;
 
     @BeforeEach
     void changeRegionAndRestoreBothHubs() {
         hubs.runUntil(25);
-        List<Disk> backups =
+        List<SimulatedHubStore> backups =
                 hubs.world().hubs().stream().map(hub -> hub.copyOfDisk()).toList();
         hubs.separate("s1", "east", "west");
-        restartEastWith(Topologies.withOtherRegion(hubs.machine(EAST).file(), "s1"));
+        restartEastWith(TopologyEdits.withOtherRegion(hubs.machine(EAST).file(), "s1"));
         changed = hubs.hub(WEST).fleet();
         assertThat(changed.regionChanges()).isEqualTo(1);
 
@@ -76,7 +76,7 @@ class RestoredHubsTest {
     void norDoesTheRemovalOfAHub() {
         hubs.machine(WEST).kill();
         hubs.machine(EAST).setLostHub(Optional.of("west"));
-        restartEastWith(Topologies.withHubs(hubs.machine(EAST).file(), List.of("east")));
+        restartEastWith(TopologyEdits.withHubs(hubs.machine(EAST).file(), List.of("east")));
 
         bringBack("s0");
         bringBack("s2");
@@ -102,7 +102,7 @@ class RestoredHubsTest {
         return hubs.call(EAST, (hub, now) -> hub.writeOff(site, at(30), now));
     }
 
-    private void restartEastWith(Layout file) {
+    private void restartEastWith(ClusterLayout file) {
         hubs.machine(EAST).kill();
         hubs.machine(EAST).setFile(file);
         hubs.machine(EAST).start();

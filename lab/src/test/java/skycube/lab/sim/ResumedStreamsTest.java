@@ -13,8 +13,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Follower;
-import skycube.lab.sim.world.Disk;
+import skycube.hub.model.AnswerFollower;
+import skycube.lab.sim.world.SimulatedHubStore;
 
 /** A reader that follows anew from where the hub last called it settled misses no final answer. */
 @Execution(CONCURRENT)
@@ -59,7 +59,7 @@ class ResumedStreamsTest {
         hubs.runUntil(100);
         hubs.separate("s2", "west");
         hubs.separate("east", "west");
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.awaitServing(WEST);
 
         read(WEST, 20_000);
@@ -77,7 +77,7 @@ class ResumedStreamsTest {
 
     private void read(int hub, long millis) {
         long end = hubs.world().timeline().now() + millis;
-        var follower = new Follower() {
+        var follower = new AnswerFollower() {
             @Override
             public void onSettled(long before) {
                 resumeFrom = isOpen() ? OptionalLong.of(before) : resumeFrom;

@@ -17,23 +17,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Machine;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.SimulatedProcess;
+import skycube.lab.sim.world.TestHooks;
 import skycube.site.Cube;
 import skycube.site.uplink.Uplink;
 
 /** What a hub answers in its first moments after a start, a pause or a lost disk. */
 @Execution(CONCURRENT)
-class ReturningHubTest implements Seams {
+class ReturningHubTest implements TestHooks {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
 
     private boolean areLoadsStuck;
     private final TwoHubs hubs = new TwoHubs(this);
-    private final Machine west = hubs.machine(WEST).machine();
+    private final SimulatedProcess west = hubs.machine(WEST).machine();
 
     @BeforeEach
     void putQueries() {
@@ -46,7 +46,7 @@ class ReturningHubTest implements Seams {
     @Test
     void afterALostDiskNoFinalIsShownAsOpenToAReaderOrAStream() {
         hubs.runUntil(120);
-        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.awaitServing(WEST);
 
         List<Answer> streamed = hubs.follow(WEST, "short", OptionalLong.of(at(20)));
@@ -137,8 +137,8 @@ class ReturningHubTest implements Seams {
         var early = hubs.hub(WEST).answer("long", at(30), null, west.now());
         hubs.run(4);
 
-        assertThat(hubs.read(WEST, "long", 30)).isInstanceOf(Lookup.Found.class);
-        assertThat(early).isCompletedWithValueMatching(Lookup.NotYet.class::isInstance);
+        assertThat(hubs.read(WEST, "long", 30)).isInstanceOf(AnswerReply.Found.class);
+        assertThat(early).isCompletedWithValueMatching(AnswerReply.NotYet.class::isInstance);
     }
 
     @Test
@@ -183,7 +183,7 @@ class ReturningHubTest implements Seams {
         west.resume();
         hubs.run(1);
 
-        assertThat(reply).isCompletedWithValueMatching(Lookup.Found.class::isInstance);
+        assertThat(reply).isCompletedWithValueMatching(AnswerReply.Found.class::isInstance);
     }
 
     @Test
@@ -207,10 +207,10 @@ class ReturningHubTest implements Seams {
         var answers = new ArrayList<Answer>();
         for (long end = west.now().elapsed() + 10_000; west.now().elapsed() < end; ) {
             switch (hubs.read(WEST, query, second)) {
-                case Lookup.Found(Answer answer) -> answers.add(answer);
-                case Lookup other ->
+                case AnswerReply.Found(Answer answer) -> answers.add(answer);
+                case AnswerReply other ->
                     assertThat(other)
-                            .isInstanceOf(Lookup.NotYet.class)
+                            .isInstanceOf(AnswerReply.NotYet.class)
                             .asString()
                             .doesNotContain("not begun");
             }

@@ -13,12 +13,12 @@ import org.junit.jupiter.api.Timeout;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Follower;
-import skycube.hub.model.Lookup;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.AnswerReply;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.Endpoint;
 import skycube.wire.FrameMessage;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 
 /** The cluster's only site dates every frame three years ahead. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -30,11 +30,11 @@ class SiteFarAheadTest {
     private long finalStart;
 
     private final TwoHubs hubs = new TwoHubs(
-            new Seams() {
+            new TestHooks() {
                 @Override
                 public Endpoint endpoint(Endpoint real) {
                     return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
-                        if (Messages.decode((byte[]) arguments[1]) instanceof FrameMessage.EncodedFrame facts
+                        if (MessageCodec.decode((byte[]) arguments[1]) instanceof FrameMessage.EncodedFrame facts
                                 && aheadMillis > 0) {
                             FrameMessage.Progress was = facts.progress();
                             var ahead = new FrameMessage.Progress(
@@ -45,7 +45,7 @@ class SiteFarAheadTest {
                                     250,
                                     0);
                             arguments[1] =
-                                    Messages.encode(Tampering.replace(facts, FrameMessage.Progress.class, ahead));
+                                    MessageCodec.encode(Tampering.replace(facts, FrameMessage.Progress.class, ahead));
                         }
                         return deliver.get();
                     });
@@ -67,9 +67,9 @@ class SiteFarAheadTest {
         hubs.run(20);
 
         assertThat(shown).hasSizeBetween(200, 300);
-        assertThat(hubs.<Lookup>call(EAST, (hub, now) -> hub.answer("all", finalStart, null, now)))
+        assertThat(hubs.<AnswerReply>call(EAST, (hub, now) -> hub.answer("all", finalStart, null, now)))
                 .isInstanceOfSatisfying(
-                        Lookup.Found.class,
+                        AnswerReply.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 
@@ -92,7 +92,7 @@ class SiteFarAheadTest {
     }
 
     private void follow() {
-        var follower = new Follower() {
+        var follower = new AnswerFollower() {
             @Override
             public void onAnswer(Answer answer) {
                 shown.add(answer.window());

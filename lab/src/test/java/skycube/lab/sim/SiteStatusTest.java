@@ -15,22 +15,22 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Now;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.hub.Hub;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.SiteStatus;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.World;
 import skycube.site.log.state.Command;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /** What a hub's status says that each site owes, and what it costs to say so. */
 @Execution(CONCURRENT)
-class SiteStatusTest implements Seams {
+class SiteStatusTest implements TestHooks {
     private long sealsStopAt = Long.MAX_VALUE;
 
     @Test
@@ -75,11 +75,11 @@ class SiteStatusTest implements Seams {
     @Test
     void aSitesLatenessPutsOffWhatItOwes() {
         var hubs = new TwoHubs(this);
-        Layout file = hubs.world().layout();
-        List<Layout.Site> sites = file.sites().stream()
-                .map(site -> new Layout.Site(site.place(), site.home(), site.since(), site.until(), 70_000))
+        ClusterLayout file = hubs.world().layout();
+        List<ClusterLayout.Site> sites = file.sites().stream()
+                .map(site -> new ClusterLayout.Site(site.place(), site.home(), site.since(), site.until(), 70_000))
                 .toList();
-        restartEastWith(hubs, new Layout(file.schema(), file.hubs(), sites));
+        restartEastWith(hubs, new ClusterLayout(file.schema(), file.hubs(), sites));
         hubs.put(EAST, "all", COUNT);
         sealsStopAt = at(40);
 
@@ -94,7 +94,7 @@ class SiteStatusTest implements Seams {
         var hubs = new TwoHubs(this);
         var tenMinutes = new QueryRequest("long", COUNT, 600_000, 20_000, 5_000, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(tenMinutes, now));
-        restartEastWith(hubs, Topologies.withUntil(hubs.world().layout(), "s2", at(70)));
+        restartEastWith(hubs, TopologyEdits.withUntil(hubs.world().layout(), "s2", at(70)));
 
         hubs.runUntil(90);
 
@@ -109,11 +109,11 @@ class SiteStatusTest implements Seams {
     }
 
     private static long bytesOfStatus(int size) {
-        List<Layout.Site> sites = IntStream.range(0, size)
-                .mapToObj(site -> new Layout.Site(new Place("s" + site, "world"), "east"))
+        List<ClusterLayout.Site> sites = IntStream.range(0, size)
+                .mapToObj(site -> new ClusterLayout.Site(new SiteLocation("s" + site, "world"), "east"))
                 .toList();
-        var layout = new Layout(Schema.CDN, List.of("east", "west"), sites);
-        var world = new World(layout, 64 << 20, new SplittableRandom(1), Seams.UNTOUCHED);
+        var layout = new ClusterLayout(Schema.CDN, List.of("east", "west"), sites);
+        var world = new World(layout, 64 << 20, new SplittableRandom(1), TestHooks.UNTOUCHED);
         world.timeline().runFor(5_000);
         world.sites().forEach(site -> site.nodes().forEach(SimulatedNode::kill));
         world.timeline().runFor(20_000);
@@ -141,7 +141,7 @@ class SiteStatusTest implements Seams {
         return threads.getCurrentThreadAllocatedBytes() - before;
     }
 
-    private static void restartEastWith(TwoHubs hubs, Layout file) {
+    private static void restartEastWith(TwoHubs hubs, ClusterLayout file) {
         hubs.machine(EAST).kill();
         hubs.machine(EAST).setFile(file);
         hubs.machine(EAST).start();

@@ -10,9 +10,9 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /** The simulator's random faults and operators, with listings that the sites report by panes. */
 @Execution(CONCURRENT)
@@ -24,41 +24,42 @@ class SlidingPanesTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void everyPromiseHoldsThroughFaults(long seed) {
-        assertThat(Simulation.run(SlidingListings.in(Scenario.of(seed))).report())
+        assertThat(Simulation.run(SlidingQueryScenarios.in(Scenario.of(seed))).report())
                 .isEmpty();
     }
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void andWhileAnOperatorChangesTheFleet(long seed) {
-        assertThat(Simulation.run(SlidingListings.in(Scenario.operated(seed))).report())
+        assertThat(Simulation.run(SlidingQueryScenarios.in(Scenario.operated(seed)))
+                        .report())
                 .isEmpty();
     }
 
     @Test
     void aQueryThatIsAddedLaterGetsTheWindowsOfItsPast() {
         var late = new StandingQuery(
-                Question.by("domain", Value.HITS),
+                QueryModel.by("domain", SelectedValue.HITS),
                 75_000,
                 5_000,
                 5_000,
                 false,
-                Timeline.EPOCH + 300_000,
-                OptionalLong.of(Timeline.EPOCH),
+                VirtualTimeScheduler.EPOCH + 300_000,
+                OptionalLong.of(VirtualTimeScheduler.EPOCH),
                 OptionalLong.empty(),
                 true);
 
-        assertThat(Recording.of(Scenario.calm(new Load(5, 300, 1.1, false, 45), late)
+        assertThat(Recording.of(Scenario.calm(new TrafficSettings(5, 300, 1.1, false, 45), late)
                                 .with(Fault.Kind.KILL_LEADER, 0, 320, 5, 0))
                         .seen())
-                .anyMatch(seen ->
-                        seen.answer().isFinal() && seen.answer().window().start() == Timeline.EPOCH + 20_000);
+                .anyMatch(seen -> seen.answer().isFinal()
+                        && seen.answer().window().start() == VirtualTimeScheduler.EPOCH + 20_000);
     }
 
     @ParameterizedTest(name = "back for {0} s")
     @ValueSource(ints = {2, 5})
     void andWhenASiteLeavesAgainBeforeItHasSentThePanesOfALongOutage(int seconds) {
-        Scenario scenario = SlidingListings.in(Scenario.calm(new Load(5, 300, 1.1, false, 45)))
+        Scenario scenario = SlidingQueryScenarios.in(Scenario.calm(new TrafficSettings(5, 300, 1.1, false, 45)))
                 .with(Fault.Kind.OUTAGE, 0, 30, 250, 0)
                 .with(Fault.Kind.OUTAGE, 0, 280 + seconds, 60, 0)
                 .with(Fault.Kind.KILL_HUB, 0, 300, 3, 0);

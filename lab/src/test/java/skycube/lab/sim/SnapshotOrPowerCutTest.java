@@ -12,15 +12,15 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 
 /**
@@ -33,9 +33,9 @@ class SnapshotOrPowerCutTest {
     private static final long WINDOW = at(30);
 
     /** What is left when every machine is off, and what east last showed. */
-    private record Past(Disk westsDisk, List<SimulatedLog> logs, Answer atEast) {}
+    private record Past(SimulatedHubStore westsDisk, List<SimulatedLog> logs, Answer atEast) {}
 
-    private record Present(List<String> sentToWest, Lookup old, Answer live) {}
+    private record Present(List<String> sentToWest, AnswerReply old, Answer live) {}
 
     @Test
     void westGetsTheSameBytesAfterEitherAndKeepsOnlyItsLiveAnswersGoing() {
@@ -50,7 +50,7 @@ class SnapshotOrPowerCutTest {
         assertThat(powerCut.atEast.isFinal()).isFalse();
         assertThat(restore.atEast.isFinal()).isTrue();
         for (Present present : List.of(afterPowerCut, afterRestore)) {
-            assertThat(present.old).as("the window that east may have final").isInstanceOf(Lookup.NotYet.class);
+            assertThat(present.old).as("the window that east may have final").isInstanceOf(AnswerReply.NotYet.class);
             assertThat(present.live.isFinal()).isFalse();
             assertThat(present.live.sites()).singleElement().matches(Answer.Coverage::complete);
         }
@@ -67,7 +67,7 @@ class SnapshotOrPowerCutTest {
         var _ = east.serving().orElseThrow().register(request, east.machine().now());
         runUntil(world, 20);
         west.kill();
-        Disk westsDisk = west.copyOfDisk();
+        SimulatedHubStore westsDisk = west.copyOfDisk();
         runUntil(world, 22);
         List<SimulatedLog> logs =
                 world.sites().stream().map(each -> each.log().copy()).toList();
@@ -79,7 +79,7 @@ class SnapshotOrPowerCutTest {
         batch.add(at(31), "example.org", "/", 200L, 1L, 1L);
         assertThat(site.save(null, batch.build()).isPresent()).isEqualTo(isRestored);
         runUntil(world, 44);
-        return new Past(westsDisk, logs, ((Lookup.Found) read(world, east, WINDOW)).answer());
+        return new Past(westsDisk, logs, ((AnswerReply.Found) read(world, east, WINDOW)).answer());
     }
 
     /** A new world draws the same delays after either past, so only what the disks hold could make a difference. */
@@ -104,26 +104,27 @@ class SnapshotOrPowerCutTest {
         west.start();
         runUntil(world, 50 + 20 * 60);
         return new Present(
-                sentToWest, read(world, west, WINDOW), ((Lookup.Found) read(world, west, at(20 * 60))).answer());
+                sentToWest, read(world, west, WINDOW), ((AnswerReply.Found) read(world, west, at(20 * 60))).answer());
     }
 
     private static World newWorld() {
         return new World(
-                new Scenario(0, 2, new Load(0, 3, 0, false, 45), 64 << 20, List.of(), List.of(), List.of()).layout(),
+                new Scenario(0, 2, new TrafficSettings(0, 3, 0, false, 45), 64 << 20, List.of(), List.of(), List.of())
+                        .layout(),
                 64 << 20,
                 new SplittableRandom(1),
-                Seams.UNTOUCHED);
+                TestHooks.UNTOUCHED);
     }
 
-    private static List<String> contents(Disk disk) {
+    private static List<String> contents(SimulatedHubStore disk) {
         var entries = new ArrayList<String>();
         HexFormat hex = HexFormat.of();
         disk.scan(new byte[0], (key, value) -> entries.add(hex.formatHex(key) + " " + hex.formatHex(value)));
         return entries;
     }
 
-    private static Lookup read(World world, SimulatedHub hub, long start) {
-        CompletableFuture<Lookup> reply = hub.serving()
+    private static AnswerReply read(World world, SimulatedHub hub, long start) {
+        CompletableFuture<AnswerReply> reply = hub.serving()
                 .orElseThrow()
                 .answer("n", start, null, hub.machine().now());
         for (int second = 0; second < 10 && !reply.isDone(); second++) {
@@ -137,6 +138,6 @@ class SnapshotOrPowerCutTest {
     }
 
     private static long at(int second) {
-        return Timeline.EPOCH + 1_000L * second;
+        return VirtualTimeScheduler.EPOCH + 1_000L * second;
     }
 }

@@ -15,23 +15,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Now;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.world.Machine;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.SimulatedProcess;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.Cube;
 import skycube.site.uplink.Uplink;
 import skycube.wire.Endpoint;
 import skycube.wire.FrameMessage;
 import skycube.wire.Message;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.OrderMessage;
 import skycube.wire.PeerMessage;
 
 /** Whatever delays the batches of s0, an answer at west has all that are 15 s old, or names that site as missing. */
 @Execution(CONCURRENT)
-class StaleAnswersTest implements Seams {
+class StaleAnswersTest implements TestHooks {
     private static final long LIMIT_MILLIS = 15_000;
     private static final int WINDOW_START = 20;
     private static final long SLOW_MILLIS = 12_000;
@@ -40,8 +40,8 @@ class StaleAnswersTest implements Seams {
     private boolean areFramesSlow;
     private boolean areAsksLost;
     private final TwoHubs hubs = new TwoHubs(this);
-    private final Timeline timeline = hubs.world().timeline();
-    private final Machine west = hubs.machine(WEST).machine();
+    private final VirtualTimeScheduler timeline = hubs.world().timeline();
+    private final SimulatedProcess west = hubs.machine(WEST).machine();
     /** By time, the position of s0. */
     private final TreeMap<Long, Long> saved = new TreeMap<>();
 
@@ -76,7 +76,7 @@ class StaleAnswersTest implements Seams {
 
         for (int second = 55; second <= 90; second += 5) {
             hubs.runUntil(second + 1);
-            assertThat(hubs.read(WEST, "short", second)).as("at %d s", second).isInstanceOf(Lookup.Found.class);
+            assertThat(hubs.read(WEST, "short", second)).as("at %d s", second).isInstanceOf(AnswerReply.Found.class);
         }
     }
 
@@ -126,7 +126,8 @@ class StaleAnswersTest implements Seams {
 
     @Test
     void aHealthySiteIsNeverNamedThoughItsClockJumps() {
-        Machine leader = hubs.world().sites().getFirst().leader().orElseThrow().machine();
+        SimulatedProcess leader =
+                hubs.world().sites().getFirst().leader().orElseThrow().machine();
         leader.setClockOff(400_000);
         readFor(10);
         leader.setClockOff(0);
@@ -143,7 +144,7 @@ class StaleAnswersTest implements Seams {
             long askedAt = timeline.now();
             var answers = new ArrayList<Answer>();
             hubs.hub(WEST).peek("count", at(WINDOW_START), west.now()).ifPresent(answers::add);
-            if (hubs.read(WEST, "count", WINDOW_START) instanceof Lookup.Found(Answer answer)) {
+            if (hubs.read(WEST, "count", WINDOW_START) instanceof AnswerReply.Found(Answer answer)) {
                 answers.add(answer);
                 answers.add(streamed.reversed().stream()
                         .filter(one -> one.window().equals(answer.window()))
@@ -160,7 +161,7 @@ class StaleAnswersTest implements Seams {
             namings++;
         } else if (owedAt != null) {
             assertThat(answer.sites().getFirst().through())
-                    .as("the coverage at %s", Timeline.format(askedAt))
+                    .as("the coverage at %s", VirtualTimeScheduler.format(askedAt))
                     .isGreaterThanOrEqualTo(saved.get(owedAt));
         }
     }
@@ -186,13 +187,13 @@ class StaleAnswersTest implements Seams {
     @Override
     public Endpoint endpoint(Endpoint real) {
         return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
-            if (areFramesSlow && Messages.decode((byte[]) arguments[1]) instanceof FrameMessage.EncodedFrame) {
+            if (areFramesSlow && MessageCodec.decode((byte[]) arguments[1]) instanceof FrameMessage.EncodedFrame) {
                 Now now = (Now) arguments[2];
                 arguments[2] = new Now(now.elapsed() + SLOW_MILLIS, now.wall() + SLOW_MILLIS);
                 timeline.after(SLOW_MILLIS, deliver::get);
                 return "nothing is returned";
             }
-            if (areAsksLost && isOrders(Messages.decode((byte[]) arguments[1]))) {
+            if (areAsksLost && isOrders(MessageCodec.decode((byte[]) arguments[1]))) {
                 return "nothing is returned";
             }
             return deliver.get();

@@ -7,7 +7,7 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.wire.Frame;
 import skycube.wire.FrameCodec;
 import skycube.wire.Report;
@@ -48,12 +48,12 @@ final class Tampering {
     }
 
     /** A hub that passes each report through that before it applies it. */
-    static HubParts decoding(HubParts parts, UnaryOperator<Report> change) {
+    static HubDependencies decoding(HubDependencies parts, UnaryOperator<Report> change) {
         return decodingFrames(
                 parts, frame -> new Frame(frame.reports().stream().map(change).toList()));
     }
 
-    static HubParts decodingFrames(HubParts parts, UnaryOperator<Frame> change) {
+    static HubDependencies decodingFrames(HubDependencies parts, UnaryOperator<Frame> change) {
         return replace(
                 parts,
                 FrameCodec.class,

@@ -7,12 +7,12 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Row;
@@ -21,7 +21,7 @@ import skycube.sql.Row;
 class ThinnedWindowsTest {
     private static final String SQL = "SELECT domain, count(*) AS n FROM requests GROUP BY domain";
     private static final long MINUTE = 60_000;
-    private static final long FROM = Timeline.EPOCH + MINUTE;
+    private static final long FROM = VirtualTimeScheduler.EPOCH + MINUTE;
 
     private TwoHubs hubs;
 
@@ -61,10 +61,19 @@ class ThinnedWindowsTest {
     /** The simulator checks that every answer is fresh, that its bounds hold, and that none regresses. */
     @Test
     void windowsThatKeepOnlyCapsSaySoAndKeepEveryPromiseThroughAFloodAndAChangeOfLeader() {
-        Question top = Question.by("domain", Value.TOTAL_BYTES, Value.P99).first(3, Question.Order.DESC);
+        QueryModel top = QueryModel.by("domain", SelectedValue.TOTAL_BYTES, SelectedValue.P99)
+                .first(3, QueryModel.Order.DESC);
         var sliding = new StandingQuery(
-                top, 30_000, 5_000, 5_000, false, Timeline.EPOCH, OptionalLong.empty(), OptionalLong.empty(), true);
-        Scenario scenario = Scenario.calm(new Load(20, 200, 0, false, 12), sliding)
+                top,
+                30_000,
+                5_000,
+                5_000,
+                false,
+                VirtualTimeScheduler.EPOCH,
+                OptionalLong.empty(),
+                OptionalLong.empty(),
+                true);
+        Scenario scenario = Scenario.calm(new TrafficSettings(20, 200, 0, false, 12), sliding)
                 .with(Fault.Kind.FLOOD, 0, 30, 30, 50)
                 .with(Fault.Kind.KILL_LEADER, 0, 45, 5, 0);
 
@@ -76,8 +85,8 @@ class ThinnedWindowsTest {
                 .allMatch(seen -> !seen.answer().exact() && seen.isDegradedBy("s0", Answer.Degradation.SKETCH));
     }
 
-    private static Seams sitesWith(OutboxBudget budget) {
-        return new Seams() {
+    private static TestHooks sitesWith(OutboxBudget budget) {
+        return new TestHooks() {
             @Override
             public Uplink.Parts uplink(Uplink.Parts parts) {
                 return Tampering.replace(parts, OutboxBudget.class, budget);
@@ -116,6 +125,6 @@ class ThinnedWindowsTest {
     }
 
     private Answer read(String query, long start) {
-        return ((Lookup.Found) hubs.call(EAST, (hub, now) -> hub.answer(query, start, null, now))).answer();
+        return ((AnswerReply.Found) hubs.call(EAST, (hub, now) -> hub.answer(query, start, null, now))).answer();
     }
 }

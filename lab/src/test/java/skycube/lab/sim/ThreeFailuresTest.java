@@ -18,11 +18,11 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.model.Answer;
-import skycube.hub.model.HubParts;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
+import skycube.hub.model.HubDependencies;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Row;
 import skycube.wire.Frame;
 import skycube.wire.Report.Status;
@@ -32,13 +32,15 @@ import skycube.wire.Report.Status;
  * revision, among them the 15 s and the floors on usefulness; the assertions here add that the failure did bite.
  */
 class ThreeFailuresTest {
-    static final StandingQuery ERRORS = StandingQuery.of(Question.by("domain", Value.HITS, Value.ERROR_RATE), 30);
+    static final StandingQuery ERRORS =
+            StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS, SelectedValue.ERROR_RATE), 30);
     static final StandingQuery TOP =
-            StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 30);
-    static final StandingQuery LATENCY = StandingQuery.of(Question.by("region", Value.P50, Value.P99), 30);
+            StandingQuery.of(QueryModel.by("domain", SelectedValue.TOTAL_BYTES).first(100, QueryModel.Order.DESC), 30);
+    static final StandingQuery LATENCY =
+            StandingQuery.of(QueryModel.by("region", SelectedValue.P50, SelectedValue.P99), 30);
 
-    private static final Load BUSY = new Load(300, 5_000, 1.1, false, 170);
-    private static final Load QUIET = new Load(10, 300, 1.1, false, 170);
+    private static final TrafficSettings BUSY = new TrafficSettings(300, 5_000, 1.1, false, 170);
+    private static final TrafficSettings QUIET = new TrafficSettings(10, 300, 1.1, false, 170);
 
     /** With those names, 340 KB a second: more than the 250 that a squeezed link carries. */
     private static final int FLOOD_KEYS_PER_SECOND = 2_000;
@@ -68,7 +70,7 @@ class ThreeFailuresTest {
     @Test
     @Execution(CONCURRENT)
     void aFloodOnASqueezedLinkDegradesTheListingAndLeavesTheCheapQueryAlone() {
-        var statuses = StandingQuery.of(Question.by("status", Value.HITS), 30);
+        var statuses = StandingQuery.of(QueryModel.by("status", SelectedValue.HITS), 30);
         var run = Recording.of(Scenario.calm(BUSY, ERRORS, TOP, LATENCY, statuses)
                 .with(SQUEEZE, 0, 25, 45, 0)
                 .with(SQUEEZE_HUB_LINK, 0, 25, 45, 0)
@@ -102,8 +104,8 @@ class ThreeFailuresTest {
         List<Answer> caughtUp = run.seen().stream()
                 .filter(seen -> seen.query().equals("q1") && seen.second() >= back)
                 .map(Recording.Seen::answer)
-                .filter(answer -> answer.window().start() >= Timeline.EPOCH + 30_000
-                        && answer.window().end() <= Timeline.EPOCH + 1_000L * (back - 30)
+                .filter(answer -> answer.window().start() >= VirtualTimeScheduler.EPOCH + 30_000
+                        && answer.window().end() <= VirtualTimeScheduler.EPOCH + 1_000L * (back - 30)
                         && answer.missing().isEmpty())
                 .toList();
         assertNarrow(caughtUp);
@@ -112,7 +114,8 @@ class ThreeFailuresTest {
     @Test
     @Execution(CONCURRENT)
     void theRankingThatIsOpenWhenASiteReturnsIsNotShownWide() {
-        var top = StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
+        var top = StandingQuery.of(
+                QueryModel.by("domain", SelectedValue.TOTAL_BYTES).first(100, QueryModel.Order.DESC), 60);
         var run = Recording.of(
                 Scenario.calm(BUSY, top).with(OUTAGE, 1, 100, 50, 0).with(STARVE, 1, 149, 40, 3_000));
 
@@ -123,7 +126,8 @@ class ThreeFailuresTest {
     @Test
     @Execution(CONCURRENT)
     void aRankingStaysNarrowWhileSiteAfterSiteLosesItsLeader() {
-        var top = StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
+        var top = StandingQuery.of(
+                QueryModel.by("domain", SelectedValue.TOTAL_BYTES).first(100, QueryModel.Order.DESC), 60);
         Scenario scenario = Scenario.calm(BUSY, top);
         for (int death = 0; death < 12; death++) {
             scenario = scenario.with(KILL_LEADER, death % 3, 80 + 2 * death, 2, 0);
@@ -138,7 +142,8 @@ class ThreeFailuresTest {
     @ValueSource(ints = {70, 71, 72, 77, 78, 79})
     @Execution(CONCURRENT)
     void ordersThatWereLostOnTheWayFromOneHubDoNotLeaveARankingWide(int second) {
-        var top = StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
+        var top = StandingQuery.of(
+                QueryModel.by("domain", SelectedValue.TOTAL_BYTES).first(100, QueryModel.Order.DESC), 60);
         var run = Recording.of(Scenario.calm(BUSY, top.refreshedEvery(7))
                 .with(KILL_LEADER, 1, second, 5, 0)
                 .with(CUT_WAY_BACK, 2, second + 2, 12, 0)
@@ -152,11 +157,11 @@ class ThreeFailuresTest {
     @ValueSource(ints = {77_000, 77_500, 78_000, 78_250, 78_500, 78_750})
     @Execution(CONCURRENT)
     void aRankingLacksNoRowsWhenItsTrafficBeginsLateInAWindow(int beginMillis) {
-        var top = StandingQuery.of(Question.by("domain", Value.HITS).first(100, Question.Order.DESC), 60);
-        var seams = new Seams() {
+        var top = StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS).first(100, QueryModel.Order.DESC), 60);
+        var seams = new TestHooks() {
             @Override
             public boolean isIdle(String site, long time) {
-                return Timeline.EPOCH + 58_000 <= time && time < Timeline.EPOCH + beginMillis;
+                return VirtualTimeScheduler.EPOCH + 58_000 <= time && time < VirtualTimeScheduler.EPOCH + beginMillis;
             }
         };
         // The fault only makes the run last that long.
@@ -168,7 +173,7 @@ class ThreeFailuresTest {
     @Test
     @Execution(CONCURRENT)
     void aSiteWithoutTrafficDoesNotMakeAWideRankingSeemOverdue() {
-        var seams = new Seams() {
+        var seams = new TestHooks() {
             @Override
             public boolean isIdle(String site, long time) {
                 return site.equals("s2");
@@ -184,8 +189,8 @@ class ThreeFailuresTest {
     @Test
     @Execution(CONCURRENT)
     void anExactListingStaysExactWhileANewLeaderSendsItsWindowAgain() {
-        var listing = StandingQuery.of(Question.by("domain", Value.HITS), 120);
-        var run = Recording.of(Scenario.calm(new Load(10, 300, 1.1, false, 40), listing)
+        var listing = StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS), 120);
+        var run = Recording.of(Scenario.calm(new TrafficSettings(10, 300, 1.1, false, 40), listing)
                 .with(FLOOD, 0, 120, 120, 100)
                 .with(STARVE, 0, 1, 270, 100_000)
                 .with(KILL_LEADER, 0, 213, 5, 0));
@@ -212,9 +217,9 @@ class ThreeFailuresTest {
     @Execution(CONCURRENT)
     void aNewChainBeginsAFloodsWindowWithAFewGroupsSoThatNoOtherQueryWaitsForIt() {
         var openings = new ArrayList<Frame>();
-        var seams = new Seams() {
+        var seams = new TestHooks() {
             @Override
-            public HubParts hub(HubParts parts) {
+            public HubDependencies hub(HubDependencies parts) {
                 return Tampering.decodingFrames(parts, frame -> {
                     if (frame.reports().stream()
                             .flatMap(report -> report.statuses().stream())
@@ -236,7 +241,7 @@ class ThreeFailuresTest {
                 .allMatch(cells -> cells < 200);
     }
 
-    private static Scenario headline(Load load) {
+    private static Scenario headline(TrafficSettings load) {
         return Scenario.calm(load, ERRORS, TOP, LATENCY);
     }
 

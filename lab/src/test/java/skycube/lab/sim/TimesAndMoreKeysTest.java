@@ -1,46 +1,46 @@
 package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static skycube.lab.sim.judge.Question.Order.ASC;
-import static skycube.lab.sim.judge.Question.Order.DESC;
-import static skycube.lab.sim.judge.Value.ERROR_RATE;
-import static skycube.lab.sim.judge.Value.HITS;
-import static skycube.lab.sim.judge.Value.MEDIAN;
-import static skycube.lab.sim.judge.Value.NEWEST;
-import static skycube.lab.sim.judge.Value.OLDEST_EVENT;
-import static skycube.lab.sim.judge.Value.P99;
-import static skycube.lab.sim.judge.Value.SMOOTH_P95_ERROR_BYTES;
-import static skycube.lab.sim.judge.Value.TOTAL_BYTES;
+import static skycube.lab.sim.judge.QueryModel.Order.ASC;
+import static skycube.lab.sim.judge.QueryModel.Order.DESC;
+import static skycube.lab.sim.judge.SelectedValue.ERROR_RATE;
+import static skycube.lab.sim.judge.SelectedValue.HITS;
+import static skycube.lab.sim.judge.SelectedValue.MEDIAN;
+import static skycube.lab.sim.judge.SelectedValue.NEWEST;
+import static skycube.lab.sim.judge.SelectedValue.OLDEST_EVENT;
+import static skycube.lab.sim.judge.SelectedValue.P99;
+import static skycube.lab.sim.judge.SelectedValue.SMOOTH_P95_ERROR_BYTES;
+import static skycube.lab.sim.judge.SelectedValue.TOTAL_BYTES;
 
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.Where;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /** The traffic and faults of the usual seeds, under queries with times, many keys and continuous percentiles. */
 class TimesAndMoreKeysTest {
-    private static final long FROM = Timeline.EPOCH + 22_222;
-    private static final long UNTIL = Timeline.EPOCH + 70_000;
+    private static final long FROM = VirtualTimeScheduler.EPOCH + 22_222;
+    private static final long UNTIL = VirtualTimeScheduler.EPOCH + 70_000;
 
     private static final Where FOR_A_WHILE = Where.records(
             "ts >= epoch_ms(%d) AND event_ts < epoch_ms(%d)".formatted(FROM, UNTIL),
             hit -> hit.booked() >= FROM && hit.time() < UNTIL);
 
-    private static final List<Question> QUESTIONS = List.of(
-            Question.by("date_trunc('second',ts)", HITS, ERROR_RATE),
-            Question.by("date_trunc('minute',event_ts) domain", HITS, TOTAL_BYTES),
-            Question.by("domain date_trunc('second',event_ts) site", TOTAL_BYTES)
+    private static final List<QueryModel> QUESTIONS = List.of(
+            QueryModel.by("date_trunc('second',ts)", HITS, ERROR_RATE),
+            QueryModel.by("date_trunc('minute',event_ts) domain", HITS, TOTAL_BYTES),
+            QueryModel.by("domain date_trunc('second',event_ts) site", TOTAL_BYTES)
                     .first(10, DESC),
-            Question.by("date_trunc('minute',ts) region date_trunc('minute',event_ts)", P99, HITS),
-            Question.by("domain", HITS, NEWEST, OLDEST_EVENT).where(FOR_A_WHILE),
-            Question.by("domain", NEWEST).first(3, DESC),
-            Question.by("path", OLDEST_EVENT).first(3, ASC),
-            Question.by("region", MEDIAN, SMOOTH_P95_ERROR_BYTES),
-            Question.by("domain", MEDIAN, HITS).first(3, DESC),
-            Question.by("domain", SMOOTH_P95_ERROR_BYTES).havingAtLeast(9_000),
-            Question.by("site domain path status bytes latency_us ts", HITS).first(10, DESC));
+            QueryModel.by("date_trunc('minute',ts) region date_trunc('minute',event_ts)", P99, HITS),
+            QueryModel.by("domain", HITS, NEWEST, OLDEST_EVENT).where(FOR_A_WHILE),
+            QueryModel.by("domain", NEWEST).first(3, DESC),
+            QueryModel.by("path", OLDEST_EVENT).first(3, ASC),
+            QueryModel.by("region", MEDIAN, SMOOTH_P95_ERROR_BYTES),
+            QueryModel.by("domain", MEDIAN, HITS).first(3, DESC),
+            QueryModel.by("domain", SMOOTH_P95_ERROR_BYTES).havingAtLeast(9_000),
+            QueryModel.by("site domain path status bytes latency_us ts", HITS).first(10, DESC));
 
     @Test
     void everyPromiseHoldsThroughRandomFaults() {
@@ -55,15 +55,15 @@ class TimesAndMoreKeysTest {
     }
 
     private static Scenario withOtherQueries(Scenario usual) {
-        Question question = QUESTIONS.get((int) (usual.seed() % QUESTIONS.size()));
-        Question other = QUESTIONS.get((int) (usual.seed() / 2 % QUESTIONS.size()));
+        QueryModel question = QUESTIONS.get((int) (usual.seed() % QUESTIONS.size()));
+        QueryModel other = QUESTIONS.get((int) (usual.seed() / 2 % QUESTIONS.size()));
         return new Scenario(
                 usual.seed(),
                 usual.sites(),
                 usual.load(),
                 usual.memoryBytes(),
                 List.of(
-                        Tampering.replace(usual.queries().getFirst(), Question.class, question),
+                        Tampering.replace(usual.queries().getFirst(), QueryModel.class, question),
                         StandingQuery.of(other, 30).asBounded()),
                 usual.lookBacks().isEmpty() ? List.of() : QUESTIONS,
                 usual.faults());

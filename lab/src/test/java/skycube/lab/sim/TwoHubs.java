@@ -14,18 +14,18 @@ import java.util.function.Consumer;
 import skycube.cube.Now;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Follower;
+import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.HubStatus;
-import skycube.hub.model.Lookup;
 import skycube.hub.model.QueryRequest;
-import skycube.hub.model.Registration;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /** A simulated cluster with light traffic, whose hubs a test calls step by step. */
 final class TwoHubs {
@@ -36,13 +36,13 @@ final class TwoHubs {
     private final World world;
     private final List<Producer> producers;
 
-    TwoHubs(Seams seams) {
+    TwoHubs(TestHooks seams) {
         this(seams, 3);
     }
 
-    TwoHubs(Seams seams, int sites) {
-        var load = new Load(2, 3, 0, false, 45);
-        Layout layout = new Scenario(0, sites, load, 64 << 20, List.of(), List.of(), List.of()).layout();
+    TwoHubs(TestHooks seams, int sites) {
+        var load = new TrafficSettings(2, 3, 0, false, 45);
+        ClusterLayout layout = new Scenario(0, sites, load, 64 << 20, List.of(), List.of(), List.of()).layout();
         world = new World(layout, 64 << 20, new SplittableRandom(1), seams);
         producers = world.sites().stream()
                 .map(site -> new Producer(world, site, load))
@@ -52,7 +52,7 @@ final class TwoHubs {
 
     /** A cluster with one query, which is named "all" and is {@link #COUNT}. */
     static TwoHubs countingAll() {
-        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         hubs.put(EAST, "all", COUNT);
         return hubs;
     }
@@ -79,7 +79,7 @@ final class TwoHubs {
 
     /** The time at that second of the run. */
     static long at(int second) {
-        return Timeline.EPOCH + 1_000L * second;
+        return VirtualTimeScheduler.EPOCH + 1_000L * second;
     }
 
     void runUntil(int second) {
@@ -98,7 +98,7 @@ final class TwoHubs {
     }
 
     /** Starts the hub again on that disk, which it cannot know to be current. */
-    void restartOn(int hub, Disk disk) {
+    void restartOn(int hub, SimulatedHubStore disk) {
         machine(hub).kill();
         machine(hub).replaceDisk(disk);
         machine(hub).start();
@@ -108,7 +108,7 @@ final class TwoHubs {
     void askToRemoveOtherAt(int hub) {
         machine(hub).kill();
         machine(hub)
-                .setFile(Topologies.withHubs(
+                .setFile(TopologyEdits.withHubs(
                         machine(hub).file(), List.of(machine(hub).name())));
         machine(hub).start();
     }
@@ -137,12 +137,12 @@ final class TwoHubs {
     }
 
     /** Reads the window that starts at that second. */
-    Lookup read(int hub, String query, int second) {
+    AnswerReply read(int hub, String query, int second) {
         return call(hub, (it, now) -> it.answer(query, at(second), null, now));
     }
 
     Answer answer(int hub, String query, int second) {
-        return ((Lookup.Found) read(hub, query, second)).answer();
+        return ((AnswerReply.Found) read(hub, query, second)).answer();
     }
 
     /** Returns a list to which the stream's answers are added. */
@@ -153,7 +153,7 @@ final class TwoHubs {
     }
 
     void follow(int hub, String query, OptionalLong from, Consumer<Answer> reader) {
-        var follower = new Follower() {
+        var follower = new AnswerFollower() {
             @Override
             public void onAnswer(Answer answer) {
                 reader.accept(answer);
@@ -194,7 +194,7 @@ final class TwoHubs {
         return reply.getNow(null);
     }
 
-    Registration put(int hub, String name, String sql) {
+    RegistrationResult put(int hub, String name, String sql) {
         var request = new QueryRequest(name, sql, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
         return call(hub, (it, now) -> it.register(request, now));
     }

@@ -7,10 +7,10 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.hub.model.SiteStatus;
-import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /** The hubs keep finals for five minutes here. An open window keeps every site from deleting its records. */
 class UnrecoverableWindowsTest {
@@ -28,7 +28,7 @@ class UnrecoverableWindowsTest {
         stopSite();
         SimulatedHub west = hubs.machine(WEST);
         west.kill();
-        west.replaceDisk(new Disk());
+        west.replaceDisk(new SimulatedHubStore());
         hubs.world().network().cut("east", "west");
         west.start();
         hubs.run(60);
@@ -55,7 +55,8 @@ class UnrecoverableWindowsTest {
     private void retireAtSecond(int second) {
         SimulatedHub east = hubs.machine(EAST);
         east.kill();
-        east.setFile(Topologies.withUntil(hubs.world().layout(), "s2", Timeline.EPOCH + 1_000L * second));
+        east.setFile(
+                TopologyEdits.withUntil(hubs.world().layout(), "s2", VirtualTimeScheduler.EPOCH + 1_000L * second));
         east.start();
     }
 

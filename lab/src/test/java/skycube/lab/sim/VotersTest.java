@@ -18,19 +18,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.AnswerReply;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
+import skycube.wire.FleetMotion;
 import skycube.wire.FleetSite;
 import skycube.wire.Message;
-import skycube.wire.Messages;
-import skycube.wire.Motion;
+import skycube.wire.MessageCodec;
 import skycube.wire.PeerMessage;
 import skycube.wire.VoteReply.Verdict;
 import skycube.wire.VoteReply.Vote;
 import skycube.wire.vote.Ballot;
-import skycube.wire.vote.Claims;
+import skycube.wire.vote.FinalWindowClaims;
 
 /** What the votes cost in bytes and in windows, which ways they take, and what a voter with a stolen key cannot do. */
 @Execution(CONCURRENT)
@@ -53,7 +53,7 @@ class VotersTest {
         var relayed = new AtomicLong();
         hubs.world().network().addTap((_, to, bytes, _) -> {
             if (to.equals("west")
-                    && Messages.decode(bytes) instanceof PeerMessage.Relayed(var _, FleetMessage.FromVoter _)) {
+                    && MessageCodec.decode(bytes) instanceof PeerMessage.Relayed(var _, FleetMessage.FromVoter _)) {
                 relayed.incrementAndGet();
             }
         });
@@ -90,7 +90,7 @@ class VotersTest {
         Fleet fleet = hubs.hub(EAST).fleet();
         Fleet invented = fleet.with(fleet.site("s1").orElseThrow().with(new FleetSite.WriteOff(0, at(30))))
                 .succeeding(fleet, fleet.version() + 1);
-        var accepted = Optional.of(Motion.unsigned(fleet.digest(), new Ballot(1, 1), Optional.of(invented)));
+        var accepted = Optional.of(FleetMotion.unsigned(fleet.digest(), new Ballot(1, 1), Optional.of(invented)));
         changeVotes(
                 thief,
                 vote -> new Vote(vote.id(), vote.verdict(), vote.version(), vote.promised(), accepted, vote.claims()));
@@ -105,10 +105,11 @@ class VotersTest {
         var hubs = new TwoHubs(thief, 5);
         hubs.put(EAST, "all", COUNT);
         long digest = hubs.hub(EAST).fleet().digest();
-        var highest = Optional.of(Motion.unsigned(digest, new Ballot(Long.MAX_VALUE, 1), Optional.empty()));
+        var highest = Optional.of(FleetMotion.unsigned(digest, new Ballot(Long.MAX_VALUE, 1), Optional.empty()));
         changeVotes(
                 thief,
-                vote -> new Vote(vote.id(), Verdict.FENCED, vote.version(), highest, Optional.empty(), Claims.NONE));
+                vote -> new Vote(
+                        vote.id(), Verdict.FENCED, vote.version(), highest, Optional.empty(), FinalWindowClaims.NONE));
         hubs.runUntil(40);
 
         assertThat(hubs.answer(EAST, "all", 25).isFinal()).isTrue();
@@ -128,7 +129,8 @@ class VotersTest {
         hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(0), now));
         hubs.run(30);
 
-        assertThat(hubs.read(EAST, "all", 30)).isInstanceOfSatisfying(Lookup.Found.class, VotersTest::isFinalWithoutS1);
+        assertThat(hubs.read(EAST, "all", 30))
+                .isInstanceOfSatisfying(AnswerReply.Found.class, VotersTest::isFinalWithoutS1);
     }
 
     @Test
@@ -146,10 +148,11 @@ class VotersTest {
         hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(0), now));
         hubs.run(30);
 
-        assertThat(hubs.read(EAST, "all", 30)).isInstanceOfSatisfying(Lookup.Found.class, VotersTest::isFinalWithoutS1);
+        assertThat(hubs.read(EAST, "all", 30))
+                .isInstanceOfSatisfying(AnswerReply.Found.class, VotersTest::isFinalWithoutS1);
     }
 
-    private static void isFinalWithoutS1(Lookup.Found found) {
+    private static void isFinalWithoutS1(AnswerReply.Found found) {
         assertThat(found.answer().isFinal()).isTrue();
         assertThat(found.answer().writtenOff()).containsExactly("s1");
     }
@@ -174,12 +177,12 @@ class VotersTest {
 
     /** Both ways and with both hubs, in one minute of a query with windows of 5 s. */
     private static long voteBytesOfOneSite(int sites) {
-        var hubs = new TwoHubs(Seams.UNTOUCHED, sites);
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, sites);
         hubs.put(EAST, "all", COUNT);
         hubs.runUntil(40);
         var total = new AtomicLong();
         hubs.world().network().addTap((from, to, bytes, _) -> {
-            if ((from.equals("s3") || to.equals("s3")) && isAboutVote(Messages.decode(bytes))) {
+            if ((from.equals("s3") || to.equals("s3")) && isAboutVote(MessageCodec.decode(bytes))) {
                 total.addAndGet(bytes.length);
             }
         });

@@ -15,21 +15,21 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Cells;
-import skycube.cube.Key;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.KeyedTotals;
+import skycube.cube.PartialTotals;
 import skycube.cube.Span;
+import skycube.cube.ViewShape;
 import skycube.hub.ledger.WindowTotals;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Follower;
-import skycube.hub.model.HubParts;
-import skycube.hub.model.Lookup;
+import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.AnswerReply;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.QueryRequest;
+import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.Store;
-import skycube.hub.model.Suspension;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Row;
 import skycube.wire.BlockTotals;
 import skycube.wire.NumberedCells;
@@ -46,15 +46,15 @@ class WindowFailureTest {
     private static final long LONG_MILLIS = 120_000;
 
     private final List<Span> failures = new ArrayList<>();
-    private UnaryOperator<Partial> spoil = totals -> totals;
+    private UnaryOperator<PartialTotals> spoil = totals -> totals;
     private boolean doesReplayFail;
     private boolean passesKeysAsChecked;
     private String victim = "";
     private Span spoilt = new Span(0, 0);
 
-    private final TwoHubs hubs = new TwoHubs(new Seams() {
+    private final TwoHubs hubs = new TwoHubs(new TestHooks() {
         @Override
-        public HubParts hub(HubParts parts) {
+        public HubDependencies hub(HubDependencies parts) {
             Store store = Tampering.around(Store.class, parts.store(), "scan", (arguments, scan) -> {
                 boolean isOfOneWindow = ((byte[]) arguments[0]).length > 1;
                 if (doesReplayFail && isOfOneWindow) {
@@ -71,7 +71,7 @@ class WindowFailureTest {
     void aWindowWhoseStoredTotalsCannotBeEvaluatedIsRefusedAcrossARestartUntilTheOtherHubSuppliesIt() {
         beginWithStrayBucket();
         hubs.run(28);
-        assertThat(read(EAST, spoilt.start())).isInstanceOf(Lookup.NotYet.class);
+        assertThat(read(EAST, spoilt.start())).isInstanceOf(AnswerReply.NotYet.class);
         assertSameFinals(spoilt.end());
 
         failures.clear();
@@ -108,8 +108,9 @@ class WindowFailureTest {
         assertThat(failures).hasSizeBetween(1, 3);
         assertThat(suspension().orElseThrow().reason()).contains("Exception");
         assertThat(suspension().orElseThrow().lackingWindows()).containsExactly(spoilt.start());
-        assertThat(read(EAST, spoilt.start())).isInstanceOf(Lookup.NotYet.class);
-        assertThat(((Lookup.Found) read(EAST, spoilt.end())).answer().isFinal()).isTrue();
+        assertThat(read(EAST, spoilt.start())).isInstanceOf(AnswerReply.NotYet.class);
+        assertThat(((AnswerReply.Found) read(EAST, spoilt.end())).answer().isFinal())
+                .isTrue();
     }
 
     @Test
@@ -126,13 +127,13 @@ class WindowFailureTest {
         assertSameFinals(spoilt.start());
     }
 
-    private Optional<Suspension> suspension() {
+    private Optional<QuerySuspension> suspension() {
         return hubs.hub(EAST).query("p90").orElseThrow().suspension();
     }
 
     @Test
     void aWindowWhoseTotalsCannotBeAppliedIsFetchedAgain() {
-        begin(totals -> failures.isEmpty() ? new Partial(totals.groups(), List.of()) : totals);
+        begin(totals -> failures.isEmpty() ? new PartialTotals(totals.groups(), List.of()) : totals);
         hubs.run(30);
 
         assertThat(failures).containsOnly(spoilt);
@@ -160,7 +161,7 @@ class WindowFailureTest {
     void aStoredWindowThatCannotBeReplayedIsRefusedUntilItIsFinalAndCostsNothingElse() {
         begin(totals -> totals);
         long start = beginLongWindow();
-        Answer before = ((Lookup.Found) read(EAST, spoilt.start())).answer();
+        Answer before = ((AnswerReply.Found) read(EAST, spoilt.start())).answer();
         List<Row> rows = before.rows().page(0, 1_000);
         hubs.machine(EAST).kill();
         doesReplayFail = true;
@@ -169,7 +170,10 @@ class WindowFailureTest {
         doesReplayFail = false;
         hubs.run(10);
 
-        assertThat(((Lookup.Found) read(EAST, spoilt.start())).answer().rows().page(0, 1_000))
+        assertThat(((AnswerReply.Found) read(EAST, spoilt.start()))
+                        .answer()
+                        .rows()
+                        .page(0, 1_000))
                 .isEqualTo(rows);
         assertIsRefusedUntilFinal(start);
     }
@@ -179,11 +183,11 @@ class WindowFailureTest {
         begin(totals -> totals);
         long start = beginLongWindow();
         spoilt = new Span(start, start + LONG_MILLIS);
-        spoil = totals -> failures.isEmpty() ? new Partial(totals.groups(), List.of()) : totals;
+        spoil = totals -> failures.isEmpty() ? new PartialTotals(totals.groups(), List.of()) : totals;
         hubs.run(10);
 
         assertThat(failures).contains(spoilt);
-        assertThat(read(EAST, "long", start)).isInstanceOf(Lookup.NotYet.class);
+        assertThat(read(EAST, "long", start)).isInstanceOf(AnswerReply.NotYet.class);
         hubs.machine(EAST).kill();
         hubs.machine(EAST).start();
         hubs.run(10);
@@ -194,7 +198,7 @@ class WindowFailureTest {
     void aTableThatCannotSpillStopsTheHubAndCostsNoTotals() {
         begin(totals -> totals);
         long start = beginLongWindow();
-        Answer before = ((Lookup.Found) read(EAST, "long", start)).answer();
+        Answer before = ((AnswerReply.Found) read(EAST, "long", start)).answer();
         spoilt = new Span(start, start + LONG_MILLIS);
         spoil = WindowFailureTest::failingToSpill;
 
@@ -205,13 +209,14 @@ class WindowFailureTest {
         hubs.run(10);
 
         assertThat(failures).isEmpty();
-        assertThat(((Lookup.Found) read(EAST, "long", start)).answer().sites()).hasSameSizeAs(before.sites());
+        assertThat(((AnswerReply.Found) read(EAST, "long", start)).answer().sites())
+                .hasSameSizeAs(before.sites());
     }
 
     @Test
     void aFailureInShowingOneQuerysOpenAnswersStopsNeitherTheHubNorItsFinals() {
         begin(totals -> totals);
-        var failing = new Follower() {
+        var failing = new AnswerFollower() {
             @Override
             public void onAnswer(Answer answer) {
                 if (!answer.isFinal() && answer.window().equals(spoilt)) {
@@ -242,10 +247,10 @@ class WindowFailureTest {
     }
 
     /** Totals that pass the hub's checks of a frame, and fail when the ledger reads them. */
-    private static Partial failingToSpill(Partial totals) {
-        return new Partial(totals.groups(), new AbstractList<>() {
+    private static PartialTotals failingToSpill(PartialTotals totals) {
+        return new PartialTotals(totals.groups(), new AbstractList<>() {
             @Override
-            public Cells get(int index) {
+            public KeyedTotals get(int index) {
                 if (StackWalker.getInstance()
                         .walk(frames ->
                                 frames.anyMatch(frame -> frame.getClassName().equals(WindowTotals.class.getName())))) {
@@ -264,16 +269,25 @@ class WindowFailureTest {
     /** Returns the start of a window of the query "long", which is open, and has all three sites in its answer. */
     private long beginLongWindow() {
         var request = new QueryRequest(
-                "long", P90, LONG_MILLIS, LONG_MILLIS, 5_000, false, OptionalLong.of(Timeline.EPOCH), "test");
+                "long",
+                P90,
+                LONG_MILLIS,
+                LONG_MILLIS,
+                5_000,
+                false,
+                OptionalLong.of(VirtualTimeScheduler.EPOCH),
+                "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
         hubs.run(30);
-        assertThat(((Lookup.Found) read(EAST, "long", Timeline.EPOCH)).answer().sites())
+        assertThat(((AnswerReply.Found) read(EAST, "long", VirtualTimeScheduler.EPOCH))
+                        .answer()
+                        .sites())
                 .hasSize(3);
-        return Timeline.EPOCH;
+        return VirtualTimeScheduler.EPOCH;
     }
 
     private void assertIsRefusedUntilFinal(long start) {
-        assertThat(read(EAST, "long", start)).isInstanceOf(Lookup.NotYet.class);
+        assertThat(read(EAST, "long", start)).isInstanceOf(AnswerReply.NotYet.class);
         hubs.run(90);
         assertSameFinals("long", start);
     }
@@ -283,10 +297,11 @@ class WindowFailureTest {
         passesKeysAsChecked = true;
         begin(totals -> {
             if (totals.groups().size() > 0) {
-                Cells histogram = totals.histograms().getLast();
+                KeyedTotals histogram = totals.histograms().getLast();
                 histogram.set(
-                        histogram.row(
-                                new Key().encoded(totals.groups().keys(), 0).integer(1L << 30)),
+                        histogram.row(new GroupKeyBuilder()
+                                .encoded(totals.groups().keys(), 0)
+                                .integer(1L << 30)),
                         0,
                         1);
             }
@@ -294,7 +309,7 @@ class WindowFailureTest {
         });
     }
 
-    private BlockTotals spoil(Shape shape, Partial totals) {
+    private BlockTotals spoil(ViewShape shape, PartialTotals totals) {
         var named = new BlockTotals.Named(spoil.apply(totals));
         return !passesKeysAsChecked
                 ? named
@@ -312,7 +327,7 @@ class WindowFailureTest {
                                 .toList());
     }
 
-    private void begin(UnaryOperator<Partial> how) {
+    private void begin(UnaryOperator<PartialTotals> how) {
         hubs.put(EAST, "p90", P90);
         hubs.machine(EAST).onWindowFailure((window, _) -> failures.add(window));
         long start = Span.sliceOf(hubs.machine(EAST).machine().now().wall()) + 10_000;
@@ -345,19 +360,19 @@ class WindowFailureTest {
     }
 
     private void assertSameFinals(String query, long start) {
-        Answer east = ((Lookup.Found) read(EAST, query, start)).answer();
-        Answer west = ((Lookup.Found) read(WEST, query, start)).answer();
+        Answer east = ((AnswerReply.Found) read(EAST, query, start)).answer();
+        Answer west = ((AnswerReply.Found) read(WEST, query, start)).answer();
         assertThat(east.isFinal() && west.isFinal()).isTrue();
         assertThat(east.rows().page(0, 1_000))
                 .isNotEmpty()
                 .isEqualTo(west.rows().page(0, 1_000));
     }
 
-    private Lookup read(int at, long start) {
+    private AnswerReply read(int at, long start) {
         return read(at, "p90", start);
     }
 
-    private Lookup read(int at, String query, long start) {
+    private AnswerReply read(int at, String query, long start) {
         return hubs.call(at, (hub, now) -> hub.answer(query, start, null, now));
     }
 }

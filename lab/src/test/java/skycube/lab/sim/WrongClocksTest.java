@@ -15,13 +15,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
-import skycube.hub.model.Registration;
-import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
+import skycube.hub.model.AnswerReply;
+import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.FleetSite;
 
 /** A hub's clock, or a site leader's, is far off. That must cost no final answer and delay no query. */
@@ -33,7 +33,7 @@ class WrongClocksTest {
     private static final long DAY = 1_440 * MINUTE;
     private static final long YEAR = 365 * DAY;
 
-    private final TwoHubs hubs = new TwoHubs(new Seams() {});
+    private final TwoHubs hubs = new TwoHubs(new TestHooks() {});
     private final SimulatedHub east = hubs.machine(EAST);
     private final List<SimulatedSite> sites = hubs.world().sites();
     private final long finalStart;
@@ -82,7 +82,7 @@ class WrongClocksTest {
         hubs.run(25);
 
         assertTheFinalIsKept();
-        assertThat(read(Span.sliceOf(now()) + 10 * MINUTE)).isNotInstanceOf(Lookup.Found.class);
+        assertThat(read(Span.sliceOf(now()) + 10 * MINUTE)).isNotInstanceOf(AnswerReply.Found.class);
     }
 
     @Test
@@ -90,13 +90,13 @@ class WrongClocksTest {
         hubs.cutOff(EAST);
         restartEast(YEAR);
         assertTheFinalIsKept();
-        assertThat(hubs.put(EAST, "new", COUNT)).isInstanceOf(Registration.Unconfirmed.class);
+        assertThat(hubs.put(EAST, "new", COUNT)).isInstanceOf(RegistrationResult.Unconfirmed.class);
         long openedTooSoon = Span.sliceOf(now()) + YEAR - MINUTE;
 
         hubs.reconnect(EAST);
 
         assertANewQueryBeginsNow(EAST, "new");
-        assertThat(read(openedTooSoon)).isNotInstanceOf(Lookup.Found.class);
+        assertThat(read(openedTooSoon)).isNotInstanceOf(AnswerReply.Found.class);
     }
 
     @ParameterizedTest
@@ -158,17 +158,17 @@ class WrongClocksTest {
         hubs.machine(WEST).kill();
         hubs.machine(WEST).start();
         east.kill();
-        east.replaceDisk(new Disk());
+        east.replaceDisk(new SimulatedHubStore());
         east.machine().setClockOff(-50 * MINUTE);
         east.start();
         hubs.run(20);
 
-        assertThat(read(finalStart)).isInstanceOfAny(Lookup.Found.class, Lookup.NotYet.class);
+        assertThat(read(finalStart)).isInstanceOfAny(AnswerReply.Found.class, AnswerReply.NotYet.class);
     }
 
     @Test
     void aRegionThatIsEditedAtAHubOnAWrongClockWaitsForASiteToTellTheTime() {
-        east.setFile(Topologies.withOtherRegion(hubs.world().layout(), "s0"));
+        east.setFile(TopologyEdits.withOtherRegion(hubs.world().layout(), "s0"));
         restartBothWithoutSites(YEAR);
         sites.forEach(site -> site.nodes().forEach(SimulatedNode::start));
         hubs.run(20);
@@ -183,7 +183,7 @@ class WrongClocksTest {
     void aHubOnAWrongClockLeavesTheOtherHubsOneTimeQuestionAlone() {
         restartBothWithoutSites(DAY);
         var span = new Span(finalStart - 5_000, finalStart + 10_000);
-        CompletableFuture<Lookup> reply = hubs.hub(WEST)
+        CompletableFuture<AnswerReply> reply = hubs.hub(WEST)
                 .lookBack(COUNT, span, 2 * MINUTE, hubs.machine(WEST).machine().now());
         hubs.run(65);
         sites.forEach(site -> site.nodes().forEach(SimulatedNode::start));
@@ -214,7 +214,7 @@ class WrongClocksTest {
         long before = now();
         assertThat(hubs.put(hub, name, COUNT))
                 .isInstanceOfSatisfying(
-                        Registration.Registered.class,
+                        RegistrationResult.Registered.class,
                         added -> assertThat(added.query().definition().windows().first())
                                 .isBetween(before - 2_000, now() + 7_000));
     }
@@ -223,14 +223,14 @@ class WrongClocksTest {
         assertIsFinal(read(finalStart));
     }
 
-    private static void assertIsFinal(Lookup lookup) {
+    private static void assertIsFinal(AnswerReply lookup) {
         assertThat(lookup)
                 .isInstanceOfSatisfying(
-                        Lookup.Found.class,
+                        AnswerReply.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 
-    private Lookup read(long start) {
+    private AnswerReply read(long start) {
         return hubs.call(EAST, (hub, now) -> hub.answer("count", start, null, now));
     }
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Batch;
 import skycube.cube.Column;
 import skycube.cube.Schema;
-import skycube.lab.client.Api;
+import skycube.lab.client.NodeHttpClient;
 
 class TrafficTest {
     private static final long START = 1_800_000_000_000L;
@@ -44,7 +44,7 @@ class TrafficTest {
 
         assertThat(lines).hasSize(300).allMatch(line -> line.length() == 499);
         for (int record = 0; record < batch.size(); record++) {
-            JsonNode line = Api.JSON.readTree(lines.get(record));
+            JsonNode line = NodeHttpClient.JSON.readTree(lines.get(record));
             assertThat(line.path("ts").asLong()).isEqualTo(batch.times()[record]);
             for (Column.Field field : Schema.CDN.fields()) {
                 assertThat(line.path(field.name()).asText())
@@ -99,6 +99,6 @@ class TrafficTest {
                 new String(Replay.of(file, 0).lines(3, 7, 8), UTF_8).lines().toList();
 
         assertThat(lines).hasSize(3);
-        assertThat(Api.JSON.readTree(lines.getLast())).isEqualTo(Api.JSON.readTree(line));
+        assertThat(NodeHttpClient.JSON.readTree(lines.getLast())).isEqualTo(NodeHttpClient.JSON.readTree(line));
     }
 }

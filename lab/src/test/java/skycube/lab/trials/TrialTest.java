@@ -11,30 +11,30 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Cells;
+import skycube.cube.KeyedTotals;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.lab.audit.Findings;
 import skycube.lab.client.Fault;
-import skycube.lab.light.Reel;
+import skycube.lab.light.TotalledBatches;
 import skycube.lab.traffic.Profile;
-import skycube.lab.traffic.Queries;
 import skycube.lab.traffic.Query;
-import skycube.sql.Groups;
+import skycube.lab.traffic.QueryMixGenerator;
+import skycube.sql.BoundedGroups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 
 /** The trials in small: a fiftieth of the traffic. */
 class TrialTest {
     private static final Profile PROFILE = Profile.DEFAULT.withDomains(5_000);
-    private static final List<Reel> REELS = List.of(new Reel(PROFILE, "reel", 4_000));
+    private static final List<TotalledBatches> REELS = List.of(new TotalledBatches(PROFILE, "reel", 4_000));
     private static final long USUAL_LINK = 2_500_000;
 
     @Test
     void askingForATopListCostsAFractionOfSendingItsViewWhole() {
-        Score asked = run(setup(Design.BUILT, List.of(Queries.TOP), USUAL_LINK, 2));
-        Score whole = run(setup(Design.WHOLE, List.of(Queries.TOP), USUAL_LINK, 2));
+        TrialMetricsCollector asked = run(setup(DesignVariant.BUILT, List.of(QueryMixGenerator.TOP), USUAL_LINK, 2));
+        TrialMetricsCollector whole = run(setup(DesignVariant.WHOLE, List.of(QueryMixGenerator.TOP), USUAL_LINK, 2));
 
         assertThat(asked.siteKilobytes()).isLessThan(whole.siteKilobytes() / 4);
     }
@@ -51,8 +51,8 @@ class TrialTest {
     void aRuleOnARatioCostsAFractionOfSendingItsViewWhole(String condition) {
         List<Query> rule = having("count(*) >= 20 AND " + condition);
 
-        Score asked = run(setup(Design.BUILT, rule, USUAL_LINK, 2));
-        Score whole = run(setup(Design.WHOLE, rule, USUAL_LINK, 2));
+        TrialMetricsCollector asked = run(setup(DesignVariant.BUILT, rule, USUAL_LINK, 2));
+        TrialMetricsCollector whole = run(setup(DesignVariant.WHOLE, rule, USUAL_LINK, 2));
 
         assertThat(asked.siteKilobytes()).isLessThan(whole.siteKilobytes() / 2);
     }
@@ -67,9 +67,10 @@ class TrialTest {
         // A flood's requests are quick, and so take this median far out of its band.
         var shifting = new Query("shifting", "SELECT median(latency_us) FROM requests WHERE status >= 400", 10);
 
-        Score banded = run(setup(Design.BUILT, List.of(listing, shifting), USUAL_LINK, 3, "sites:flood=0.2@62+95"));
-        Score whole =
-                run(setup(Design.BUILT, List.of(listing, ranking, shifting), USUAL_LINK, 3, "sites:flood=0.2@62+95"));
+        TrialMetricsCollector banded =
+                run(setup(DesignVariant.BUILT, List.of(listing, shifting), USUAL_LINK, 3, "sites:flood=0.2@62+95"));
+        TrialMetricsCollector whole = run(setup(
+                DesignVariant.BUILT, List.of(listing, ranking, shifting), USUAL_LINK, 3, "sites:flood=0.2@62+95"));
 
         assertThat(banded.siteKilobytes()).isLessThan(whole.siteKilobytes() - 5);
         assertThat(banded.stalestMillis()).isLessThan(8_000);
@@ -79,8 +80,8 @@ class TrialTest {
     void aFloodStaysUnderAFloorThatMostOtherGroupsPass() {
         List<Query> floor = having("count(*) >= 10");
 
-        Score flooded = run(setup(Design.BUILT, floor, USUAL_LINK, 3, "sites:flood=0.2@60+120"));
-        Score calmListing = run(setup(Design.WHOLE, floor, USUAL_LINK, 3));
+        TrialMetricsCollector flooded = run(setup(DesignVariant.BUILT, floor, USUAL_LINK, 3, "sites:flood=0.2@60+120"));
+        TrialMetricsCollector calmListing = run(setup(DesignVariant.WHOLE, floor, USUAL_LINK, 3));
 
         assertThat(flooded.siteKilobytes()).isLessThan(1.5 * calmListing.siteKilobytes());
     }
@@ -89,7 +90,8 @@ class TrialTest {
     @ValueSource(
             strings = {"count(*) >= 2", "count(*) >= 2 AND count(*) FILTER (WHERE status >= 400) / count(*) > 0.9"})
     void aFloodsNamesStayUnderAFloorThatOneRecordAtEachSiteWouldReach(String condition) {
-        Score score = run(setup(Design.BUILT, having(condition), USUAL_LINK, 1, "sites:flood=1@0+60"));
+        TrialMetricsCollector score =
+                run(setup(DesignVariant.BUILT, having(condition), USUAL_LINK, 1, "sites:flood=1@0+60"));
 
         // A name takes over five bytes. A fifth of the 240,000 cross before the flood is noticed.
         assertThat(score.runKilobytes()).isLessThan(240 * 3);
@@ -97,16 +99,21 @@ class TrialTest {
 
     @Test
     void theRelaySparesASiteNearlyHalfOfItsBytes() {
-        Score relayed = run(setup(Design.BUILT, Queries.HEADLINE, USUAL_LINK, 2));
-        Score direct = run(setup(Design.BOTH_HUBS, Queries.HEADLINE, USUAL_LINK, 2));
+        TrialMetricsCollector relayed = run(setup(DesignVariant.BUILT, QueryMixGenerator.HEADLINE, USUAL_LINK, 2));
+        TrialMetricsCollector direct = run(setup(DesignVariant.BOTH_HUBS, QueryMixGenerator.HEADLINE, USUAL_LINK, 2));
 
         assertThat(relayed.siteKilobytes()).isLessThan(0.6 * direct.siteKilobytes());
     }
 
     @Test
     void bothHubsStayFreshWhenFloodsOverfillTheRelay() {
-        Score score = run(setup(
-                Design.BUILT, Queries.HEADLINE, USUAL_LINK, 1, "sites:flood=0.5@10+50", "hubs:squeeze=0.005@10+50"));
+        TrialMetricsCollector score = run(setup(
+                DesignVariant.BUILT,
+                QueryMixGenerator.HEADLINE,
+                USUAL_LINK,
+                1,
+                "sites:flood=0.5@10+50",
+                "hubs:squeeze=0.005@10+50"));
 
         assertThat(score.stalestMillis()).isLessThan(15_000);
         assertThat(score.longestQueueBytes()).isLessThan(USUAL_LINK / 10);
@@ -115,17 +122,28 @@ class TrialTest {
     @Test
     void aLadderOfLevelsGivesRightAnswersToo() {
         // Each run checks its answers. The larger flood waits for its tail, and so leaves the link idle.
-        var _ = run(
-                setup(Design.LADDER, Queries.HEADLINE, USUAL_LINK, 1, "s0:flood=1@10+50", "s0:squeeze=0.008@10+50"));
-        Score score = run(
-                setup(Design.LADDER, Queries.HEADLINE, USUAL_LINK, 1, "s0:flood=0.25@10+50", "s0:squeeze=0.002@10+50"));
+        var _ = run(setup(
+                DesignVariant.LADDER,
+                QueryMixGenerator.HEADLINE,
+                USUAL_LINK,
+                1,
+                "s0:flood=1@10+50",
+                "s0:squeeze=0.008@10+50"));
+        TrialMetricsCollector score = run(setup(
+                DesignVariant.LADDER,
+                QueryMixGenerator.HEADLINE,
+                USUAL_LINK,
+                1,
+                "s0:flood=0.25@10+50",
+                "s0:squeeze=0.002@10+50"));
 
         assertThat(score.use()).isBetween(0.3, 1.0);
     }
 
     @Test
     void theStatusForetellsABackfillWithinAFactorOfTwo() {
-        Score score = run(setup(Design.BUILT, Queries.HEADLINE, 20_000, 10, "s0:flood=0.1@0+600", "s0:cut@60+540"));
+        TrialMetricsCollector score = run(setup(
+                DesignVariant.BUILT, QueryMixGenerator.HEADLINE, 20_000, 10, "s0:flood=0.1@0+600", "s0:cut@60+540"));
 
         // It needs a first past window to learn from, and the last seconds go on rounds of asks.
         assertThat(score.forecasts().stream()
@@ -141,11 +159,11 @@ class TrialTest {
 
     @Test
     void aRecountObjectsToAnAnswerThatLacksOneBatch() {
-        Setup setup = setup(Design.BUILT, List.of(Queries.TOP), USUAL_LINK, 1);
-        Plan plan = Plan.compile(Schema.CDN, Queries.TOP.sql());
+        Setup setup = setup(DesignVariant.BUILT, List.of(QueryMixGenerator.TOP), USUAL_LINK, 1);
+        Plan plan = Plan.compile(Schema.CDN, QueryMixGenerator.TOP.sql());
         var window = new Span(Setup.START, Setup.START + 60_000);
         long through = window.end() / 1_000;
-        Cells cells = setup.cube(setup.layout().sites().getFirst(), Runnable::run, () -> 0)
+        KeyedTotals cells = setup.cube(setup.layout().sites().getFirst(), Runnable::run, () -> 0)
                 .totals(plan.view(), window, through - 1)
                 .groups();
         long[][] totals = IntStream.range(0, cells.width())
@@ -153,7 +171,7 @@ class TrialTest {
                         .mapToLong(row -> cells.get(row, slot))
                         .toArray())
                 .toArray(long[][]::new);
-        Result rows = plan.evaluate(new Groups(cells.keys(), totals, totals, null));
+        Result rows = plan.evaluate(new BoundedGroups(cells.keys(), totals, totals, null));
         LongFunction<Optional<String>> objection = claimed -> {
             var answer = new Answer(
                     window,
@@ -168,7 +186,7 @@ class TrialTest {
                     null,
                     List.of(),
                     List.of());
-            return new Recount(plan, answer, setup).objection(answer);
+            return new ReferenceAnswerCalculator(plan, answer, setup).objection(answer);
         };
 
         assertThat(objection.apply(through - 1)).isEmpty();
@@ -180,7 +198,7 @@ class TrialTest {
                 "rule", "SELECT domain, count(*) AS n FROM requests GROUP BY domain HAVING " + condition, 60));
     }
 
-    private static Setup setup(Design design, List<Query> queries, long link, int minutes, String... faults) {
+    private static Setup setup(DesignVariant design, List<Query> queries, long link, int minutes, String... faults) {
         return new Setup(
                 design.word(),
                 design,
@@ -193,9 +211,9 @@ class TrialTest {
                 1);
     }
 
-    private static Score run(Setup setup) {
+    private static TrialMetricsCollector run(Setup setup) {
         var findings = new Findings();
-        Score score = new Trial(setup, findings).run();
+        TrialMetricsCollector score = new Trial(setup, findings).run();
         assertThat(findings.examples()).isEmpty();
         assertThat(findings.counted("final answers recounted")).isPositive();
         return score;

@@ -1,12 +1,12 @@
 package skycube.outer.cut;
 
-import static skycube.outer.tree.Nodes.aliased;
-import static skycube.outer.tree.Nodes.allOf;
-import static skycube.outer.tree.Nodes.columnRef;
-import static skycube.outer.tree.Nodes.namedTable;
-import static skycube.outer.tree.Nodes.selectFrom;
-import static skycube.outer.tree.Nodes.subqueryTable;
-import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.NodeFactory.aliased;
+import static skycube.outer.tree.NodeFactory.allOf;
+import static skycube.outer.tree.NodeFactory.columnRef;
+import static skycube.outer.tree.NodeFactory.namedTable;
+import static skycube.outer.tree.NodeFactory.selectFrom;
+import static skycube.outer.tree.NodeFactory.subqueryTable;
+import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.functionOf;
@@ -27,15 +27,15 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import skycube.cube.Column;
-import skycube.outer.tree.SqlEngine;
+import skycube.outer.tree.DuckDbSyntaxService;
 
 /**
  * The table that the outer SQL aggregates in the records' place. It has a row for each of the part's groups, joined and
  * filtered as the records would have been, and a column for each total and each expression that is asked of it.
  */
 final class GroupTable {
-    private final Read read;
-    private final SqlEngine engine;
+    private final RecordsRead read;
+    private final DuckDbSyntaxService engine;
     private final PartKeys keys;
     private final String name;
     private final UnaryOperator<JsonNode> cutSubqueries;
@@ -48,10 +48,10 @@ final class GroupTable {
     private boolean repeatsRows;
     private int partNumber;
 
-    private record PartOutput(String sql, Merge merge) {}
+    private record PartOutput(String sql, OutputMergeRule merge) {}
 
     /** @param number it tells apart the tables of one read */
-    GroupTable(Read read, PartKeys keys, int number, UnaryOperator<JsonNode> cutSubqueries) {
+    GroupTable(RecordsRead read, PartKeys keys, int number, UnaryOperator<JsonNode> cutSubqueries) {
         this.read = read;
         this.keys = keys;
         this.cutSubqueries = cutSubqueries;
@@ -65,7 +65,7 @@ final class GroupTable {
     }
 
     /** The place of that output of the part, which gains it if need be. */
-    int output(String sql, Merge merge) {
+    int output(String sql, OutputMergeRule merge) {
         return Lists.placeOf(new PartOutput(sql, merge), outputs);
     }
 
@@ -79,18 +79,18 @@ final class GroupTable {
         return column(overKeys(expression));
     }
 
-    JsonNode total(Total total) {
+    JsonNode total(SiteAggregate total) {
         return column(ofPart(total));
     }
 
     /** How many rows the query itself has in a row's place: its records, or one if a join has given it none. */
     JsonNode weight() {
-        return column(engine.template("coalesce(_0, 1)", ofPart(Total.count(RecordTest.TRUE))));
+        return column(engine.template("coalesce(_0, 1)", ofPart(SiteAggregate.count(RecordPredicate.TRUE))));
     }
 
     /** The column with the place of the part's row. */
     JsonNode row() {
-        return column(columnRef(read.records().alias(), Cut.ROW_COLUMN));
+        return column(columnRef(read.records().alias(), CutQuery.ROW_COLUMN));
     }
 
     /** The column with a window function over the other columns. */
@@ -114,10 +114,10 @@ final class GroupTable {
     }
 
     /** The total of a group's rows. One that cannot be merged belongs to an aligned part, where each group has one row. */
-    JsonNode merged(Total total) {
+    JsonNode merged(SiteAggregate total) {
         JsonNode column = total(total);
         if (!total.merge().addsUp()) {
-            return engine.template(total.merge() == Merge.MAX ? "max(_0)" : "min(_0)", column);
+            return engine.template(total.merge() == OutputMergeRule.MAX ? "max(_0)" : "min(_0)", column);
         }
         return total.isCount() ? engine.template("CAST(coalesce(_0, 0) AS BIGINT)", sumOnce(column)) : sumOnce(column);
     }
@@ -127,24 +127,25 @@ final class GroupTable {
      *
      * @param dropsEmptyGroup whether to leave out the row that a part without keys has when there are no records
      */
-    JsonNode finish(Part part, boolean dropsEmptyGroup, Parts parts) {
+    JsonNode finish(SiteQueryDraft part, boolean dropsEmptyGroup, SiteQueryCollector parts) {
         JsonNode copies = aliased(
                 engine.template("unnest(range(_0))", weight()), namesOf(copy()).getFirst());
         var conditions = new ArrayList<>(
                 read.records().filters().stream().map(this::overKeys).toList());
         if (dropsEmptyGroup) {
-            conditions.add(engine.template("_0 > 0", ofPart(Total.count(RecordTest.TRUE))));
+            conditions.add(engine.template("_0 > 0", ofPart(SiteAggregate.count(RecordPredicate.TRUE))));
         }
         ObjectNode rows = namedTable("", read.records().alias());
         JsonNode joined = read.records().joinedTo(rows, this::overKeys, cutSubqueries);
         partNumber = parts.add(
                 part,
-                Part.numbered(outputs.stream().map(PartOutput::sql).toList()),
+                SiteQueryDraft.numbered(outputs.stream().map(PartOutput::sql).toList()),
                 merges(),
-                KeyList.of(read, cutSubqueries),
+                SemiJoinKeyFilter.of(read, cutSubqueries),
                 read.records().place());
         rows.put(
-                "table_name", Cut.tableOfPart(partNumber)); // The joins may ask for keys, so the part comes after them.
+                "table_name",
+                CutQuery.tableOfPart(partNumber)); // The joins may ask for keys, so the part comes after them.
         JsonNode select = with(
                 selectFrom(Lists.concat(groups, named(name + "v", values)), joined), "where_clause", allOf(conditions));
         return widened(widened(select, named(name + "w", windows)), repeatsRows ? List.of(copies) : List.of());
@@ -156,22 +157,25 @@ final class GroupTable {
     }
 
     /** What the sites withhold of a total that the finished table has, over all groups. It is null if that is not known. */
-    JsonNode withheld(Total total) {
-        String column = Part.nameOf(outputs.indexOf(new PartOutput(total.sql(), total.merge())));
+    JsonNode withheld(SiteAggregate total) {
+        String column = SiteQueryDraft.nameOf(outputs.indexOf(new PartOutput(total.sql(), total.merge())));
         return engine.cast(
-                engine.template("(SELECT " + column + " FROM " + Cut.tableOfWithheld(partNumber) + ")"), total.type());
+                engine.template("(SELECT " + column + " FROM " + CutQuery.tableOfWithheld(partNumber) + ")"),
+                total.type());
     }
 
     /** Rows are worth merging if they can differ only in a key that is no output. */
-    private List<Merge> merges() {
-        List<Merge> merges = outputs.stream().map(PartOutput::merge).toList();
-        boolean hidesKey = Collections.frequency(merges, Merge.KEY) < keys.all().size();
-        return hidesKey || merges.contains(Merge.NONZERO_ROWS) ? merges : List.of();
+    private List<OutputMergeRule> merges() {
+        List<OutputMergeRule> merges = outputs.stream().map(PartOutput::merge).toList();
+        boolean hidesKey =
+                Collections.frequency(merges, OutputMergeRule.KEY) < keys.all().size();
+        return hidesKey || merges.contains(OutputMergeRule.NONZERO_ROWS) ? merges : List.of();
     }
 
-    private JsonNode ofPart(Total total) {
+    private JsonNode ofPart(SiteAggregate total) {
         return engine.cast(
-                columnRef(read.records().alias(), Part.nameOf(output(total.sql(), total.merge()))), total.type());
+                columnRef(read.records().alias(), SiteQueryDraft.nameOf(output(total.sql(), total.merge()))),
+                total.type());
     }
 
     private JsonNode widened(JsonNode select, List<JsonNode> columns) {
@@ -188,13 +192,13 @@ final class GroupTable {
                 expression,
                 node -> keys.computed(node)
                         .map(value -> value.decoded(key(value.column()), engine))
-                        .or(() -> Total.of(node).map(this::ofPart))
+                        .or(() -> SiteAggregate.of(node).map(this::ofPart))
                         .orElse(null));
         return withKeys(cutSubqueries.apply(guarded(decoded, read)));
     }
 
     /** The expression with {@code try} around all that can fail on a record. DuckDB allows no subquery within it. */
-    static JsonNode guarded(JsonNode expression, Read read) {
+    static JsonNode guarded(JsonNode expression, RecordsRead read) {
         return rewrite(expression, node -> {
             if (isQuery(node) || is(node, "COLUMN_REF") || (isExpression(node) && !read.usesRecords(node))) {
                 return node;
@@ -217,7 +221,7 @@ final class GroupTable {
                 .matches("CONJUNCTION_.*|CASE_EXPR|OPERATOR_(COALESCE|NOT|IS_NULL|IS_NOT_NULL)");
     }
 
-    private static JsonNode guardedWithin(JsonNode expression, Read read) {
+    private static JsonNode guardedWithin(JsonNode expression, RecordsRead read) {
         return rewrite(
                 expression,
                 node -> is(node, "LAMBDA")
@@ -228,7 +232,7 @@ final class GroupTable {
     }
 
     /** DuckDB cannot plan a {@code try} around a column of an outer query. A name within a lambda is taken for its parameter. */
-    private static boolean isCorrelated(JsonNode node, Read read) {
+    private static boolean isCorrelated(JsonNode node, RecordsRead read) {
         if (is(node, "COLUMN_REF")) {
             return !read.owns(node) && !namesOf(node).getFirst().startsWith("_j");
         }
@@ -252,7 +256,8 @@ final class GroupTable {
     private JsonNode key(Column column) {
         JsonNode key = columnRef(
                 read.records().alias(),
-                Part.nameOf(output(keys.all().get(keys.placeOf(column)).sql(), Merge.KEY)));
+                SiteQueryDraft.nameOf(
+                        output(keys.all().get(keys.placeOf(column)).sql(), OutputMergeRule.KEY)));
         return RecordColumns.typeOf(column).equals("BIGINT") ? engine.cast(key, "BIGINT") : key;
     }
 

@@ -1,9 +1,9 @@
 package skycube.outer.cut;
 
-import static skycube.outer.tree.Nodes.allOf;
-import static skycube.outer.tree.Nodes.array;
-import static skycube.outer.tree.Nodes.selectFrom;
-import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.NodeFactory.allOf;
+import static skycube.outer.tree.NodeFactory.array;
+import static skycube.outer.tree.NodeFactory.selectFrom;
+import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.Trees.conjuncts;
 import static skycube.outer.tree.Trees.contains;
@@ -21,9 +21,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import skycube.duckdb.Quoting;
 import skycube.duckdb.ResultTable;
-import skycube.outer.cut.Relation.Join;
-import skycube.outer.cut.Relation.Records;
-import skycube.outer.cut.Relation.Selection;
+import skycube.outer.cut.RecordsRelation.Join;
+import skycube.outer.cut.RecordsRelation.Records;
+import skycube.outer.cut.RecordsRelation.Selection;
 
 /**
  * Writes a small lookup into the query as lists, so that the sites can use its columns themselves. That pays only for log lines, and for a top list
@@ -32,14 +32,14 @@ import skycube.outer.cut.Relation.Selection;
  * @param own the records' column that the join compares. Likewise {@code theirs}
  * @param partners the other conditions of the join
  */
-record InlinedLookups(Read read, JsonNode table, JsonNode own, JsonNode theirs, List<JsonNode> partners) {
+record InlinedLookups(RecordsRead read, JsonNode table, JsonNode own, JsonNode theirs, List<JsonNode> partners) {
     /** A site searches the list for each distinct value, and the query's text goes to every site. */
     private static final int MAX_ROWS = 256;
 
     private static final int MAX_CHARACTERS = 6_000;
 
     /** @param loadLookups as for {@link LookupFilters} */
-    static Optional<Selection> of(Selection selection, Read read, Predicate<JsonNode> loadLookups) {
+    static Optional<Selection> of(Selection selection, RecordsRead read, Predicate<JsonNode> loadLookups) {
         List<Join> joins = read.records().joins();
         if ((selection.aggregates() && !read.sitesCompute())
                 || (selection.limit().isEmpty() && !selection.has(Percentile::isCall))
@@ -57,7 +57,7 @@ record InlinedLookups(Read read, JsonNode table, JsonNode own, JsonNode theirs, 
                 .flatMap(link -> link.applyTo(selection));
     }
 
-    private static Optional<InlinedLookups> linkOf(JsonNode join, Read read) {
+    private static Optional<InlinedLookups> linkOf(JsonNode join, RecordsRead read) {
         List<JsonNode> terms = conjuncts(join.get("condition"));
         return terms.stream()
                 .filter(term -> is(term, "COMPARE_EQUAL"))

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import skycube.cube.Column;
 import skycube.outer.tree.Constant;
-import skycube.outer.tree.SqlEngine;
+import skycube.outer.tree.DuckDbSyntaxService;
 
 /** An expression over a record as a sum of scaled integer columns and constants, whose total follows from the columns' totals. */
 record LinearSum(List<Term> terms) {
@@ -34,8 +34,8 @@ record LinearSum(List<Term> terms) {
     private static final Pattern LOSSLESS_FOR_COLUMNS =
             Pattern.compile("U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|DECIMAL|DOUBLE");
 
-    static Optional<LinearSum> of(JsonNode value, Read read) {
-        SqlEngine engine = read.engine();
+    static Optional<LinearSum> of(JsonNode value, RecordsRead read) {
+        DuckDbSyntaxService engine = read.engine();
         if (Constant.isConstant(value)) {
             return engine.evaluate(value).flatMap(constant -> ofConstant(constant, value, engine));
         }
@@ -55,7 +55,7 @@ record LinearSum(List<Term> terms) {
     }
 
     /** Whether it succeeds at every corner of its columns' ranges, and so for every record. */
-    static boolean neverOverflows(JsonNode value, Read read) {
+    static boolean neverOverflows(JsonNode value, RecordsRead read) {
         var columns = new ArrayList<Column>();
         visit(value, node -> read.columnOf(node).ifPresent(column -> Lists.placeOf(column, columns)));
         return columns.size() <= 4
@@ -68,7 +68,7 @@ record LinearSum(List<Term> terms) {
                                 .isPresent());
     }
 
-    private static Optional<LinearSum> ofConstant(Constant constant, JsonNode value, SqlEngine engine) {
+    private static Optional<LinearSum> ofConstant(Constant constant, JsonNode value, DuckDbSyntaxService engine) {
         return constant.number().map(number -> {
             UnaryOperator<JsonNode> scale = number.equals(BigDecimal.ONE)
                     ? count -> count
@@ -77,8 +77,8 @@ record LinearSum(List<Term> terms) {
         });
     }
 
-    private static Optional<LinearSum> ofArithmetic(String operator, List<JsonNode> operands, Read read) {
-        SqlEngine engine = read.engine();
+    private static Optional<LinearSum> ofArithmetic(String operator, List<JsonNode> operands, RecordsRead read) {
+        DuckDbSyntaxService engine = read.engine();
         if (operator.equals("+") || operator.equals("-")) {
             return Lists.eachOrNone(operands, operand -> of(operand, read)).map(sums -> {
                 LinearSum last = operator.equals("+")

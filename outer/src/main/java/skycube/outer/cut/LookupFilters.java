@@ -1,9 +1,9 @@
 package skycube.outer.cut;
 
 import static java.util.stream.Collectors.joining;
-import static skycube.outer.tree.Nodes.allOf;
-import static skycube.outer.tree.Nodes.selectFrom;
-import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.NodeFactory.allOf;
+import static skycube.outer.tree.NodeFactory.selectFrom;
+import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.contains;
@@ -21,10 +21,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.duckdb.Quoting;
-import skycube.outer.cut.Relation.Join;
-import skycube.outer.cut.Relation.Records;
+import skycube.outer.cut.RecordsRelation.Join;
+import skycube.outer.cut.RecordsRelation.Records;
 import skycube.outer.tree.Constant;
-import skycube.outer.tree.SqlEngine;
+import skycube.outer.tree.DuckDbSyntaxService;
 
 /**
  * Turns a filter by a lookup into a list of values, which sites can test. A query keeps its lookups' versions, so the list never
@@ -32,7 +32,7 @@ import skycube.outer.tree.SqlEngine;
  *
  * @param loadLookups loads the tables that a query reads, and returns false unless they are all lookups
  */
-record LookupFilters(SqlEngine engine, RecordColumns columns, Predicate<JsonNode> loadLookups) {
+record LookupFilters(DuckDbSyntaxService engine, RecordColumns columns, Predicate<JsonNode> loadLookups) {
     private static final int MAX_VALUES = 1_000;
     private static final int MAX_CHARACTERS = 16_000;
 

@@ -1,12 +1,12 @@
 package skycube.outer.cut;
 
 import static java.util.Objects.requireNonNull;
-import static skycube.outer.tree.Nodes.aliased;
-import static skycube.outer.tree.Nodes.namedTable;
-import static skycube.outer.tree.Nodes.noTable;
-import static skycube.outer.tree.Nodes.selectFrom;
-import static skycube.outer.tree.Nodes.subqueryTable;
-import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.NodeFactory.aliased;
+import static skycube.outer.tree.NodeFactory.namedTable;
+import static skycube.outer.tree.NodeFactory.noTable;
+import static skycube.outer.tree.NodeFactory.selectFrom;
+import static skycube.outer.tree.NodeFactory.subqueryTable;
+import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.contains;
@@ -36,8 +36,8 @@ import java.util.Optional;
 import java.util.Set;
 import skycube.cube.Schema;
 import skycube.outer.tree.Builtins;
-import skycube.outer.tree.Refusal;
-import skycube.outer.tree.SqlEngine;
+import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.UnsupportedQueryException;
 
 /**
  * Refuses what has no one answer or reaches outside. It also spells out WITH, {@code now()} and the macros that hide
@@ -79,7 +79,7 @@ final class Normalizer {
             "count_if", "countif",
             "mean", "avg");
 
-    private final SqlEngine engine;
+    private final DuckDbSyntaxService engine;
     private final Schema schema;
     private final TableCatalog catalog;
     private final JsonNode now;
@@ -87,7 +87,7 @@ final class Normalizer {
     private final Set<TableName> namesOfRecords = new LinkedHashSet<>();
 
     /** @param now what {@code now()} becomes */
-    Normalizer(SqlEngine engine, Schema schema, TableCatalog catalog, JsonNode now) {
+    Normalizer(DuckDbSyntaxService engine, Schema schema, TableCatalog catalog, JsonNode now) {
         this.engine = engine;
         this.schema = schema;
         this.catalog = catalog;
@@ -104,7 +104,7 @@ final class Normalizer {
     }
 
     JsonNode normalize(JsonNode query) {
-        return ofBoundedSize(ImpliedClauses.withLimit(normalize(query, Map.of()), engine));
+        return ofBoundedSize(ImpliedClauseWriter.withLimit(normalize(query, Map.of()), engine));
     }
 
     /** The other tables that the query has named. */
@@ -131,7 +131,7 @@ final class Normalizer {
                 case "COLUMN_REF" -> timeKeyword(withoutSchema(node));
                 case "SUBQUERY" ->
                     isSubquery(node)
-                            ? ImpliedClauses.withDistinct(rewriteChildren(node, child -> normalize(child, named)))
+                            ? ImpliedClauseWriter.withDistinct(rewriteChildren(node, child -> normalize(child, named)))
                             : null;
                 default -> null;
             };
@@ -140,16 +140,16 @@ final class Normalizer {
 
     private static void refuseForbidden(JsonNode node) {
         if (node.hasNonNull("sample")) {
-            throw new Refusal(
+            throw new UnsupportedQueryException(
                     node,
                     "a sample has no one answer. Leave it out: sites total all records, and send only the totals");
         }
         if (is(node, "SHOW_REF") || node.hasNonNull("at_clause")) {
-            throw new Refusal(
+            throw new UnsupportedQueryException(
                     node, "DESCRIBE, SHOW, SUMMARIZE and AT are not served. POST /v1/explain gives a query's columns");
         }
         if (is(node, "VALUE_PARAMETER")) {
-            throw new Refusal(node, "this parameter has no value; write the value in its place");
+            throw new UnsupportedQueryException(node, "this parameter has no value; write the value in its place");
         }
     }
 
@@ -167,7 +167,7 @@ final class Normalizer {
                     subqueryTable(is(body, "RECURSIVE_CTE_NODE") ? recursion(entry, body) : body, name, columns));
         }
         JsonNode bare = with(query, "cte_map", with(query.get("cte_map"), "map", List.of()));
-        return ImpliedClauses.withDistinctSides(rewriteChildren(bare, child -> normalize(child, named)));
+        return ImpliedClauseWriter.withDistinctSides(rewriteChildren(bare, child -> normalize(child, named)));
     }
 
     /** A recursive query must stay within a WITH, so it gets one of its own. */
@@ -200,7 +200,7 @@ final class Normalizer {
                 name,
                 _ -> catalog.find(name)
                         .filter(_ -> isPlain && !isOwn)
-                        .orElseThrow(() -> new Refusal(
+                        .orElseThrow(() -> new UnsupportedQueryException(
                                 table,
                                 "there is no table " + name + ". A query reads " + schema.table()
                                         + " and lookups; a one-time question at a hub also reads answers.NAME")));
@@ -210,7 +210,7 @@ final class Normalizer {
     private JsonNode tableFunction(JsonNode table, Map<String, JsonNode> named) {
         JsonNode call = table.get("function");
         if (!TABLE_FUNCTIONS.contains(functionOf(call))) {
-            throw new Refusal(
+            throw new UnsupportedQueryException(
                     table,
                     functionOf(call)
                             + "() could reach files, the network or settings. Upload a table with PUT /v1/lookups/NAME, and join that");
@@ -258,7 +258,7 @@ final class Normalizer {
             return name.equals("approx_count_distinct") ? renamed.put("distinct", true) : renamed;
         }
         if (name.equals("list_sort") && !arguments.isEmpty()) {
-            return ImpliedClauses.withOrder(call);
+            return ImpliedClauseWriter.withOrder(call);
         }
         if (name.equals("struct_pack")) {
             return with(
@@ -275,10 +275,11 @@ final class Normalizer {
 
     private static void refuseUnstable(String name, JsonNode call) {
         if (OUTSIDE.contains(name)) {
-            throw new Refusal(call, name + "() reaches outside the query; write the value in its place");
+            throw new UnsupportedQueryException(
+                    call, name + "() reaches outside the query; write the value in its place");
         }
         if (Builtins.isUnstable(name) && !HARMLESS.contains(name)) {
-            throw new Refusal(
+            throw new UnsupportedQueryException(
                     call,
                     name
                             + "() has no one answer, so the hubs would differ. To pick a share of the keys, test hash(key) % 100");
@@ -298,8 +299,9 @@ final class Normalizer {
         JsonNode body;
         try {
             body = normalize(written, Map.of());
-        } catch (Refusal _) {
-            throw new Refusal(call, functionOf(call) + "() reaches outside the query; write the value in its place");
+        } catch (UnsupportedQueryException _) {
+            throw new UnsupportedQueryException(
+                    call, functionOf(call) + "() reaches outside the query; write the value in its place");
         }
         if (same(body, written)
                 && !contains(body, Builtins::isAggregate)
@@ -309,7 +311,8 @@ final class Normalizer {
         if (call.hasNonNull("filter")
                 || call.get("distinct").asBoolean()
                 || !call.at("/order_bys/orders").isEmpty()) {
-            throw new Refusal(call, functionOf(call) + "() is a macro, and takes no FILTER, DISTINCT or ORDER BY");
+            throw new UnsupportedQueryException(
+                    call, functionOf(call) + "() is a macro, and takes no FILTER, DISTINCT or ORDER BY");
         }
         return Optional.of(ofBoundedSize(rewrite(body, node -> {
             int parameter = macro.parameters().indexOf(String.join(".", namesOf(node)));

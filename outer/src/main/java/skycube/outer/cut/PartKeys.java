@@ -1,6 +1,6 @@
 package skycube.outer.cut;
 
-import static skycube.outer.tree.Nodes.array;
+import static skycube.outer.tree.NodeFactory.array;
 import static skycube.outer.tree.Trees.castTypeOf;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.functionOf;
@@ -35,14 +35,14 @@ final class PartKeys {
     private static final Set<String> KEEP_VALUES_APART =
             Set.of("VARCHAR", "BIGINT", "HUGEINT", "DOUBLE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE");
 
-    private final Read read;
-    private final TimeSteps timeSteps;
+    private final RecordsRead read;
+    private final TimeGranularityFinder timeSteps;
     private final SequencedMap<Column, Long> steps = new LinkedHashMap<>();
     private final List<SiteExpression> computed = new ArrayList<>();
 
-    PartKeys(Read read) {
+    PartKeys(RecordsRead read) {
         this.read = read;
-        timeSteps = new TimeSteps(read);
+        timeSteps = new TimeGranularityFinder(read);
     }
 
     /** An expression is left to the hub if all that it reads crosses anyway. */
@@ -111,7 +111,7 @@ final class PartKeys {
                 : Optional.empty();
         boolean bindsNames = is(tree, "LAMBDA") || isQuery(tree);
         key.ifPresentOrElse(
-                found -> steps.merge(found.column(), found.step(), TimeSteps::gcd),
+                found -> steps.merge(found.column(), found.step(), TimeGranularityFinder::gcd),
                 () -> tree.forEach(child -> require(child, bindsNames ? _ -> false : isWorthComputing)));
     }
 
@@ -145,7 +145,7 @@ final class PartKeys {
 
     /** The key whose values are in the order of the expression's. */
     Optional<Key> inOrderOf(JsonNode expression) {
-        var monotone = new Monotone(read);
+        var monotone = new MonotoneExpressions(read);
         return equalTo(expression)
                 .or(() -> oneToOneKeyOf(expression)
                         .filter(all()::contains)

@@ -9,7 +9,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import skycube.outer.tree.Constant;
-import skycube.outer.tree.SqlEngine;
+import skycube.outer.tree.DuckDbSyntaxService;
 
 /**
  * A call of {@code median}, {@code quantile_disc} or {@code quantile_cont}, however it was spelled.
@@ -25,7 +25,7 @@ record Percentile(JsonNode value, List<BigDecimal> fractions, boolean isList, bo
         return functionOf(node).matches("median|quantile_(disc|cont)");
     }
 
-    static Optional<Percentile> of(JsonNode call, Read read) {
+    static Optional<Percentile> of(JsonNode call, RecordsRead read) {
         List<JsonNode> arguments = childrenOf(call);
         String name = functionOf(call);
         if (name.equals("median")) {
@@ -51,7 +51,7 @@ record Percentile(JsonNode value, List<BigDecimal> fractions, boolean isList, bo
                         name.equals("quantile_cont")));
     }
 
-    private static Optional<BigDecimal> fractionOf(JsonNode constant, SqlEngine engine) {
+    private static Optional<BigDecimal> fractionOf(JsonNode constant, DuckDbSyntaxService engine) {
         return engine.evaluate(constant)
                 .flatMap(Constant::number)
                 .map(BigDecimal::stripTrailingZeros)

@@ -1,8 +1,8 @@
 package skycube.outer.cut;
 
-import static skycube.outer.tree.Nodes.columnRef;
-import static skycube.outer.tree.Nodes.namedTable;
-import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.NodeFactory.columnRef;
+import static skycube.outer.tree.NodeFactory.namedTable;
+import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.namesOf;
 
 import com.fasterxml.jackson.databind.JsonNode;

@@ -1,12 +1,12 @@
 package skycube.outer.cut;
 
-import static skycube.outer.tree.Nodes.allOf;
-import static skycube.outer.tree.Nodes.array;
-import static skycube.outer.tree.Nodes.columnRef;
-import static skycube.outer.tree.Nodes.comparison;
-import static skycube.outer.tree.Nodes.selectFrom;
-import static skycube.outer.tree.Nodes.subqueryTable;
-import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.NodeFactory.allOf;
+import static skycube.outer.tree.NodeFactory.array;
+import static skycube.outer.tree.NodeFactory.columnRef;
+import static skycube.outer.tree.NodeFactory.comparison;
+import static skycube.outer.tree.NodeFactory.selectFrom;
+import static skycube.outer.tree.NodeFactory.subqueryTable;
+import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.member;
 import static skycube.outer.tree.Trees.namesOf;
@@ -22,23 +22,23 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import skycube.duckdb.TypedColumn;
-import skycube.outer.cut.Relation.Join;
-import skycube.outer.cut.Relation.Records;
-import skycube.outer.tree.Refusal;
-import skycube.outer.tree.SqlEngine;
+import skycube.outer.cut.RecordsRelation.Join;
+import skycube.outer.cut.RecordsRelation.Records;
+import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
+import skycube.outer.tree.UnsupportedQueryException;
 
 /** Adds a join with another table to the records. The hub makes it later, over the groups. */
 final class RecordJoins {
     static final String UNNEST_AMONG_RECORDS =
             "unnest or a lateral join among records would multiply them. Group by the text in a subquery, and unnest above that";
 
-    private final SqlEngine engine;
+    private final DuckDbSyntaxService engine;
     private final RecordColumns columns;
     private final Map<TableName, TableCatalog.Entry> tables;
     private int joined;
 
-    RecordJoins(SqlEngine engine, RecordColumns columns, Map<TableName, TableCatalog.Entry> tables) {
+    RecordJoins(DuckDbSyntaxService engine, RecordColumns columns, Map<TableName, TableCatalog.Entry> tables) {
         this.engine = engine;
         this.columns = columns;
         this.tables = tables;
@@ -47,7 +47,7 @@ final class RecordJoins {
     /** It is empty if neither side is records. */
     Optional<Records> join(JsonNode join, Optional<Records> left, Optional<Records> right) {
         if (left.isPresent() && right.isPresent()) {
-            throw new Refusal(
+            throw new UnsupportedQueryException(
                     right.get().place(),
                     "a join of records with records would haul them across the links. Aggregate one side in a subquery, and join that");
         }
@@ -72,7 +72,7 @@ final class RecordJoins {
         boolean isAsOf = join.get("ref_type").asText().equals("ASOF");
         List<JsonNode> conditions = conditionsOf(using, records.fields(), theirs, isAsOf);
         member(join, "condition")
-                .map(new Scope(engine, fields, List.of())::bind)
+                .map(new NameScope(engine, fields, List.of())::bind)
                 .map(Trees::conjuncts)
                 .ifPresent(conditions::addAll);
 
@@ -161,7 +161,7 @@ final class RecordJoins {
                 : type.matches("INNER|LEFT|SEMI|ANTI")
                         && kind.matches(isLeft ? "REGULAR|CROSS|NATURAL|ASOF" : "REGULAR|CROSS|NATURAL");
         if (!isServed) {
-            throw new Refusal(
+            throw new UnsupportedQueryException(
                     join,
                     "this kind of join with records is not served. Aggregate them by the join's columns in a subquery, and join that");
         }
@@ -183,9 +183,13 @@ final class RecordJoins {
 
     private List<Field> fieldsOf(JsonNode table, String alias) {
         if (is(table, "JOIN")) {
-            throw new Refusal(table, "write the records first, and join the other tables to them one by one");
+            throw new UnsupportedQueryException(
+                    table, "write the records first, and join the other tables to them one by one");
         }
-        return engine.columnsOf(table).orElseThrow(() -> new Refusal(table, UNNEST_AMONG_RECORDS)).stream()
+        return engine
+                .columnsOf(table)
+                .orElseThrow(() -> new UnsupportedQueryException(table, UNNEST_AMONG_RECORDS))
+                .stream()
                 .map(column -> new Field(tableAliasOf(table), column.name(), columnRef(alias, column.name())))
                 .toList();
     }

@@ -6,12 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import skycube.outer.cut.Relation.Selection;
-import skycube.outer.tree.SqlEngine;
+import skycube.outer.cut.RecordsRelation.Selection;
+import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
 
 /** Rewrites an aggregation into one with the same rows, in which less stands between its groups and its LIMIT. */
-record Simplifier(SqlEngine engine) {
+record Simplifier(DuckDbSyntaxService engine) {
     Selection simplify(Selection written) {
         if (!written.aggregates()
                 || !written.hasPlainGroups()
@@ -19,7 +19,7 @@ record Simplifier(SqlEngine engine) {
                 || written.has(Trees::isUnnest)) {
             return written;
         }
-        Selection ranked = new Rankings(engine, withoutNeedlessDistinct(written)).asOrderAndLimit();
+        Selection ranked = new RankingWindowFunctions(engine, withoutNeedlessDistinct(written)).asOrderAndLimit();
         return ranked.limit().isPresent() ? withKeyTestsInWhere(ranked) : ranked;
     }
 
@@ -39,7 +39,7 @@ record Simplifier(SqlEngine engine) {
     /** A test of a group's terms alone is one of each of its records, which the sites can make. */
     private static Selection withKeyTestsInWhere(Selection selection) {
         Map<Boolean, List<JsonNode>> terms =
-                selection.having().stream().collect(Collectors.partitioningBy(ValueBounds::isOfKeysOnly));
+                selection.having().stream().collect(Collectors.partitioningBy(BoundsSqlWriter::isOfKeysOnly));
         return selection
                 .withConditions(terms.getOrDefault(false, List.of()), selection.qualify(), selection.distinct())
                 .over(selection.records().filteredBy(terms.getOrDefault(true, List.of())), selection.groups());

@@ -1,8 +1,8 @@
 package skycube.outer.cut;
 
 import static java.util.stream.Collectors.joining;
-import static skycube.outer.tree.Nodes.aliased;
-import static skycube.outer.tree.Nodes.columnRef;
+import static skycube.outer.tree.NodeFactory.aliased;
+import static skycube.outer.tree.NodeFactory.columnRef;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import skycube.cube.Column;
-import skycube.cube.Scalar;
+import skycube.cube.ScalarExpression;
 import skycube.duckdb.Quoting;
 import skycube.outer.tree.Constant;
-import skycube.outer.tree.SqlEngine;
+import skycube.outer.tree.DuckDbSyntaxService;
 
 /**
  * An expression over the record that each site has its own DuckDB work out, so that its values cross the links and not its
@@ -24,12 +24,12 @@ import skycube.outer.tree.SqlEngine;
  */
 record SiteExpression(JsonNode expression, String type, Column.Computed column) {
     /**
-     * It is empty if sites cannot work the expression out, or would gain nothing by it. Times are left to {@link TimeSteps},
+     * It is empty if sites cannot work the expression out, or would gain nothing by it. Times are left to {@link TimeGranularityFinder},
      * since a site would have to keep each millisecond apart.
      *
      * @param isWorthIt one of the columns that it reads must pass this
      */
-    static Optional<SiteExpression> of(JsonNode expression, Read read, Predicate<Column> isWorthIt) {
+    static Optional<SiteExpression> of(JsonNode expression, RecordsRead read, Predicate<Column> isWorthIt) {
         List<Column> columns = read.columnsIn(expression);
         boolean isPossible = read.sitesCompute()
                 && !read.records().areOptional()
@@ -52,13 +52,13 @@ record SiteExpression(JsonNode expression, String type, Column.Computed column) 
     }
 
     /** @param guarded it needs only the record, and cannot fail */
-    static Scalar scalarOf(JsonNode guarded, Read read) {
+    static ScalarExpression scalarOf(JsonNode guarded, RecordsRead read) {
         JsonNode plain = read.replacing(aliased(guarded, ""), column -> columnRef(column.name()));
-        return new Scalar(read.engine().printExpression(plain), read.columnsIn(guarded));
+        return new ScalarExpression(read.engine().printExpression(plain), read.columnsIn(guarded));
     }
 
     /** Its text in the sites' dialect. */
-    static String spelled(Scalar scalar) {
+    static String spelled(ScalarExpression scalar) {
         return "duckdb(" + Quoting.literal(scalar.sql())
                 + scalar.columns().stream()
                         .map(column -> ", " + RecordColumns.spelled(column))
@@ -66,16 +66,16 @@ record SiteExpression(JsonNode expression, String type, Column.Computed column) 
     }
 
     /** For a condition: the records for which it is true. */
-    RecordTest isTrue() {
-        return RecordTest.of(spelled(column.scalar()) + " = '=true'");
+    RecordPredicate isTrue() {
+        return RecordPredicate.of(spelled(column.scalar()) + " = '=true'");
     }
 
-    RecordTest isNull() {
-        return RecordTest.of(spelled(column.scalar()) + " = '~'");
+    RecordPredicate isNull() {
+        return RecordPredicate.of(spelled(column.scalar()) + " = '~'");
     }
 
     /** The expression's value, from the text that has crossed. */
-    JsonNode decoded(JsonNode text, SqlEngine engine) {
+    JsonNode decoded(JsonNode text, DuckDbSyntaxService engine) {
         String start = sortsAsText(type) ? "2" : "1 + strpos(_0, ':')";
         return engine.cast(engine.template("substr(nullif(_0, '~'), " + start + ")", text), type);
     }

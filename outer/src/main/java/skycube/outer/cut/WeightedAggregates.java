@@ -1,9 +1,9 @@
 package skycube.outer.cut;
 
-import static skycube.outer.tree.Nodes.aliased;
-import static skycube.outer.tree.Nodes.ascending;
-import static skycube.outer.tree.Nodes.orderBy;
-import static skycube.outer.tree.Nodes.with;
+import static skycube.outer.tree.NodeFactory.aliased;
+import static skycube.outer.tree.NodeFactory.ascending;
+import static skycube.outer.tree.NodeFactory.orderBy;
+import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.isExpression;
@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import skycube.outer.tree.Constant;
-import skycube.outer.tree.SqlEngine;
+import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
 
 /**
@@ -40,14 +40,15 @@ final class WeightedAggregates {
             "stddev_samp", "sqrt(_0 / (_1 - 1))",
             "stddev", "sqrt(_0 / (_1 - 1))");
 
-    private final Read read;
-    private final SqlEngine engine;
-    private final RecordTests tests;
+    private final RecordsRead read;
+    private final DuckDbSyntaxService engine;
+    private final RecordPredicateTranslator tests;
     private final GroupTable table;
     /** The columns that are grouped by. It is empty for grouping sets, over which no window can be partitioned. */
     private final Optional<List<JsonNode>> partition;
 
-    WeightedAggregates(Read read, RecordTests tests, GroupTable table, Optional<List<JsonNode>> partition) {
+    WeightedAggregates(
+            RecordsRead read, RecordPredicateTranslator tests, GroupTable table, Optional<List<JsonNode>> partition) {
         this.read = read;
         this.tests = tests;
         this.table = table;
@@ -56,7 +57,7 @@ final class WeightedAggregates {
     }
 
     /** What the hub needs of each record to compute the aggregate. */
-    static List<JsonNode> inputsOf(JsonNode call, RecordTests tests) {
+    static List<JsonNode> inputsOf(JsonNode call, RecordPredicateTranslator tests) {
         Optional<JsonNode> filter = member(call, "filter")
                 .filter(condition -> tests.passingOnlyRecords(condition).isEmpty());
         return Lists.concat(
@@ -70,9 +71,9 @@ final class WeightedAggregates {
     }
 
     /** The count whose withheld records bound what that call's own count may still gain. */
-    Total recordsOf(JsonNode call) {
-        return Total.count(
-                member(call, "filter").flatMap(tests::passingOnlyRecords).orElse(RecordTest.TRUE));
+    SiteAggregate recordsOf(JsonNode call) {
+        return SiteAggregate.count(
+                member(call, "filter").flatMap(tests::passingOnlyRecords).orElse(RecordPredicate.TRUE));
     }
 
     JsonNode of(JsonNode call) {
@@ -93,7 +94,7 @@ final class WeightedAggregates {
 
     /** A list of distinct values has them in ascending order, unless the query gives another. */
     private static JsonNode ordered(JsonNode call) {
-        return RecordRules.needsOrder(call)
+        return RecordExpressionCheck.needsOrder(call)
                 ? with(
                         call,
                         "order_bys",
@@ -115,7 +116,7 @@ final class WeightedAggregates {
             return table.weight();
         }
         return tests.passingOnlyRecords(filter)
-                .map(test -> engine.template("coalesce(_0, 0)", table.total(Total.count(test))))
+                .map(test -> engine.template("coalesce(_0, 0)", table.total(SiteAggregate.count(test))))
                 .orElseGet(() -> engine.template("if(_0, _1, 0)", table.value(filter), table.weight()));
     }
 

@@ -11,17 +11,17 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Series;
+import skycube.cube.WindowSeries;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
-import skycube.outer.Scope;
-import skycube.outer.Unanswered;
-import skycube.outer.cut.Cut;
+import skycube.outer.ReaderScope;
+import skycube.outer.UnansweredException;
+import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.tree.Constant;
 import skycube.sql.Row;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /** A standing query's answers as the table {@code answers.NAME}, for one question. It reads only what the hub has. */
 public final class AnswersTable implements TableCatalog.Entry {
@@ -37,37 +37,37 @@ public final class AnswersTable implements TableCatalog.Entry {
             new TypedColumn("missing_sites", "BIGINT"),
             new TypedColumn("maybe", "BOOLEAN"));
 
-    private final HubAccess hub;
-    private final StandingSql standing;
-    private final Definition query;
+    private final HubThreadCaller hub;
+    private final StandingAnswerService standing;
+    private final QueryDefinition query;
     private final List<TypedColumn> columns = new ArrayList<>(OF_THE_WINDOW);
     /** The places of the query's columns that have bounds. */
     private final List<Integer> bounded = new ArrayList<>();
 
     private boolean isFinal = true;
 
-    public AnswersTable(HubAccess hub, StandingSql standing, Definition query) {
+    public AnswersTable(HubThreadCaller hub, StandingAnswerService standing, QueryDefinition query) {
         this.hub = hub;
         this.standing = standing;
         this.query = query;
-        List<Cut.Output> outputs = standing.cutOf(query).columns();
+        List<CutQuery.Output> outputs = standing.cutOf(query).columns();
         var taken = columns.stream().map(TypedColumn::name).collect(Collectors.toCollection(HashSet::new));
-        outputs.forEach(
-                output -> columns.add(new TypedColumn(Cut.freeName(output.name(), taken), storedType(output.type()))));
+        outputs.forEach(output ->
+                columns.add(new TypedColumn(CutQuery.freeName(output.name(), taken), storedType(output.type()))));
         for (int place = 0; place < outputs.size(); place++) {
             TypedColumn column = columns.get(OF_THE_WINDOW.size() + place);
-            if (outputs.get(place).bounds() != Cut.Bounds.KEY
+            if (outputs.get(place).bounds() != CutQuery.Bounds.KEY
                     && (Constant.isNumberType(column.type()) || Constant.isTimeType(column.type()))) {
                 bounded.add(place);
                 Stream.of("_low", "_high")
-                        .forEach(end ->
-                                columns.add(new TypedColumn(Cut.freeName(column.name() + end, taken), column.type())));
+                        .forEach(end -> columns.add(
+                                new TypedColumn(CutQuery.freeName(column.name() + end, taken), column.type())));
             }
         }
     }
 
     /** A query's name may have capitals, which SQL ignores unless that leaves two to choose from. */
-    public static TableCatalog catalog(HubAccess hub, StandingSql standing, Scope scope) {
+    public static TableCatalog catalog(HubThreadCaller hub, StandingAnswerService standing, ReaderScope scope) {
         return name -> !name.schema().equalsIgnoreCase(SCHEMA)
                 ? Optional.empty()
                 : hub.ask((it, _) -> it.definition(name.name()).or(() -> onlyOneCalled(name.name(), it.definitions())))
@@ -77,14 +77,15 @@ public final class AnswersTable implements TableCatalog.Entry {
     }
 
     /** To a reader with a condition, another's query is not found, just as by every other route. */
-    private static Optional<Definition> noQueryCalled(String name, Scope scope) {
+    private static Optional<QueryDefinition> noQueryCalled(String name, ReaderScope scope) {
         if (scope.isLimited()) {
-            throw new Unanswered(Unanswered.Reason.NOT_FOUND, "there is no query named \"" + name + "\"");
+            throw new UnansweredException(
+                    UnansweredException.Reason.NOT_FOUND, "there is no query named \"" + name + "\"");
         }
         return Optional.empty();
     }
 
-    private static Optional<Definition> onlyOneCalled(String name, Map<String, Definition> queries) {
+    private static Optional<QueryDefinition> onlyOneCalled(String name, Map<String, QueryDefinition> queries) {
         List<String> alike =
                 queries.keySet().stream().filter(name::equalsIgnoreCase).toList();
         return alike.size() == 1 ? Optional.ofNullable(queries.get(alike.getFirst())) : Optional.empty();
@@ -110,8 +111,8 @@ public final class AnswersTable implements TableCatalog.Entry {
     public Iterable<List<?>> rows(OptionalLong from, OptionalLong to) {
         long time = hub.ask(Hub::time);
         long keptMillis = hub.ask((it, _) -> it.fleet().finalsMillis());
-        Series all = query.windows();
-        Series windows = from.isPresent()
+        WindowSeries all = query.windows();
+        WindowSeries windows = from.isPresent()
                 ? all.startingFrom(from.getAsLong())
                 : query.createdAt() + keptMillis > time ? all : all.endingAfter(time - keptMillis);
         long end = Math.min(to.orElse(Long.MAX_VALUE), time + 1);
@@ -127,7 +128,7 @@ public final class AnswersTable implements TableCatalog.Entry {
     private List<PartAnswers> read(long first, long end) {
         return hub.await(
                 0,
-                (it, now) -> HubAccess.all(LongStream.iterate(
+                (it, now) -> HubThreadCaller.all(LongStream.iterate(
                                 first,
                                 start -> start < end,
                                 start -> start + query.windows().slide())
@@ -141,7 +142,7 @@ public final class AnswersTable implements TableCatalog.Entry {
             answer = standing.whole(query, parts.answers());
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
-            throw new Unanswered(Unanswered.Reason.NOT_YET, "the question was interrupted");
+            throw new UnansweredException(UnansweredException.Reason.NOT_YET, "the question was interrupted");
         }
         isFinal &= answer.isFinal();
         return new FlatIterator<>(

@@ -3,23 +3,23 @@ package skycube.outer.hub;
 import java.util.List;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
-import skycube.outer.cut.Cut;
+import skycube.outer.cut.CutQuery;
 import skycube.sql.Plan;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /**
  * A standing query's cut, and the plans of its parts. It is made from the definition alone, without a child.
  *
  * @param fingerprint it is equal for queries whose outer SQL gives the same rows for a window, and names those rows on the disk
  */
-public record CompiledQuery(Definition definition, Cut cut, List<Plan> plans, long fingerprint) {
-    public static CompiledQuery of(Schema schema, Definition query) {
+public record CompiledQuery(QueryDefinition definition, CutQuery cut, List<Plan> plans, long fingerprint) {
+    public static CompiledQuery of(Schema schema, QueryDefinition query) {
         List<Plan> plans = query.parts().stream()
                 .map(part -> Plan.compileStored(schema, part.sql()))
                 .toList();
         return new CompiledQuery(
                 query,
-                query.cut().map(StoredCuts::load).orElseGet(() -> Cut.of(plans.getFirst())),
+                query.cut().map(CutQueryCodec::load).orElseGet(() -> CutQuery.of(plans.getFirst())),
                 plans,
                 query.cut()
                         .map(cut -> Digest.of(cut.parts() + cut.description() + cut.lookups()))

@@ -14,14 +14,14 @@ import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Suspension;
+import skycube.hub.model.QuerySuspension;
 import skycube.outer.LookupTable;
 import skycube.outer.Lookups;
 import skycube.outer.OuterRows;
-import skycube.outer.OuterSql;
-import skycube.outer.Unanswered;
+import skycube.outer.OuterSqlRunner;
+import skycube.outer.UnansweredException;
 import skycube.sql.SqlException;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 /**
  * Runs the outer SQL of standing queries, once for each revision however many read it. A query uses one child at a time, and one
@@ -56,14 +56,14 @@ final class OuterEvaluator {
 
     private final DuckDbPool pool;
     private final Lookups lookups;
-    private final OuterResults results;
+    private final OuterResultCache results;
     /** Those of deleted queries go unused, and then expire. */
     private final Cache<Long, State> states = Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterAccess(Duration.ofDays(1))
             .build();
 
-    OuterEvaluator(DuckDbPool pool, Lookups lookups, OuterResults results) {
+    OuterEvaluator(DuckDbPool pool, Lookups lookups, OuterResultCache results) {
         this.pool = pool;
         this.lookups = lookups;
         this.results = results;
@@ -74,7 +74,7 @@ final class OuterEvaluator {
     }
 
     Answer answer(CompiledQuery query, List<Answer> parts) throws InterruptedException {
-        var sql = new OuterSql(query.cut(), query.plans());
+        var sql = new OuterSqlRunner(query.cut(), query.plans());
         Optional<OuterRows> rows = results.get(query, parts);
         if (rows.isEmpty()) {
             State state = states.get(query.definition().id(), _ -> new State());
@@ -82,7 +82,7 @@ final class OuterEvaluator {
             try {
                 rows = results.get(query, parts);
                 rows = rows.isPresent() ? rows : Optional.of(results.put(query, parts, run(query, sql, parts, state)));
-            } catch (Unanswered e) {
+            } catch (UnansweredException e) {
                 if (state.pausedFromRows == 0 || !state.pauses(rowsIn(parts))) {
                     throw e;
                 }
@@ -98,10 +98,11 @@ final class OuterEvaluator {
      * An answer for parts that are too large, which is neither exact nor final. It lists only rows that each stem from one of the
      * part's, since a total over some of those could fall below that of an earlier answer.
      */
-    private Answer standIn(CompiledQuery query, OuterSql sql, List<Answer> parts, State state)
+    private Answer standIn(CompiledQuery query, OuterSqlRunner sql, List<Answer> parts, State state)
             throws InterruptedException {
-        List<Answer> heads =
-                parts.stream().map(part -> PartHead.of(part, STAND_IN_ROWS)).toList();
+        List<Answer> heads = parts.stream()
+                .map(part -> PartFirstRows.of(part, STAND_IN_ROWS))
+                .toList();
         Span window = parts.getFirst().window();
         try {
             if (parts.size() == 1 && query.cut().membership().hasRowColumn()) {
@@ -113,17 +114,18 @@ final class OuterEvaluator {
         return sql.answer(window, heads, OuterRows.unknown(query.cut()));
     }
 
-    Optional<Suspension> suspensionOf(Definition query) {
+    Optional<QuerySuspension> suspensionOf(QueryDefinition query) {
         return Optional.ofNullable(states.getIfPresent(query.id()))
                 .filter(state -> !state.failedWindows.isEmpty())
-                .map(state -> new Suspension(state.reason, List.copyOf(state.failedWindows)));
+                .map(state -> new QuerySuspension(state.reason, List.copyOf(state.failedWindows)));
     }
 
     private static long rowsIn(List<Answer> parts) {
         return parts.stream().mapToLong(part -> part.rows().count()).sum();
     }
 
-    private OuterRows evaluate(CompiledQuery query, OuterSql sql, List<Answer> parts) throws InterruptedException {
+    private OuterRows evaluate(CompiledQuery query, OuterSqlRunner sql, List<Answer> parts)
+            throws InterruptedException {
         List<LookupTable> tables = query.definition().cut().orElseThrow().lookups().stream()
                 .map(lookups::upload)
                 .toList();
@@ -137,12 +139,12 @@ final class OuterEvaluator {
         }
     }
 
-    private OuterRows run(CompiledQuery query, OuterSql sql, List<Answer> parts, State state)
+    private OuterRows run(CompiledQuery query, OuterSqlRunner sql, List<Answer> parts, State state)
             throws InterruptedException {
         long inputRows = rowsIn(parts);
         if (state.pauses(inputRows)) {
-            throw new Unanswered(
-                    Unanswered.Reason.NOT_YET,
+            throw new UnansweredException(
+                    UnansweredException.Reason.NOT_YET,
                     "the query is suspended, and is tried again within a minute: " + state.reason);
         }
         Span window = parts.getFirst().window();
@@ -152,27 +154,32 @@ final class OuterEvaluator {
             return rows;
         } catch (SqlException e) {
             boolean isFinal = parts.stream().allMatch(Answer::isFinal);
-            throw failure(state, window, isFinal ? Unanswered.Reason.FAILED : Unanswered.Reason.NOT_YET, e.problem());
+            throw failure(
+                    state,
+                    window,
+                    isFinal ? UnansweredException.Reason.FAILED : UnansweredException.Reason.NOT_YET,
+                    e.problem());
         } catch (DuckDbException e) {
             if (e.kind() == DuckDbException.Kind.UNAVAILABLE) {
-                throw new Unanswered(Unanswered.Reason.NOT_YET, e.getMessage() + "; ask again");
+                throw new UnansweredException(UnansweredException.Reason.NOT_YET, e.getMessage() + "; ask again");
             }
             state.pausedUntilNanos = System.nanoTime() + PAUSE_AFTER_STOP.toNanos();
             state.pausedFromRows = inputRows < FLOOD_ROWS ? 0 : inputRows / 4;
             throw failure(
                     state,
                     window,
-                    Unanswered.Reason.NOT_YET,
+                    UnansweredException.Reason.NOT_YET,
                     "the SQL above the aggregation is too costly: " + e.getMessage());
         }
     }
 
-    private static Unanswered failure(State state, Span window, Unanswered.Reason reason, String detail) {
+    private static UnansweredException failure(
+            State state, Span window, UnansweredException.Reason reason, String detail) {
         state.reason = detail;
         state.failedWindows.add(window.start());
-        if (state.failedWindows.size() > Suspension.MOST_WINDOWS) {
+        if (state.failedWindows.size() > QuerySuspension.MOST_WINDOWS) {
             state.failedWindows.pollFirst();
         }
-        return new Unanswered(reason, detail);
+        return new UnansweredException(reason, detail);
     }
 }

@@ -10,10 +10,10 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Span;
-import skycube.hub.answers.DerivedFinals;
+import skycube.hub.answers.DerivedResultStore;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Panes;
-import skycube.wire.Definition;
+import skycube.hub.model.SlidingPanePolicy;
+import skycube.wire.QueryDefinition;
 
 /**
  * Runs the outer SQL of each window whose parts have become final, so that its answer is stored before anybody reads it. It has one
@@ -31,14 +31,16 @@ public final class OuterFinalsMaker {
     private record NewFinal(long plan, Span window) {}
 
     private final BlockingDeque<NewFinal> waiting = new LinkedBlockingDeque<>(MAX_WAITING);
-    private final StandingSql standing;
-    private final DerivedFinals finals;
-    private final Supplier<? extends Map<String, Definition>> catalog;
-    private Map<String, Definition> indexed = Map.of();
+    private final StandingAnswerService standing;
+    private final DerivedResultStore finals;
+    private final Supplier<? extends Map<String, QueryDefinition>> catalog;
+    private Map<String, QueryDefinition> indexed = Map.of();
     private Map<Long, List<CompiledQuery>> byPlan = Map.of();
 
     private OuterFinalsMaker(
-            StandingSql standing, DerivedFinals finals, Supplier<? extends Map<String, Definition>> catalog) {
+            StandingAnswerService standing,
+            DerivedResultStore finals,
+            Supplier<? extends Map<String, QueryDefinition>> catalog) {
         this.standing = standing;
         this.finals = finals;
         this.catalog = catalog;
@@ -46,7 +48,9 @@ public final class OuterFinalsMaker {
 
     /** @param catalog it gives the same object until the standing queries change */
     public static void start(
-            StandingSql standing, DerivedFinals finals, Supplier<? extends Map<String, Definition>> catalog) {
+            StandingAnswerService standing,
+            DerivedResultStore finals,
+            Supplier<? extends Map<String, QueryDefinition>> catalog) {
         var maker = new OuterFinalsMaker(standing, finals, catalog);
         finals.onNewFinal((window, plan) -> maker.add(new NewFinal(plan, window)));
         Thread.ofPlatform().name("outer-finals").daemon().start(maker::work);
@@ -79,7 +83,8 @@ public final class OuterFinalsMaker {
     private void make(CompiledQuery query, Span window) throws InterruptedException {
         try {
             List<Answer> parts = query.plans().stream()
-                    .flatMap(plan -> finals.finalOf(Panes.planFor(query.definition(), plan), window).stream())
+                    .flatMap(plan ->
+                            finals.finalOf(SlidingPanePolicy.planFor(query.definition(), plan), window).stream())
                     .toList();
             if (query.definition().windows().has(window)
                     && parts.size() == query.plans().size()) {
@@ -95,16 +100,16 @@ public final class OuterFinalsMaker {
 
     @SuppressWarnings("ReferenceEquality")
     private void updateIndex() {
-        Map<String, Definition> present = catalog.get();
+        Map<String, QueryDefinition> present = catalog.get();
         if (present != indexed) {
             indexed = present;
             byPlan = new HashMap<>();
             present.values().stream()
-                    .filter(Definition::hasOuterSql)
+                    .filter(QueryDefinition::hasOuterSql)
                     .map(standing::compile)
                     .forEach(query -> query.plans()
                             .forEach(plan -> byPlan.computeIfAbsent(
-                                            Panes.planFor(query.definition(), plan)
+                                            SlidingPanePolicy.planFor(query.definition(), plan)
                                                     .fingerprint(),
                                             _ -> new ArrayList<>())
                                     .add(query)));

@@ -15,9 +15,9 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Follower;
-import skycube.outer.Unanswered;
-import skycube.wire.Definition;
+import skycube.hub.model.AnswerFollower;
+import skycube.outer.UnansweredException;
+import skycube.wire.QueryDefinition;
 
 /**
  * Follows the parts of a query for one follower of the whole. The hub's thread only notes which windows have changed. A thread of
@@ -30,9 +30,9 @@ final class OuterFollower {
     /** Each part announces its own final, and the follower is to get the whole one once. */
     private static final int FINALS_REMEMBERED = 4_096;
 
-    private final StandingSql standing;
-    private final Definition query;
-    private final Follower follower;
+    private final StandingAnswerService standing;
+    private final QueryDefinition query;
+    private final AnswerFollower follower;
     private final @Nullable String after;
 
     /** By start, the newest answer of any part. The lock guards it, {@link #isWorking} and what is settled. */
@@ -48,7 +48,8 @@ final class OuterFollower {
     private volatile boolean isOver;
     private long unfinishedFrom = Long.MAX_VALUE;
 
-    OuterFollower(StandingSql standing, Definition query, @Nullable String after, Follower follower) {
+    OuterFollower(
+            StandingAnswerService standing, QueryDefinition query, @Nullable String after, AnswerFollower follower) {
         this.standing = standing;
         this.query = query;
         this.after = after;
@@ -59,7 +60,7 @@ final class OuterFollower {
 
     /** It is for the hub's thread. */
     boolean follow(Hub hub, OptionalLong from) {
-        List<Definition> parts = query.parts();
+        List<QueryDefinition> parts = query.parts();
         boolean isKnown = false;
         lock.lock();
         try {
@@ -130,8 +131,8 @@ final class OuterFollower {
             if (!sentFinals.contains(start)) {
                 send(query.parts().size() == 1 ? standing.whole(query, List.of(part)) : readAllParts(start));
             }
-        } catch (Unanswered e) {
-            if (e.reason() == Unanswered.Reason.NOT_YET) {
+        } catch (UnansweredException e) {
+            if (e.reason() == UnansweredException.Reason.NOT_YET) {
                 return false;
             }
         }
@@ -152,8 +153,8 @@ final class OuterFollower {
     private Answer readAllParts(long start) throws InterruptedException {
         try {
             return standing.answer(_ -> query, start, after);
-        } catch (Unanswered e) {
-            if (e.reason() != Unanswered.Reason.INVALID) {
+        } catch (UnansweredException e) {
+            if (e.reason() != UnansweredException.Reason.INVALID) {
                 throw e;
             }
             return standing.answer(_ -> query, start, null);
@@ -168,7 +169,7 @@ final class OuterFollower {
     }
 
     /** It runs on the hub's thread. */
-    private final class PartFollower implements Follower {
+    private final class PartFollower implements AnswerFollower {
         private final int part;
 
         PartFollower(int part) {

@@ -8,18 +8,19 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
-import skycube.hub.model.Lookup;
-import skycube.outer.OuterSql;
-import skycube.outer.Unanswered;
-import skycube.wire.Definition;
+import skycube.hub.model.AnswerReply;
+import skycube.outer.OuterSqlRunner;
+import skycube.outer.UnansweredException;
+import skycube.wire.QueryDefinition;
 
 /** What a hub has for each part of a standing query, for one window. */
-record PartAnswers(Definition query, List<Lookup> lookups) {
+record PartAnswers(QueryDefinition query, List<AnswerReply> lookups) {
     /** It is for the hub's thread, and asks for all parts in one turn. */
-    static CompletableFuture<PartAnswers> read(Hub hub, Definition query, long start, @Nullable String after, Now now) {
-        var parts = new ArrayList<CompletableFuture<Lookup>>();
+    static CompletableFuture<PartAnswers> read(
+            Hub hub, QueryDefinition query, long start, @Nullable String after, Now now) {
+        var parts = new ArrayList<CompletableFuture<AnswerReply>>();
         try {
-            for (Definition part : query.parts()) {
+            for (QueryDefinition part : query.parts()) {
                 parts.add(hub.answerOfPart(part, start, revisionOf(parts.size(), query, after), now));
             }
         } catch (IllegalArgumentException e) {
@@ -27,9 +28,9 @@ record PartAnswers(Definition query, List<Lookup> lookups) {
                 throw e;
             }
             return CompletableFuture.failedFuture(
-                    new Unanswered(Unanswered.Reason.INVALID, String.valueOf(e.getMessage())));
+                    new UnansweredException(UnansweredException.Reason.INVALID, String.valueOf(e.getMessage())));
         }
-        return HubAccess.all(parts).thenApply(lookups -> new PartAnswers(query, lookups));
+        return HubThreadCaller.all(parts).thenApply(lookups -> new PartAnswers(query, lookups));
     }
 
     /**
@@ -37,19 +38,19 @@ record PartAnswers(Definition query, List<Lookup> lookups) {
      *
      * @throws IllegalArgumentException if it is none of that query's
      */
-    static @Nullable String revisionOf(int part, Definition query, @Nullable String whole) {
+    static @Nullable String revisionOf(int part, QueryDefinition query, @Nullable String whole) {
         if (whole == null) {
             return null;
         }
-        List<String> revisions = List.of(whole.split(Pattern.quote(OuterSql.BETWEEN_REVISIONS), -1));
+        List<String> revisions = List.of(whole.split(Pattern.quote(OuterSqlRunner.BETWEEN_REVISIONS), -1));
         if (revisions.size() != query.parts().size()) {
             throw new IllegalArgumentException("that is not the revision of an answer of this query");
         }
         return revisions.get(part);
     }
 
-    /** @throws Unanswered if a part has none */
+    /** @throws UnansweredException if a part has none */
     List<Answer> answers() {
-        return lookups.stream().map(Unanswered::require).toList();
+        return lookups.stream().map(UnansweredException::require).toList();
     }
 }

@@ -171,7 +171,7 @@ public final class Trees {
             return tree;
         }
         if (rule.apply(tree) instanceof JsonNode replacement) {
-            return isExpression(tree) ? Nodes.aliased(replacement, aliasOf(tree)) : replacement;
+            return isExpression(tree) ? NodeFactory.aliased(replacement, aliasOf(tree)) : replacement;
         }
         return rewriteChildren(tree, rule);
     }
@@ -184,20 +184,20 @@ public final class Trees {
 
     /** Whether two expressions are equal but for their places and their own aliases. */
     public static boolean same(JsonNode one, JsonNode other) {
-        return equalButForPlaces(Nodes.aliased(one, ""), Nodes.aliased(other, ""));
+        return equalButForPlaces(NodeFactory.aliased(one, ""), NodeFactory.aliased(other, ""));
     }
 
-    /** @throws Refusal if the tree is too large */
+    /** @throws UnsupportedQueryException if the tree is too large */
     public static <T extends JsonNode> T ofBoundedSize(T tree) {
         var _ = sizeOf(tree, MAX_NODES);
         return tree;
     }
 
-    /** @throws Refusal if it has more nodes than that */
+    /** @throws UnsupportedQueryException if it has more nodes than that */
     static int sizeOf(JsonNode tree, int maxNodes) {
         int left = roomLeft(tree, maxNodes, MAX_DEPTH);
         if (left < 0) {
-            throw new Refusal(
+            throw new UnsupportedQueryException(
                     0, "the query is too large or too deep once its aliases and WITH are spelled out; split it");
         }
         return maxNodes - left;

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Schema;
-import skycube.cube.Series;
+import skycube.cube.WindowSeries;
 import skycube.duckdb.DuckDbPool;
 import skycube.hub.model.Answer;
 import skycube.hub.model.ResultStore;
@@ -16,7 +16,7 @@ import skycube.outer.Lookups;
 import skycube.outer.Oracle;
 import skycube.outer.PlainSites;
 import skycube.sql.Row;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 
 class OuterEvaluatorTest implements ResultStore {
     private final Map<Address, List<byte[]>> disk = new HashMap<>();
@@ -78,7 +78,7 @@ class OuterEvaluatorTest implements ResultStore {
     }
 
     private OuterEvaluator evaluator(DuckDbPool pool) {
-        return new OuterEvaluator(pool, new Lookups(() -> null), new OuterResults(this, 1 << 20));
+        return new OuterEvaluator(pool, new Lookups(() -> null), new OuterResultCache(this, 1 << 20));
     }
 
     private static List<Answer> partsOf(CompiledQuery query, int records) {
@@ -90,20 +90,20 @@ class OuterEvaluatorTest implements ResultStore {
     }
 
     private static CompiledQuery compile(String sql) throws InterruptedException {
-        var cut = Optional.of(StoredCuts.store(Oracle.cut(sql), List.of()));
+        var cut = Optional.of(CutQueryCodec.store(Oracle.cut(sql), List.of()));
         return CompiledQuery.of(
                 Schema.CDN,
-                new Definition(
+                new QueryDefinition(
                         1,
                         "q",
                         sql,
-                        Series.once(PlainSites.SPAN),
+                        WindowSeries.once(PlainSites.SPAN),
                         5_000,
                         false,
                         "",
                         0,
                         0,
-                        Definition.NEVER,
+                        QueryDefinition.NEVER,
                         Optional.empty(),
                         cut,
                         Optional.empty()));

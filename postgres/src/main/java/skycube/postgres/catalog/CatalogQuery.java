@@ -15,9 +15,9 @@ import skycube.duckdb.DuckDbSession;
 import skycube.duckdb.Quoting;
 import skycube.duckdb.ResultTable;
 import skycube.duckdb.TypedColumn;
-import skycube.postgres.text.Respelling;
 import skycube.postgres.text.Statement;
 import skycube.postgres.text.Token;
+import skycube.postgres.text.TokenRewriteRule;
 
 /** A statement that asks about the catalog or the session, rather than about records. */
 public record CatalogQuery(Statement statement) {
@@ -54,10 +54,10 @@ public record CatalogQuery(Statement statement) {
 
     /** DuckDB's function {@code query} takes nothing but one SELECT, so the statement cannot change the child. */
     public ResultTable run(DuckDbSession session, Supplier<List<Relation>> relations, Map<String, String> settings) {
-        Respelling unqualified = CatalogRespelling::unqualified;
+        TokenRewriteRule unqualified = CatalogSqlTranslator::unqualified;
         String plain = unqualified.apply(statement).text();
         String sql = Statement.allIn(plain).stream()
-                .map(one -> new CatalogRespelling().apply(one).text())
+                .map(one -> new CatalogSqlTranslator().apply(one).text())
                 .collect(joining(";"));
         String tables = CatalogTables.DEFINITIONS.entrySet().stream()
                 .filter(table -> plain.toLowerCase(Locale.ROOT).contains(table.getKey()))
@@ -103,7 +103,7 @@ public record CatalogQuery(Statement statement) {
         return statement.has(place, "pg_catalog", ".")
                 || statement.has(place, CatalogTables.INFORMATION_SCHEMA, ".")
                 || isOneOf(
-                        isCall ? CatalogRespelling.FUNCTIONS.keySet() : CatalogRespelling.WORDS.keySet(),
+                        isCall ? CatalogSqlTranslator.FUNCTIONS.keySet() : CatalogSqlTranslator.WORDS.keySet(),
                         statement,
                         place)
                 || (token.value().startsWith("pg_")

@@ -21,12 +21,12 @@ public final class ArrayParameters {
             return List.of("NULL");
         }
         return isBinary
-                ? ofBinary(new MessageBody(value))
-                : ofText(MessageBody.utf8(value).strip());
+                ? ofBinary(new MessageFieldReader(value))
+                : ofText(MessageFieldReader.utf8(value).strip());
     }
 
     /** It has the number of dimensions, a flag for nulls and the elements' type; each dimension's length and start; then the elements. */
-    private static List<String> ofBinary(MessageBody in) {
+    private static List<String> ofBinary(MessageFieldReader in) {
         int dimensions = in.int32();
         in.int32();
         int oid = in.int32();
@@ -36,7 +36,7 @@ public final class ArrayParameters {
         long count = dimensions == 0 ? 0 : in.int64() >> Integer.SIZE;
         var constants = new ArrayList<String>();
         while (constants.size() < count) {
-            constants.add(Parameters.constant(in.value(), oid, true));
+            constants.add(ParameterDecoder.constant(in.value(), oid, true));
         }
         return in.whole(constants);
     }
@@ -52,7 +52,7 @@ public final class ArrayParameters {
                     ? element.group(1).replaceAll("(?s)\\\\(.)", "$1")
                     : element.group(2).strip();
             boolean isNull = element.group(1) == null && value.equalsIgnoreCase("null");
-            constants.add(Parameters.constant(isNull ? null : value.getBytes(UTF_8), 0, false));
+            constants.add(ParameterDecoder.constant(isNull ? null : value.getBytes(UTF_8), 0, false));
             if (element.group(3).equals("}")) {
                 if (element.end() == text.length() - 1) {
                     return constants;

@@ -38,7 +38,7 @@ final class Numerics {
         return out.array();
     }
 
-    static BigDecimal decode(MessageBody in) {
+    static BigDecimal decode(MessageFieldReader in) {
         int count = in.unsigned16();
         int power = (short) in.unsigned16();
         int sign = in.unsigned16();

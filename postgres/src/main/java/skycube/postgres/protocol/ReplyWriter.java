@@ -117,8 +117,9 @@ public final class ReplyWriter {
             body.writeShort(values.size());
             for (int place = 0; place < values.size(); place++) {
                 Object value = values.get(place);
-                byte[] bytes =
-                        value == null ? new byte[0] : Values.encode(value, fields.get(place), formats.isBinary(place));
+                byte[] bytes = value == null
+                        ? new byte[0]
+                        : ResultValueEncoder.encode(value, fields.get(place), formats.isBinary(place));
                 body.writeInt(value == null ? -1 : bytes.length);
                 body.write(bytes);
             }

@@ -31,7 +31,7 @@ public final class RequestReader {
     }
 
     public Request.Opening opening() throws IOException {
-        MessageBody body = body(MAX_STRANGERS_BYTES);
+        MessageFieldReader body = body(MAX_STRANGERS_BYTES);
         int code = body.int32();
         return body.whole(
                 switch (code) {
@@ -46,7 +46,7 @@ public final class RequestReader {
         if (in.readByte() != 'p') {
             throw PROTOCOL_VIOLATION.error("expected a password");
         }
-        MessageBody body = body(MAX_STRANGERS_BYTES);
+        MessageFieldReader body = body(MAX_STRANGERS_BYTES);
         return body.whole(body.text());
     }
 
@@ -55,7 +55,7 @@ public final class RequestReader {
         if ("QPBDECHSX".indexOf(kind) < 0) {
             throw PROTOCOL_VIOLATION.error("messages of kind " + kind + " are not served here");
         }
-        MessageBody body = body(MAX_MESSAGE_BYTES);
+        MessageFieldReader body = body(MAX_MESSAGE_BYTES);
         try {
             return body.whole(request(kind, body));
         } catch (PostgresError e) {
@@ -66,7 +66,7 @@ public final class RequestReader {
         }
     }
 
-    private static Request request(int kind, MessageBody body) {
+    private static Request request(int kind, MessageFieldReader body) {
         return switch (kind) {
             case 'Q' -> new Request.Query(body.text());
             case 'P' -> new Request.Parse(body.text(), body.text(), body.list(body::int32));
@@ -81,7 +81,7 @@ public final class RequestReader {
         };
     }
 
-    private static Request.Startup startup(int version, MessageBody body) {
+    private static Request.Startup startup(int version, MessageFieldReader body) {
         if (version >>> 16 != MAJOR_VERSION) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error("this port speaks version 3 of PostgreSQL's protocol");
         }
@@ -92,7 +92,7 @@ public final class RequestReader {
         return new Request.Startup(version & 0xffff, parameters);
     }
 
-    private static Request.Formats formats(MessageBody body) {
+    private static Request.Formats formats(MessageFieldReader body) {
         return new Request.Formats(body.list(() -> switch (body.unsigned16()) {
             case 0 -> false;
             case 1 -> true;
@@ -100,7 +100,7 @@ public final class RequestReader {
         }));
     }
 
-    private static boolean isPortal(MessageBody body) {
+    private static boolean isPortal(MessageFieldReader body) {
         return switch (body.int8()) {
             case 'P' -> true;
             case 'S' -> false;
@@ -108,7 +108,7 @@ public final class RequestReader {
         };
     }
 
-    private MessageBody body(int maxBytes) throws IOException {
+    private MessageFieldReader body(int maxBytes) throws IOException {
         long length = Integer.toUnsignedLong(in.readInt()) - Integer.BYTES;
         if (length < 0 || length > maxBytes) {
             throw PROTOCOL_VIOLATION.error(
@@ -118,6 +118,6 @@ public final class RequestReader {
         if (bytes.length < length) {
             throw new EOFException();
         }
-        return new MessageBody(bytes);
+        return new MessageFieldReader(bytes);
     }
 }

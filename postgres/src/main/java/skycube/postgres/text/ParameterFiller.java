@@ -5,7 +5,7 @@ import java.util.Optional;
 import skycube.postgres.protocol.SqlState;
 
 /** Writes constants in the place of one statement's parameters. Sites can filter only by values that the SQL spells out. */
-public final class ParameterFiller implements Respelling {
+public final class ParameterFiller implements TokenRewriteRule {
     /** One parameter can stand in many places, so the size of a message does not bound this. */
     private static final int MAX_CHARACTERS = 1 << 20;
 

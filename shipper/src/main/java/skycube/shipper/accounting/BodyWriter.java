@@ -9,9 +9,9 @@ import java.util.Arrays;
 import java.util.Optional;
 import skycube.cube.ByteWriter;
 import skycube.formats.Json;
-import skycube.formats.Lines;
+import skycube.formats.LineBoundaries;
 import skycube.formats.ParsedLine;
-import skycube.shipper.follow.LogLines;
+import skycube.shipper.follow.RawLineChunk;
 
 /**
  * Writes the body of one batch, with one line for each line of the logs, so that a receipt's numbers lead back to them. A
@@ -35,13 +35,13 @@ public final class BodyWriter {
             case ParsedLine.NoRequest _ -> BLANK;
             case ParsedLine.Misfit(String reason, boolean _) -> standIn(reason);
             case ParsedLine.Request(byte[] json) ->
-                json.length < Lines.MAX_LINE_BYTES ? json : standIn("the line is longer than a site takes");
+                json.length < LineBoundaries.MAX_LINE_BYTES ? json : standIn("the line is longer than a site takes");
         };
         body.raw(line, 0, line.length).oneByte('\n');
     }
 
     public byte[] compress() {
-        return Zstd.compress(body.toArray(), LogLines.ZSTD_LEVEL);
+        return Zstd.compress(body.toArray(), RawLineChunk.ZSTD_LEVEL);
     }
 
     /** Why the log's line did not fit, if this line of a body stands for such a one. */

@@ -1,5 +1,5 @@
 /**
- * Accounts for every line that leaves a log: {@link skycube.shipper.accounting.LineAccounts} says when the shipper is
+ * Accounts for every line that leaves a log: {@link skycube.shipper.accounting.RejectedLinePolicy} says when the shipper is
  * done with it.
  */
 package skycube.shipper.accounting;

@@ -16,14 +16,14 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
-import skycube.shipper.refusal.Refusal;
+import skycube.shipper.refusal.ShipperStopException;
 
 /**
  * Posts batches to one node of a site over HTTP. A paused node cannot be told from a slow way. So a call returns in
  * time for the next node to be tried, but leaves one request under way, or a batch that needs longer would be cut off
  * for ever.
  */
-public final class SiteClient implements Courier.Destination {
+public final class SiteClient implements RetryingSender.Destination {
     /** With the courier's longest pause, under the 10 s in which a producer must try another node to stay punctual. */
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -38,7 +38,7 @@ public final class SiteClient implements Courier.Destination {
 
     private static final String BINARY = "application/x-skycube-batch";
 
-    private record Answered(Courier.Reply reply, long tookMillis) {
+    private record Answered(RetryingSender.Reply reply, long tookMillis) {
         /** A late 503 comes from a node that was paused or had no quorum, and says nothing of the way. */
         long patienceMillis() {
             return reply.status() >= 500 ? 0 : 2 * tookMillis;
@@ -50,7 +50,7 @@ public final class SiteClient implements Courier.Destination {
     private final HttpClient http;
     private final URI url;
     private final IngestToken token;
-    private final BinaryOffer offer;
+    private final BinaryFormatNegotiation offer;
     private final long usualTimeoutMillis;
     /**
      * Twice what the last request took to end, so that a way that is known to be slow does not carry each batch several
@@ -62,10 +62,15 @@ public final class SiteClient implements Courier.Destination {
     private volatile String leadersUrl = "";
 
     SiteClient(HttpClient http, URI url, String token, Duration timeout) {
-        this(http, url, new IngestToken(() -> token, false), timeout, new BinaryOffer(_ -> BinaryOffer.NONE));
+        this(
+                http,
+                url,
+                new IngestToken(() -> token, false),
+                timeout,
+                new BinaryFormatNegotiation(_ -> BinaryFormatNegotiation.NONE));
     }
 
-    private SiteClient(HttpClient http, URI url, IngestToken token, Duration timeout, BinaryOffer offer) {
+    private SiteClient(HttpClient http, URI url, IngestToken token, Duration timeout, BinaryFormatNegotiation offer) {
         this.offer = offer;
         this.http = http;
         this.url = url;
@@ -79,16 +84,19 @@ public final class SiteClient implements Courier.Destination {
     }
 
     /** These clients send binary batches to a node that offers to take them. */
-    public static List<Courier.Destination> connect(
-            HttpClient http, List<URI> nodes, IngestToken token, Function<String, BinaryOffer.Converter> converters) {
+    public static List<RetryingSender.Destination> connect(
+            HttpClient http,
+            List<URI> nodes,
+            IngestToken token,
+            Function<String, BinaryFormatNegotiation.Converter> converters) {
         return nodes.stream()
-                .<Courier.Destination>map(
-                        node -> new SiteClient(http, recordsOf(node), token, TIMEOUT, new BinaryOffer(converters)))
+                .<RetryingSender.Destination>map(node ->
+                        new SiteClient(http, recordsOf(node), token, TIMEOUT, new BinaryFormatNegotiation(converters)))
                 .toList();
     }
 
     @Override
-    public Courier.Reply post(Batch batch) throws InterruptedException {
+    public RetryingSender.Reply post(Batch batch) throws InterruptedException {
         long longestMillis = usualTimeoutMillis + batch.body().length / MIN_BYTES_PER_MILLI;
         cancelOldestIfOfNoUse(longestMillis);
         // The oldest request may hang on a dead connection, so a new one goes beside it.
@@ -106,7 +114,7 @@ public final class SiteClient implements Courier.Destination {
         } catch (ExecutionException e) {
             throw new IllegalStateException(e);
         } catch (TimeoutException _) {
-            return Courier.Reply.none(url + ": no reply in " + timeoutMillis + " ms");
+            return RetryingSender.Reply.none(url + ": no reply in " + timeoutMillis + " ms");
         } finally {
             if (newest != oldest) {
                 newest.request.cancel(true);
@@ -115,19 +123,19 @@ public final class SiteClient implements Courier.Destination {
     }
 
     @Override
-    public List<Courier.Reply> postTogether(List<Batch> requests) throws InterruptedException {
+    public List<RetryingSender.Reply> postTogether(List<Batch> requests) throws InterruptedException {
         return awaitAll(requests.stream().map(this::send).toList());
     }
 
     @Override
-    public Courier.Reply changeLease(LeaseChange change) throws InterruptedException {
+    public RetryingSender.Reply changeLease(LeaseChange change) throws InterruptedException {
         var request = HttpRequest.newBuilder(url.resolve("/v1/leases/" + change.producer()))
                 .method(change.sentThroughMillis().isPresent() ? "PUT" : "DELETE", HttpRequest.BodyPublishers.noBody());
         return awaitAll(List.of(send(request, change.sequence(), change.sentThroughMillis())))
                 .getFirst();
     }
 
-    private List<Courier.Reply> awaitAll(List<Attempt> attempts) throws InterruptedException {
+    private List<RetryingSender.Reply> awaitAll(List<Attempt> attempts) throws InterruptedException {
         try {
             CompletableFuture.allOf(attempts.stream().map(Attempt::outcome).toArray(CompletableFuture[]::new))
                     .get(usualTimeoutMillis, TimeUnit.MILLISECONDS);
@@ -136,7 +144,7 @@ public final class SiteClient implements Courier.Destination {
         } finally {
             attempts.forEach(attempt -> attempt.request.cancel(true));
         }
-        var none = new Answered(Courier.Reply.none(url + ": no reply in time"), 0);
+        var none = new Answered(RetryingSender.Reply.none(url + ": no reply in time"), 0);
         return attempts.stream().map(one -> one.outcome.getNow(none).reply).toList();
     }
 
@@ -156,7 +164,7 @@ public final class SiteClient implements Courier.Destination {
     }
 
     @Override
-    public boolean isLedBy(Courier.Destination other) {
+    public boolean isLedBy(RetryingSender.Destination other) {
         return other instanceof SiteClient node
                 && leadersUrl.equalsIgnoreCase(node.url.getScheme() + "://" + node.url.getRawAuthority());
     }
@@ -204,16 +212,16 @@ public final class SiteClient implements Courier.Destination {
                 pending.handle((reply, trouble) -> new Answered(
                         trouble == null
                                 ? replyOf(reply, bearer)
-                                : Courier.Reply.none(
+                                : RetryingSender.Reply.none(
                                         url + ": " + Objects.requireNonNullElse(trouble.getCause(), trouble)),
                         millisSince(startNanos))),
                 startNanos);
     }
 
-    private Courier.Reply replyOf(HttpResponse<String> reply, String bearer) {
+    private RetryingSender.Reply replyOf(HttpResponse<String> reply, String bearer) {
         if ((reply.statusCode() == 401 || reply.statusCode() == 403) && token.onRefused(bearer)) {
-            String detail = new Courier.Reply(reply.statusCode(), reply.body(), 0).detail();
-            return Courier.Reply.none(
+            String detail = new RetryingSender.Reply(reply.statusCode(), reply.body(), 0).detail();
+            return RetryingSender.Reply.none(
                     "the site refuses the token, so --token-file is read again at each try (" + detail + ")");
         }
         leadersUrl = reply.headers().firstValue("Skycube-Leader").orElse("");
@@ -222,12 +230,12 @@ public final class SiteClient implements Courier.Destination {
                 && reply.request().headers().allValues("Content-Type").contains(BINARY)) {
             offer.withdraw();
             if (reply.statusCode() == 415) {
-                return Courier.Reply.none(url + " wants this batch as lines");
+                return RetryingSender.Reply.none(url + " wants this batch as lines");
             }
         }
         String retryAfter = reply.headers().firstValue("Retry-After").orElse("");
         long waitMillis = retryAfter.matches("\\d{1,6}") ? 1_000 * Long.parseLong(retryAfter) : 0;
-        return new Courier.Reply(reply.statusCode(), reply.body(), waitMillis);
+        return new RetryingSender.Reply(reply.statusCode(), reply.body(), waitMillis);
     }
 
     private static long millisSince(long startNanos) {
@@ -236,7 +244,7 @@ public final class SiteClient implements Courier.Destination {
 
     private static URI recordsOf(URI node) {
         if (!("http".equals(node.getScheme()) || "https".equals(node.getScheme())) || node.getHost() == null) {
-            throw new Refusal("--to: expected a URL such as https://fra-1.example:7010, found " + node);
+            throw new ShipperStopException("--to: expected a URL such as https://fra-1.example:7010, found " + node);
         }
         return node.resolve("/v1/records");
     }

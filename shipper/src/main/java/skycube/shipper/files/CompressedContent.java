@@ -17,7 +17,7 @@ import org.tukaani.xz.XZInputStream;
  * The text of a compressed file. Reading forwards is cheap. Reading backwards starts over, or in a gzip file at an earlier
  * {@linkplain GzipMembers member}. A file that is cut short or damaged ends where it can no longer be decompressed.
  */
-public final class CompressedContent implements Content {
+public final class CompressedContent implements LogContent {
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int MAX_FOUND_LINES = 4_096;
 
@@ -25,11 +25,11 @@ public final class CompressedContent implements Content {
     public static final class NotReached extends IOException {}
 
     private final Compression compression;
-    private final Content source;
+    private final LogContent source;
     private final GzipMembers.Index members = new GzipMembers.Index();
     private long stepBytes;
     /** A comparison that was interrupted by {@link NotReached} is repeated, and must not make the reader start over. */
-    private final LinkedHashMap<SampledLine, SampledLine.Found> found = new LinkedHashMap<>(16, 0.75f, true);
+    private final LinkedHashMap<LineFingerprint, LineFingerprint.Found> found = new LinkedHashMap<>(16, 0.75f, true);
 
     private @Nullable Long key;
     private @Nullable InputStream text;
@@ -42,7 +42,7 @@ public final class CompressedContent implements Content {
     private byte[] recent = {};
 
     /** @param stepBytes how much text a read passes over before it throws {@link NotReached} */
-    CompressedContent(Compression compression, Content source, long stepBytes) {
+    CompressedContent(Compression compression, LogContent source, long stepBytes) {
         this.stepBytes = stepBytes;
         this.compression = compression;
         this.source = source;
@@ -72,7 +72,7 @@ public final class CompressedContent implements Content {
             stepBytes = Long.MAX_VALUE;
         }
         close();
-        found.values().removeIf(result -> result != SampledLine.Found.SAME);
+        found.values().removeIf(result -> result != LineFingerprint.Found.SAME);
         key = null;
         damage = null;
         return true;
@@ -97,10 +97,10 @@ public final class CompressedContent implements Content {
     }
 
     @Override
-    public SampledLine.Found find(SampledLine line) throws IOException {
-        SampledLine.Found result = found.get(line);
+    public LineFingerprint.Found find(LineFingerprint line) throws IOException {
+        LineFingerprint.Found result = found.get(line);
         if (result == null) {
-            result = Content.super.find(line);
+            result = LogContent.super.find(line);
             found.put(line, result);
             if (found.size() > MAX_FOUND_LINES) {
                 found.pollFirstEntry();
@@ -112,7 +112,7 @@ public final class CompressedContent implements Content {
     @Override
     public long key() throws IOException {
         if (key == null) {
-            key = Content.super.key();
+            key = LogContent.super.key();
         }
         return key;
     }

@@ -9,13 +9,13 @@ final class ContentStream extends InputStream {
     /** More than a decompressor reads beyond the end of its data. */
     static final int KEPT_BYTES = 16 << 10;
 
-    private final Content content;
+    private final LogContent content;
     private byte[] buffer = {};
     private long bufferStart;
     private long position;
     private long mark;
 
-    ContentStream(Content content) {
+    ContentStream(LogContent content) {
         this.content = content;
     }
 

@@ -16,7 +16,7 @@ import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /** Lists the files in a log's folder and its subfolders, among which a file that has vanished may be. */
 public final class FolderSearch {
@@ -38,8 +38,8 @@ public final class FolderSearch {
             return isRotatedName(logFile, file.path());
         }
 
-        public RotationPlace place(long sinceMillis) {
-            return RotationPlace.of(
+        public RotatedFileLocation place(long sinceMillis) {
+            return RotatedFileLocation.of(
                     LogFinder.nameOf(logFile),
                     folderOf(logFile).relativize(folder()),
                     LogFinder.nameOf(file.path()),
@@ -163,7 +163,7 @@ public final class FolderSearch {
                     && !entry.equals(state)
                     && Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
                 try {
-                    entries.addAll(Disk.list(entry));
+                    entries.addAll(FileOperations.list(entry));
                 } catch (FileSystemException _) {
                     // A folder that cannot be listed belongs to somebody else, or has just gone.
                 }

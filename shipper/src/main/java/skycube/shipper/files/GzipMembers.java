@@ -14,7 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
-import skycube.formats.Lines;
+import skycube.formats.LineBoundaries;
 
 /**
  * The text of a gzip file, member by member. A server that compresses its log adds a member at each flush. So reading can begin at
@@ -47,7 +47,7 @@ final class GzipMembers extends InputStream {
         }
     }
 
-    private final Content file;
+    private final LogContent file;
     private final Index index;
     private final ContentStream raw;
     private InputStream checked = InputStream.nullInputStream();
@@ -61,7 +61,7 @@ final class GzipMembers extends InputStream {
     private long tornAt = -1;
 
     /** @param start an offset that {@link Index#startFor} gave */
-    GzipMembers(Content file, Index index, long start) {
+    GzipMembers(LogContent file, Index index, long start) {
         this.file = file;
         this.index = index;
         this.raw = new ContentStream(file);
@@ -145,7 +145,7 @@ final class GzipMembers extends InputStream {
 
         raw.seek(next);
         byte[] text = isSmall ? salvage(next) : raw.isAtEnd() ? cutShort : new byte[0];
-        text = Arrays.copyOf(text, Lines.wholeLength(text));
+        text = Arrays.copyOf(text, LineBoundaries.wholeLength(text));
         // A line that the tear has cut must not run into the next member's first.
         checked = new ByteArrayInputStream(text.length == 0 && !raw.isAtEnd() ? new byte[] {'\n'} : text);
     }

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /** One open file of a log, which stays readable when it is renamed or deleted. */
 public final class LogFile implements Closeable {
@@ -23,7 +23,7 @@ public final class LogFile implements Closeable {
     private final FileChannel channel;
     private ListedFile listed;
     private boolean hasName = true;
-    private Content content = this::readRaw;
+    private LogContent content = this::readRaw;
     private long fingerprint;
     private long fingerprintedSize;
 
@@ -60,7 +60,7 @@ public final class LogFile implements Closeable {
      * among the process's descriptors.
      */
     static OptionalInt namesOfOpenFile(ListedFile.Id id) throws IOException {
-        for (Path descriptor : Disk.list(Path.of("/proc/self/fd"))) {
+        for (Path descriptor : FileOperations.list(Path.of("/proc/self/fd"))) {
             try {
                 if (ListedFile.Id.of(descriptor).equals(id)) {
                     return OptionalInt.of((Integer) Files.getAttribute(descriptor, "unix:nlink"));
@@ -90,7 +90,7 @@ public final class LogFile implements Closeable {
         return listed.role() == ListedFile.Role.LIVE && isCompressed();
     }
 
-    public Content content() {
+    public LogContent content() {
         return content;
     }
 
@@ -157,7 +157,7 @@ public final class LogFile implements Closeable {
      * Only the innermost layer is read in steps. If it starts over at each change, steps might never reach the end of a
      * log that grows.
      */
-    private Content decompressed(Content bytes, int layersLeft) throws IOException {
+    private LogContent decompressed(LogContent bytes, int layersLeft) throws IOException {
         Optional<Compression> format = Compression.of(bytes.read(0, Compression.MAGIC_BYTES));
         if (format.isEmpty()) {
             return bytes;

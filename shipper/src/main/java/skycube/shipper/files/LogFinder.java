@@ -16,15 +16,15 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.shipper.files.ListedFile.Role;
-import skycube.shipper.refusal.Refusal;
+import skycube.shipper.refusal.ShipperStopException;
 
 /** Finds the files of the logs that the arguments name: each log itself, and its rotated files beside it. */
 public final class LogFinder {
     private final List<Path> logs;
     private final SortedMap<Path, SortedSet<Path>> linkTargets;
-    private final List<RotationPlace> places;
+    private final List<RotatedFileLocation> places;
     private final LogLocks locks;
 
     /** The files with one name, or with a rotated form of it, in one folder. */
@@ -35,7 +35,10 @@ public final class LogFinder {
      *     files for as long as they exist, and the finder keeps the map up to date.
      */
     public LogFinder(
-            List<Path> logs, SortedMap<Path, SortedSet<Path>> linkTargets, List<RotationPlace> places, LogLocks locks) {
+            List<Path> logs,
+            SortedMap<Path, SortedSet<Path>> linkTargets,
+            List<RotatedFileLocation> places,
+            LogLocks locks) {
         this.places = places;
         this.logs = logs;
         this.linkTargets = linkTargets;
@@ -45,11 +48,12 @@ public final class LogFinder {
     /** Refuses an argument that could never yield a line. One that does not exist may yet appear. */
     public static Path checked(Path argument) {
         if (Files.exists(argument) && !Files.isRegularFile(argument)) {
-            throw new Refusal(argument + " is not a regular file. Name the log files themselves");
+            throw new ShipperStopException(argument + " is not a regular file. Name the log files themselves");
         }
         if (Files.notExists(argument) && argument.toString().matches(".*[*?\\[].*")) {
-            throw new Refusal(argument + " looks like a pattern, which only a shell expands. Name the log itself:"
-                    + " its rotated files are found beside it");
+            throw new ShipperStopException(
+                    argument + " looks like a pattern, which only a shell expands. Name the log itself:"
+                            + " its rotated files are found beside it");
         }
         return argument.toAbsolutePath();
     }
@@ -148,7 +152,7 @@ public final class LogFinder {
     private List<ListedFile> listPlaces(Path folder, Map<String, Sought> sought) throws IOException {
         var files = new ArrayList<ListedFile>();
         var listings = new HashMap<Path, List<Path>>();
-        for (RotationPlace place : places) {
+        for (RotatedFileLocation place : places) {
             Sought owner = sought.get(place.logName());
             if (owner != null) {
                 List<Path> listing = listings.get(place.folder());
@@ -168,7 +172,7 @@ public final class LogFinder {
 
     private static List<Path> entries(Path folder) throws IOException {
         try {
-            return Disk.list(folder);
+            return FileOperations.list(folder);
         } catch (NoSuchFileException _) {
             return List.of();
         }

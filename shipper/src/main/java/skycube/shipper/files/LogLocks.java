@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import skycube.shipper.refusal.Refusal;
+import skycube.shipper.refusal.ShipperStopException;
 
 /**
  * Keeps two shippers on one machine from sending the same log to the same cluster. The locks are on the log's folder,
@@ -30,7 +30,7 @@ public final class LogLocks implements Closeable {
         this.cluster = cluster;
     }
 
-    /** @throws Refusal if another shipper follows one of these logs, or one whose files overlap with its files */
+    /** @throws ShipperStopException if another shipper follows one of these logs, or one whose files overlap with its files */
     void claim(Path folder, Set<String> logs) throws IOException {
         try {
             Held held = heldFor(folder);
@@ -47,7 +47,7 @@ public final class LogLocks implements Closeable {
     /**
      * The file must stay open until it is released, so that no other file gets its inode.
      *
-     * @throws Refusal if another shipper has the file open, under whatever name
+     * @throws ShipperStopException if another shipper has the file open, under whatever name
      */
     void claim(ListedFile file) throws IOException {
         FolderLocks locks = heldFor(ROOT).locks();
@@ -90,8 +90,8 @@ public final class LogLocks implements Closeable {
                 && RotatedNames.logsOf(log).stream().noneMatch(parent -> locks.isLockedByAnother(place("log", parent)));
     }
 
-    private static Refusal followedByAnother(Path log) {
-        return new Refusal(
+    private static ShipperStopException followedByAnother(Path log) {
+        return new ShipperStopException(
                 "another shipper follows " + log + ", so each line would be saved twice. Stop one of the two");
     }
 
@@ -101,6 +101,6 @@ public final class LogLocks implements Closeable {
 
     private long place(String kind, String log) {
         byte[] text = String.join("/", cluster, kind, log).getBytes(UTF_8);
-        return SampledLine.hash(text, 0, text.length) >>> 2;
+        return LineFingerprint.hash(text, 0, text.length) >>> 2;
     }
 }

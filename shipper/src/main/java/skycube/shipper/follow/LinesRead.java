@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import skycube.formats.Lines;
+import skycube.formats.LineBoundaries;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.progress.FileProgress;
 
@@ -19,8 +19,8 @@ final class LinesRead {
 
     /** A file's last line may have to be given its line feed. */
     void add(LogFile file, FileProgress text, byte[] lines) {
-        boolean isEnded = Lines.wholeLength(lines) == lines.length;
-        parts.add(new Part(file.listed().log(), text, isEnded ? lines : Lines.concat(lines, '\n')));
+        boolean isEnded = LineBoundaries.wholeLength(lines) == lines.length;
+        parts.add(new Part(file.listed().log(), text, isEnded ? lines : LineBoundaries.concat(lines, '\n')));
         size += lines.length;
     }
 

@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.formats.Lines;
+import skycube.formats.LineBoundaries;
 import skycube.shipper.files.FolderSearch;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.LogFinder;
 import skycube.shipper.files.LogLocks;
-import skycube.shipper.files.MissedLinkTargets;
+import skycube.shipper.files.MissedSymlinkTargetFinder;
 import skycube.shipper.files.OpenFiles;
 import skycube.shipper.progress.FileProgress;
 import skycube.shipper.progress.ProgressTable;
@@ -40,24 +40,24 @@ public final class LogFollower implements Closeable {
      * @param isBehind whether so much was read that more is likely to be waiting
      * @param isDone whether nothing was read, and nothing is left
      */
-    public record Look(Reading reading, boolean isBehind, boolean isDone) {}
+    public record Look(BatchLines reading, boolean isBehind, boolean isDone) {}
 
     private final FollowOptions options;
     private final List<Path> logs;
     private final Set<Path> earlierLogs;
     private final ProgressTable progress;
-    private final FileMarks marks = new FileMarks();
+    private final FileFingerprints marks = new FileFingerprints();
     private final LogLocks locks;
     private final OpenFiles files;
-    private final MovedFiles movedFiles;
-    private final EmptyLogs emptyLogs;
-    private final UnsentLines unsent;
+    private final MovedFileFinder movedFiles;
+    private final EmptyLogTracker emptyLogs;
+    private final UnsentLineReader unsent;
     private final LogReader reader;
-    private final OldestUnread oldestUnread;
-    private final MissingLines missingLines;
+    private final OldestUnreadTimeFinder oldestUnread;
+    private final MissingLinesReporter missingLines;
     private final Set<Path> newLogs;
 
-    public LogFollower(FollowOptions options, ProgressTable progress, Whereabouts whereabouts) throws IOException {
+    public LogFollower(FollowOptions options, ProgressTable progress, LogLocations whereabouts) throws IOException {
         this.options = options;
         this.progress = progress;
 
@@ -65,19 +65,19 @@ public final class LogFollower implements Closeable {
         earlierLogs = Set.copyOf(whereabouts.logs().keySet());
         whereabouts.logs().keySet().retainAll(logs);
         for (var log : whereabouts.logs().entrySet()) {
-            MissedLinkTargets.addTo(log.getValue(), log.getKey(), options.whenUnsure());
+            MissedSymlinkTargetFinder.addTo(log.getValue(), log.getKey(), options.whenUnsure());
         }
         locks = new LogLocks(options.cluster());
         var finder = new LogFinder(logs, whereabouts.logs(), whereabouts.places(), locks);
         files = new OpenFiles(finder, locks);
-        oldestUnread = new OldestUnread(progress, options.format());
-        missingLines = new MissingLines(progress);
-        newLogs = NewLogs.among(logs, earlierLogs, progress);
-        unsent = new UnsentLines(progress, options.format(), options.whenUnsure());
+        oldestUnread = new OldestUnreadTimeFinder(progress, options.format());
+        missingLines = new MissingLinesReporter(progress);
+        newLogs = NewLogHistorySkipper.among(logs, earlierLogs, progress);
+        unsent = new UnsentLineReader(progress, options.format(), options.whenUnsure());
         var search = new FolderSearch(finder, options.state());
-        var places = new RotationPlaces(search, whereabouts.places(), progress, unsent, options);
-        movedFiles = new MovedFiles(search, places);
-        emptyLogs = new EmptyLogs(logs, whereabouts.emptyLogs(), progress, movedFiles, places, search);
+        var places = new RotatedLocationTracker(search, whereabouts.places(), progress, unsent, options);
+        movedFiles = new MovedFileFinder(search, places);
+        emptyLogs = new EmptyLogTracker(logs, whereabouts.emptyLogs(), progress, movedFiles, places, search);
         reader = new LogReader(files, progress, unsent, options.format());
     }
 
@@ -98,11 +98,12 @@ public final class LogFollower implements Closeable {
         hasFoundFile |= findVanished(batch, mode == Mode.ONCE);
         LinesRead lines = batch.lines();
         missingLines.afterLook(batch);
-        long throughMillis =
-                hasFoundFile || files.wasDenied() ? Reading.UNKNOWN : oldestUnread.among(batch.unfinished(), nowMillis);
+        long throughMillis = hasFoundFile || files.wasDenied()
+                ? BatchLines.UNKNOWN
+                : oldestUnread.among(batch.unfinished(), nowMillis);
         return new Look(
-                new Reading(lines.parts().stream().map(this::toLogLines).toList(), throughMillis),
-                lines.size() >= Lines.BATCH_BYTES / 2,
+                new BatchLines(lines.parts().stream().map(this::toLogLines).toList(), throughMillis),
+                lines.size() >= LineBoundaries.BATCH_BYTES / 2,
                 batch.isCaughtUp() && !hasFoundFile && lines.parts().isEmpty());
     }
 
@@ -133,7 +134,7 @@ public final class LogFollower implements Closeable {
     public List<LogFile> filesWithAnyOf(List<Long> someMarks) throws IOException {
         var marked = new ArrayList<LogFile>();
         for (LogFile file : files.look()) {
-            if (!Collections.disjoint(someMarks, FileMarks.possibleFor(file, options.format()))) {
+            if (!Collections.disjoint(someMarks, FileFingerprints.possibleFor(file, options.format()))) {
                 marked.add(file);
             }
         }
@@ -164,12 +165,12 @@ public final class LogFollower implements Closeable {
         }
         for (LogFile file : found) {
             if (!earlierLogs.contains(file.listed().log())
-                    && FileMarks.isWorthAskingFor(file.listed())
+                    && FileFingerprints.isWorthAskingFor(file.listed())
                     && !progress.knowsFirstRecordOf(file)) {
-                marksToAsk.addAll(FileMarks.possibleFor(file, options.format()));
+                marksToAsk.addAll(FileFingerprints.possibleFor(file, options.format()));
             }
         }
-        NewLogs.skipRotated(newLogs, found, progress, unsent, options.format());
+        NewLogHistorySkipper.skipRotated(newLogs, found, progress, unsent, options.format());
         return marksToAsk;
     }
 
@@ -189,11 +190,11 @@ public final class LogFollower implements Closeable {
         return isFound;
     }
 
-    private LogLines toLogLines(LinesRead.Part part) {
-        return new LogLines(
+    private RawLineChunk toLogLines(LinesRead.Part part) {
+        return new RawLineChunk(
                 part.log().toString(),
                 part.lines(),
-                LogLines.Origin.LOG,
+                RawLineChunk.Origin.LOG,
                 part.text().openingHashes(),
                 marks.takeDue(part.text(), System.nanoTime()));
     }

@@ -8,13 +8,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
-import skycube.formats.Lines;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.OpenFiles;
-import skycube.shipper.follow.UnsentLines.AtEnd;
-import skycube.shipper.follow.UnsentLines.Outcome;
-import skycube.shipper.follow.UnsentLines.Pause;
+import skycube.shipper.follow.UnsentLineReader.AtEnd;
+import skycube.shipper.follow.UnsentLineReader.Outcome;
+import skycube.shipper.follow.UnsentLineReader.Pause;
 import skycube.shipper.progress.FileProgress;
 import skycube.shipper.progress.ProgressTable;
 
@@ -23,10 +23,10 @@ final class LogReader {
 
     private final OpenFiles files;
     private final ProgressTable table;
-    private final UnsentLines reader;
-    private final TimeOrder timeOrder;
+    private final UnsentLineReader reader;
+    private final TimeAlignedBatcher timeOrder;
     private final Map<LogFile, Finished> finished = new HashMap<>();
-    private final UnreadableEnds ends = new UnreadableEnds();
+    private final UnreadableEndReporter ends = new UnreadableEndReporter();
     private int turn;
 
     /**
@@ -46,8 +46,8 @@ final class LogReader {
         }
     }
 
-    LogReader(OpenFiles files, ProgressTable table, UnsentLines reader, LineFormat format) {
-        this.timeOrder = new TimeOrder(table, reader, format);
+    LogReader(OpenFiles files, ProgressTable table, UnsentLineReader reader, LineFormat format) {
+        this.timeOrder = new TimeAlignedBatcher(table, reader, format);
         this.files = files;
         this.table = table;
         this.reader = reader;
@@ -64,7 +64,7 @@ final class LogReader {
         Map<LogFile, Integer> shares = timeOrder.shares(unfinished, isForBacklog);
         for (LogFile file : unfinished) {
             files.keepOpen(file);
-            int free = Lines.BATCH_BYTES - lines.size();
+            int free = LineBoundaries.BATCH_BYTES - lines.size();
             // Only a read that falls short shows the end of a file, hence one byte more.
             int room = Math.min(free, shares.getOrDefault(file, free) + 1);
             // One decompressor at a time bounds both the memory and the delay of new lines.

@@ -3,9 +3,9 @@ package skycube.shipper.follow;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
-import skycube.formats.Lines;
-import skycube.shipper.files.Content;
+import skycube.shipper.files.LogContent;
 import skycube.shipper.files.LogFile;
 
 /**
@@ -32,27 +32,27 @@ record NextLines(byte[] lines, boolean isAll, boolean hasRest) {
             throws IOException {
         byte[] bytes = file.content().read(offset, room);
         if (bytes.length < room) {
-            byte[] rest = Arrays.copyOfRange(bytes, Lines.wholeLength(bytes), bytes.length);
-            boolean hasRest = !Lines.isBlank(rest)
+            byte[] rest = Arrays.copyOfRange(bytes, LineBoundaries.wholeLength(bytes), bytes.length);
+            boolean hasRest = !LineBoundaries.isBlank(rest)
                     && (isLastChance || !file.isLive())
                     && !hasLongerCopy(file, offset + bytes.length, all);
             return hasRest && isRecord(file, rest, format)
                     ? new NextLines(bytes, true)
-                    : new NextLines(Lines.whole(bytes), true, hasRest);
+                    : new NextLines(LineBoundaries.whole(bytes), true, hasRest);
         }
-        return room == Lines.BATCH_BYTES && Lines.wholeLength(bytes) == 0
-                ? longLine(file.content().read(offset, Lines.MAX_LINE_BYTES))
-                : new NextLines(Lines.whole(bytes), false);
+        return room == LineBoundaries.BATCH_BYTES && LineBoundaries.wholeLength(bytes) == 0
+                ? longLine(file.content().read(offset, LineBoundaries.MAX_LINE_BYTES))
+                : new NextLines(LineBoundaries.whole(bytes), false);
     }
 
     /** A line that is longer than a batch goes alone. One that no site takes is cut, so that it cannot block the rest. */
     private static NextLines longLine(byte[] bytes) {
-        if (Lines.wholeLength(bytes) == 0 && bytes.length < Lines.MAX_LINE_BYTES) {
+        if (LineBoundaries.wholeLength(bytes) == 0 && bytes.length < LineBoundaries.MAX_LINE_BYTES) {
             return new NextLines(new byte[0], true, true);
         }
-        byte[] line = Arrays.copyOf(bytes, Lines.end(bytes, 0));
-        boolean fits = Lines.wholeLength(line) > 0;
-        return new NextLines(fits ? line : Arrays.copyOf(line, Lines.BATCH_BYTES), false);
+        byte[] line = Arrays.copyOf(bytes, LineBoundaries.end(bytes, 0));
+        boolean fits = LineBoundaries.wholeLength(line) > 0;
+        return new NextLines(fits ? line : Arrays.copyOf(line, LineBoundaries.BATCH_BYTES), false);
     }
 
     /**
@@ -61,7 +61,8 @@ record NextLines(byte[] lines, boolean isAll, boolean hasRest) {
      */
     private static boolean isRecord(LogFile file, byte[] rest, LineFormat format) {
         return format.isWholeRecord(rest)
-                && ((file.isCompressed() && file.damage().isEmpty()) || !format.isWholeRecord(Lines.concat(rest, '0')));
+                && ((file.isCompressed() && file.damage().isEmpty())
+                        || !format.isWholeRecord(LineBoundaries.concat(rest, '0')));
     }
 
     /** A copy can end in the middle of a line, which is then better read from the original. */
@@ -75,7 +76,7 @@ record NextLines(byte[] lines, boolean isAll, boolean hasRest) {
     }
 
     private static boolean holdsSameEnd(LogFile file, LogFile other, long length) throws IOException {
-        int compared = (int) Math.min(length, Content.KEY_BYTES);
+        int compared = (int) Math.min(length, LogContent.KEY_BYTES);
         return Arrays.equals(
                 file.content().read(length - compared, compared),
                 other.content().read(length - compared, compared));

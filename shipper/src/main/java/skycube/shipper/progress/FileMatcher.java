@@ -10,11 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
-import skycube.formats.Lines;
+import skycube.shipper.files.LineFingerprint;
 import skycube.shipper.files.LogFile;
-import skycube.shipper.files.SampledLine;
-import skycube.shipper.progress.Match.Kind;
+import skycube.shipper.progress.FileMatch.Kind;
 
 /**
  * Chooses the text that a file continues. That is its best match, unless the match may be due to chance.
@@ -36,8 +36,8 @@ public final class FileMatcher {
      * @param doubt why it is unknown whether the matching lines of the file were read before
      * @param isSettled whether the file is known to be the only one that stands for the text
      */
-    public record Choice(Match match, Optional<String> doubt, boolean isSettled) {
-        Choice(Match match) {
+    public record Choice(FileMatch match, Optional<String> doubt, boolean isSettled) {
+        Choice(FileMatch match) {
             this(match, Optional.empty(), false);
         }
     }
@@ -48,32 +48,33 @@ public final class FileMatcher {
     }
 
     public Choice choose(LogFile file) throws IOException {
-        Match best = table.match(file);
+        FileMatch best = table.match(file);
         if (!mayBeChance(best, file)) {
             return new Choice(best);
         }
-        List<Match> matches = table.sharingRecordWith(file);
-        var free = new ArrayList<Match>();
-        for (Match match : matches) {
+        List<FileMatch> matches = table.sharingRecordWith(file);
+        var free = new ArrayList<FileMatch>();
+        for (FileMatch match : matches) {
             if (!isHeldByAnother(match.progress(), file)) {
                 free.add(match);
             }
         }
-        Optional<Match> own = free.stream()
+        Optional<FileMatch> own = free.stream()
                 .filter(match -> match.kind() == Kind.COMPLETE)
-                .max(Comparator.comparing((Match match) -> holders.get(match.progress()) == file)
-                        .thenComparing(Match.QUALITY)
+                .max(Comparator.comparing((FileMatch match) -> holders.get(match.progress()) == file)
+                        .thenComparing(FileMatch.QUALITY)
                         .thenComparing(match -> match.progress().wasWrittenIn(file)));
         if (own.isPresent()) {
             return own.get().progress().wasRotatedAwayFrom(file)
-                    ? new Choice(own.get(), Optional.of(Doubts.repeatsGoneFile(file)), false)
+                    ? new Choice(own.get(), Optional.of(PossibleDuplicateDetector.repeatsGoneFile(file)), false)
                     : new Choice(own.get(), Optional.empty(), true);
         }
         Optional<String> doubt = free.isEmpty()
                 ? doubtAmongHeld(matches, file)
                 : Optional.of(file.listed().path() + " begins like a file that is gone, but ends earlier or goes on"
                         + " differently. It may be an older copy, or another log with equal lines");
-        return new Choice(doubt.isPresent() ? best : Match.none(best.progress().key()), doubt, false);
+        return new Choice(
+                doubt.isPresent() ? best : FileMatch.none(best.progress().key()), doubt, false);
     }
 
     /** Notes that the file holds all of the text, and returns whether it is the first that still does. */
@@ -90,19 +91,19 @@ public final class FileMatcher {
     }
 
     /** A file that parts from all these texts is new. So is a live file that is shorter, as each is after a rotation. */
-    private Optional<String> doubtAmongHeld(List<Match> matches, LogFile file) throws IOException {
-        for (Match match : matches) {
+    private Optional<String> doubtAmongHeld(List<FileMatch> matches, LogFile file) throws IOException {
+        for (FileMatch match : matches) {
             LogFile holder = holders.get(match.progress());
             if (holder != null && (match.kind() == Kind.COMPLETE || (!file.isLive() && endsEarly(match, file)))) {
-                return Optional.of(Doubts.repeats(file, holder));
+                return Optional.of(PossibleDuplicateDetector.repeats(file, holder));
             }
         }
         return Optional.empty();
     }
 
-    private static boolean endsEarly(Match match, LogFile file) throws IOException {
+    private static boolean endsEarly(FileMatch match, LogFile file) throws IOException {
         return match.kind() == Kind.SHORTER
-                || Lines.wholeLength(file.content().read(match.sameUntil(), Lines.BATCH_BYTES)) == 0;
+                || LineBoundaries.wholeLength(file.content().read(match.sameUntil(), LineBoundaries.BATCH_BYTES)) == 0;
     }
 
     private boolean isHeldByAnother(FileProgress progress, LogFile file) throws IOException {
@@ -116,7 +117,7 @@ public final class FileMatcher {
     }
 
     /** Whether all the matching records have one time, and are few or from logs that repeat their records. */
-    private boolean mayBeChance(Match match, LogFile file) throws IOException {
+    private boolean mayBeChance(FileMatch match, LogFile file) throws IOException {
         if (!match.sharesRecord() || match.sameUntil() > MAX_CHANCE_BYTES) {
             return false;
         }
@@ -125,14 +126,14 @@ public final class FileMatcher {
         var records = new HashSet<Long>();
         boolean repeats = false;
         int matching = 0;
-        for (int at = 0; at < head.length && times.size() <= 1; at = Lines.end(head, at)) {
-            byte[] line = Arrays.copyOfRange(head, at, Lines.end(head, at));
+        for (int at = 0; at < head.length && times.size() <= 1; at = LineBoundaries.end(head, at)) {
+            byte[] line = Arrays.copyOfRange(head, at, LineBoundaries.end(head, at));
             Optional<String> time = format.timeOf(line);
             if (at < match.sameUntil()) {
                 time.ifPresent(times::add);
                 matching += time.isPresent() ? 1 : 0;
             }
-            repeats |= time.isPresent() && !records.add(SampledLine.hash(line, 0, line.length));
+            repeats |= time.isPresent() && !records.add(LineFingerprint.hash(line, 0, line.length));
         }
         return times.size() == 1
                 && (repeats

@@ -12,14 +12,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
-import skycube.formats.Lines;
-import skycube.shipper.files.Content;
+import skycube.shipper.files.LineFingerprint;
+import skycube.shipper.files.LineFingerprint.Found;
 import skycube.shipper.files.ListedFile;
+import skycube.shipper.files.LogContent;
 import skycube.shipper.files.LogFile;
-import skycube.shipper.files.SampledLine;
-import skycube.shipper.files.SampledLine.Found;
-import skycube.shipper.progress.Match.Kind;
+import skycube.shipper.progress.FileMatch.Kind;
 
 /**
  * How far one text has been read, with a sample of its lines by which any file that holds the text is recognised.
@@ -41,7 +41,7 @@ public final class FileProgress {
     private static final long NO_RECORD = Long.MAX_VALUE;
 
     private final long key;
-    private final List<SampledLine> sample;
+    private final List<LineFingerprint> sample;
     /** How many lines at the start of the sample were taken while looking for the first record. */
     private int headerLines;
 
@@ -59,18 +59,18 @@ public final class FileProgress {
 
     private long lastSeenMillis;
 
-    private final LastLines lastLines = new LastLines();
+    private final LastLinesFingerprint lastLines = new LastLinesFingerprint();
     /** Up to here the lines that follow the text need no search for copied lines. */
     private long searchedUntil;
     /** Where the text was last read, until its file is gone and has been searched for. */
-    private Optional<LastRead> lastRead = Optional.empty();
+    private Optional<LastReadFile> lastRead = Optional.empty();
 
     /** The argument through which the text was written, or else first found. */
     private String log = "";
 
     private Optional<Long> firstMillis = Optional.empty();
 
-    public FileProgress(long key, List<SampledLine> header, long inode) {
+    public FileProgress(long key, List<LineFingerprint> header, long inode) {
         this.key = key;
         this.sample = new ArrayList<>(header);
         this.headerLines = header.size();
@@ -85,7 +85,7 @@ public final class FileProgress {
         return sample.isEmpty() ? 0 : sample.getLast().end();
     }
 
-    SampledLine lastLine() {
+    LineFingerprint lastLine() {
         return sample.getLast();
     }
 
@@ -104,7 +104,7 @@ public final class FileProgress {
         return sample.stream().filter(line -> isInOpening(line.end())).anyMatch(line -> !hashes.add(line.hash()));
     }
 
-    public List<SampledLine> linesBefore(long offset) {
+    public List<LineFingerprint> linesBefore(long offset) {
         return sample.stream().filter(line -> line.end() <= offset).toList();
     }
 
@@ -159,19 +159,19 @@ public final class FileProgress {
         return file.isLive() && livePath.isEmpty() && hasRecordBefore(end()) && !wasWrittenIn(file);
     }
 
-    public Optional<LastRead> lastRead() {
+    public Optional<LastReadFile> lastRead() {
         return lastRead;
     }
 
     /** Whether the text was live when it was last seen, or was not read to its end. */
     public boolean mayGoOn() {
-        return !livePath.isEmpty() || lastRead.filter(LastRead::hasMore).isPresent();
+        return !livePath.isEmpty() || lastRead.filter(LastReadFile::hasMore).isPresent();
     }
 
     public void readIn(LogFile file, boolean hasMore) {
         if (file.hasName()) {
             ListedFile listed = file.listed();
-            lastRead = Optional.of(new LastRead(
+            lastRead = Optional.of(new LastReadFile(
                     listed.log(),
                     listed.path(),
                     listed.modified().toMillis(),
@@ -194,8 +194,8 @@ public final class FileProgress {
     }
 
     /** The sampled lines from the first record on. Of equal ones it gives the last. */
-    Collection<SampledLine> distinctSampledLines() {
-        var byHash = new LinkedHashMap<Long, SampledLine>();
+    Collection<LineFingerprint> distinctSampledLines() {
+        var byHash = new LinkedHashMap<Long, LineFingerprint>();
         Stream.concat(sample.stream(), lastLines.all().stream())
                 .filter(line -> hasRecordBefore(line.end()))
                 .forEach(line -> byHash.put(line.hash(), line));
@@ -206,7 +206,7 @@ public final class FileProgress {
     public List<Long> openingHashes() {
         var hashes = new ArrayList<Long>();
         var stream = Hashing.xxh3_64().hashStream();
-        for (SampledLine line : sample) {
+        for (LineFingerprint line : sample) {
             stream.putLong(line.hash());
             if (isInOpening(line.end()) && hashes.size() < LineFormat.CONVINCING_LINES) {
                 hashes.add(stream.getAsLong());
@@ -235,22 +235,22 @@ public final class FileProgress {
         lastSeenMillis = millis;
     }
 
-    public Match compareWith(Content content) throws IOException {
+    public FileMatch compareWith(LogContent content) throws IOException {
         long same = 0;
-        for (SampledLine line : sample) {
+        for (LineFingerprint line : sample) {
             Found found = content.find(line);
             if (found != Found.SAME) {
                 boolean isExact = line.offset() == same;
                 Kind kind = isExact ? Kind.BRANCHES : found == Found.OTHER ? Kind.DIFFERS : Kind.SHORTER;
-                return new Match(this, kind, same);
+                return new FileMatch(this, kind, same);
             }
             same = line.end();
         }
-        return new Match(this, Kind.COMPLETE, same);
+        return new FileMatch(this, Kind.COMPLETE, same);
     }
 
-    public boolean sharesFirstRecordWith(Content content) throws IOException {
-        for (SampledLine line : sample.subList(0, headerLines)) {
+    public boolean sharesFirstRecordWith(LogContent content) throws IOException {
+        for (LineFingerprint line : sample.subList(0, headerLines)) {
             if (content.find(line) != Found.SAME) {
                 return false;
             }
@@ -270,10 +270,10 @@ public final class FileProgress {
                 && !isSampledWhole(sample.getLast().offset())) {
             sample.removeLast();
         }
-        for (int at = 0; at < lines.length && isInHeader(offset + at); at = Lines.end(lines, at)) {
+        for (int at = 0; at < lines.length && isInHeader(offset + at); at = LineBoundaries.end(lines, at)) {
             addLineAt(at, offset, lines);
             headerLines++;
-            if (format.hasRecord(Arrays.copyOfRange(lines, at, Lines.end(lines, at)))) {
+            if (format.hasRecord(Arrays.copyOfRange(lines, at, LineBoundaries.end(lines, at)))) {
                 firstRecordEnd = end();
             }
         }
@@ -298,7 +298,7 @@ public final class FileProgress {
     }
 
     static FileProgress read(ByteReader in, long version) {
-        var progress = new FileProgress(in.fixed(), in.list(() -> SampledLine.read(in)), in.fixed());
+        var progress = new FileProgress(in.fixed(), in.list(() -> LineFingerprint.read(in)), in.fixed());
         progress.headerLines = in.below(progress.sample.size() + 1);
         progress.firstRecordEnd = in.varint();
         progress.skipsTheRest = in.flag();
@@ -308,7 +308,8 @@ public final class FileProgress {
         progress.lastSeenMillis = in.varint();
         progress.lastLines.read(in);
         progress.searchedUntil = in.varint();
-        progress.lastRead = in.list(() -> LastRead.read(in, version)).stream().findFirst();
+        progress.lastRead =
+                in.list(() -> LastReadFile.read(in, version)).stream().findFirst();
         if (version > 3) {
             progress.log = in.text();
             progress.firstMillis = in.list(in::fixed).stream().findFirst();
@@ -329,11 +330,11 @@ public final class FileProgress {
 
     private void addLineAt(int index, long offset, byte[] lines) {
         if (offset + index >= end()) {
-            sample.add(SampledLine.at(index, offset, lines));
+            sample.add(LineFingerprint.at(index, offset, lines));
         }
     }
 
-    private static boolean holdsPowerOfTwo(SampledLine line) {
+    private static boolean holdsPowerOfTwo(LineFingerprint line) {
         return Long.highestOneBit(line.end() - 1) >= line.offset();
     }
 
@@ -351,6 +352,6 @@ public final class FileProgress {
     public long estimatedLines() {
         return end()
                 * sample.size()
-                / Math.max(1, sample.stream().mapToLong(SampledLine::length).sum());
+                / Math.max(1, sample.stream().mapToLong(LineFingerprint::length).sum());
     }
 }

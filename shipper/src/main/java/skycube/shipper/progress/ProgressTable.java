@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.shipper.files.Content;
+import skycube.shipper.files.LogContent;
 import skycube.shipper.files.LogFile;
 
 /** The progress through every text that the shipper has read lately, whichever log or file it came from. */
@@ -46,26 +46,26 @@ public final class ProgressTable {
     }
 
     /** Finds the text with which the file has most in common. If there is none, it gives one of which nothing is read. */
-    Match match(LogFile file) throws IOException {
+    FileMatch match(LogFile file) throws IOException {
         long key = file.content().key();
-        Match best = Match.none(key);
+        FileMatch best = FileMatch.none(key);
         for (FileProgress progress : byKey.getOrDefault(key, List.of()).reversed()) {
-            Match match = progress.compareWith(file.content());
-            if (match.kind() == Match.Kind.COMPLETE && progress.inode() == file.inode()) {
+            FileMatch match = progress.compareWith(file.content());
+            if (match.kind() == FileMatch.Kind.COMPLETE && progress.inode() == file.inode()) {
                 return match;
             }
-            best = Match.QUALITY.compare(match, best) > 0 ? match : best;
+            best = FileMatch.QUALITY.compare(match, best) > 0 ? match : best;
         }
         return best;
     }
 
     /** How the file compares with each text with which it has a record in common. */
-    List<Match> sharingRecordWith(LogFile file) throws IOException {
-        var matches = new ArrayList<Match>();
+    List<FileMatch> sharingRecordWith(LogFile file) throws IOException {
+        var matches = new ArrayList<FileMatch>();
         for (FileProgress progress : byKey.getOrDefault(file.content().key(), List.of())) {
             matches.add(progress.compareWith(file.content()));
         }
-        return matches.stream().filter(Match::sharesRecord).toList();
+        return matches.stream().filter(FileMatch::sharesRecord).toList();
     }
 
     boolean hasRepeatedRecords() {
@@ -84,7 +84,7 @@ public final class ProgressTable {
      * its place.
      */
     public Optional<FileProgress> withFirstRecordOf(LogFile file) throws IOException {
-        Content content = file.content();
+        LogContent content = file.content();
         var texts = new ArrayList<FileProgress>();
         for (FileProgress text : byKey.getOrDefault(content.key(), List.of())) {
             if (text.sharesFirstRecordWith(content)) {
@@ -119,7 +119,7 @@ public final class ProgressTable {
         return all.stream()
                 .flatMap(text -> text.lastRead().filter(_ -> text.mayGoOn()).stream())
                 .filter(read -> read.log().equals(log))
-                .mapToLong(LastRead::modifiedMillis)
+                .mapToLong(LastReadFile::modifiedMillis)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }

@@ -3,8 +3,8 @@ package skycube.shipper.progress;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.stream.Stream;
+import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
-import skycube.formats.Lines;
 import skycube.shipper.files.LogFile;
 
 /** The times of the first and the last record of some lines. Those between are taken to be roughly in order. */
@@ -22,19 +22,19 @@ public record TimeSpan(long firstMillis, long lastMillis) {
     /** For a file that is not compressed. */
     public static Optional<TimeSpan> of(LogFile file, LineFormat format) throws IOException {
         byte[] end = file.content().read(Math.max(0, file.size() - END_BYTES), END_BYTES);
-        return of(firstIn(file, format), lastIn(Lines.whole(end), format));
+        return of(firstIn(file, format), lastIn(LineBoundaries.whole(end), format));
     }
 
     public static Optional<Long> firstIn(LogFile file, LineFormat format) throws IOException {
-        return firstIn(Lines.whole(file.content().read(0, END_BYTES)), format);
+        return firstIn(LineBoundaries.whole(file.content().read(0, END_BYTES)), format);
     }
 
     public static Optional<Long> firstIn(byte[] lines, LineFormat format) {
-        return firstTime(Lines.forwards(lines), format);
+        return firstTime(LineBoundaries.forwards(lines), format);
     }
 
     private static Optional<Long> lastIn(byte[] lines, LineFormat format) {
-        return firstTime(Lines.backwards(lines), format);
+        return firstTime(LineBoundaries.backwards(lines), format);
     }
 
     private static Optional<Long> firstTime(Stream<byte[]> lines, LineFormat format) {

@@ -2,7 +2,7 @@ package skycube.shipper.state;
 
 import com.github.luben.zstd.Zstd;
 import java.util.List;
-import skycube.shipper.follow.LogLines;
+import skycube.shipper.follow.RawLineChunk;
 
 /**
  * The newest batch, which the site may or may not have.
@@ -11,7 +11,7 @@ import skycube.shipper.follow.LogLines;
  * @param parts the lines as their logs had them, of which those that do not count are kept
  * @param marksToSet the marks that the site must have before it is sent the body
  */
-public record PendingBatch(byte[] body, List<LogLines> parts, List<Long> marksToSet) {
+public record PendingBatch(byte[] body, List<RawLineChunk> parts, List<Long> marksToSet) {
     static final PendingBatch NONE = new PendingBatch(new byte[0], List.of(), List.of());
 
     /** Before version 5 a checkpoint had only the body. */
@@ -19,6 +19,8 @@ public record PendingBatch(byte[] body, List<LogLines> parts, List<Long> marksTo
         return body.length == 0
                 ? NONE
                 : new PendingBatch(
-                        body, List.of(new LogLines("", Zstd.decompress(body), LogLines.Origin.CONVERTED)), marksToSet);
+                        body,
+                        List.of(new RawLineChunk("", Zstd.decompress(body), RawLineChunk.Origin.CONVERTED)),
+                        marksToSet);
     }
 }

@@ -14,12 +14,12 @@ import java.util.TreeMap;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.shipper.delivery.Batch;
-import skycube.shipper.follow.LogLines;
-import skycube.shipper.follow.Whereabouts;
+import skycube.shipper.follow.LogLocations;
+import skycube.shipper.follow.RawLineChunk;
 import skycube.shipper.progress.ProgressTable;
-import skycube.shipper.refusal.Refusal;
+import skycube.shipper.refusal.ShipperStopException;
 
 /**
  * All that a shipper remembers but for its stores of lines, in one file that is replaced whole. A change takes effect with {@link #save}.
@@ -41,7 +41,7 @@ public final class ShipperCheckpoint {
 
     private final Path folder;
     private final String producer;
-    private final LogStandings standings = new LogStandings();
+    private final LogAcceptanceStates standings = new LogAcceptanceStates();
     private final List<Long> marksToAsk = new ArrayList<>();
     private final Map<String, Long> cuts = new TreeMap<>();
 
@@ -49,8 +49,8 @@ public final class ShipperCheckpoint {
     private String site = Batch.NO_SITE;
     private PendingBatch pending = PendingBatch.NONE;
     private ProgressTable progress = new ProgressTable();
-    private Whereabouts whereabouts = new Whereabouts();
-    private Backlog backlog;
+    private LogLocations whereabouts = new LogLocations();
+    private ReadAheadSpoolFile backlog;
     private boolean hasMadeBatch;
     private String route = "";
     private List<URI> leaseNodes = List.of();
@@ -61,7 +61,7 @@ public final class ShipperCheckpoint {
     public ShipperCheckpoint(Path folder, String producer) {
         this.folder = folder;
         this.producer = producer;
-        this.backlog = new Backlog(folder, Backlog.Range.EMPTY);
+        this.backlog = new ReadAheadSpoolFile(folder, ReadAheadSpoolFile.Range.EMPTY);
     }
 
     public static Optional<ShipperCheckpoint> load(Path folder) throws IOException {
@@ -70,7 +70,7 @@ public final class ShipperCheckpoint {
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (CorruptException e) {
-            throw new Refusal(
+            throw new ShipperStopException(
                     "%s is damaged, or of another version (%s). Delete it, and start with --from-end to send no line twice"
                             .formatted(folder.resolve(FILE), e.getMessage()));
         }
@@ -132,15 +132,15 @@ public final class ShipperCheckpoint {
         return progress;
     }
 
-    public Whereabouts whereabouts() {
+    public LogLocations whereabouts() {
         return whereabouts;
     }
 
-    public Backlog backlog() {
+    public ReadAheadSpoolFile backlog() {
         return backlog;
     }
 
-    public LogStandings standings() {
+    public LogAcceptanceStates standings() {
         return standings;
     }
 
@@ -168,14 +168,14 @@ public final class ShipperCheckpoint {
         leaseNodes = List.copyOf(nodes);
     }
 
-    /** The length to which each file of {@link RejectedLines} is to be cut at a start. */
+    /** The length to which each file of {@link RejectedLineStore} is to be cut at a start. */
     Map<String, Long> cuts() {
         return cuts;
     }
 
     public void save() throws IOException {
         byte[] content = encode();
-        Disk.replace(
+        FileOperations.replace(
                 folder.resolve(FILE),
                 new ByteWriter()
                         .fixed(MAGIC + VERSION)
@@ -231,16 +231,18 @@ public final class ShipperCheckpoint {
         site = in.text();
         byte[] body = in.bytes();
         progress = ProgressTable.read(in, version);
-        whereabouts = Whereabouts.read(in, version);
+        whereabouts = LogLocations.read(in, version);
         List<Long> marksToSet = in.list(in::fixed);
         marksToAsk.addAll(in.list(in::fixed));
-        backlog = version < 4 ? backlog : new Backlog(folder, new Backlog.Range(in.varint(), in.varint()));
+        backlog = version < 4
+                ? backlog
+                : new ReadAheadSpoolFile(folder, new ReadAheadSpoolFile.Range(in.varint(), in.varint()));
         if (version < 5) {
             pending = PendingBatch.ofBody(body, marksToSet);
             hasMadeBatch = sequence > 0;
             return;
         }
-        pending = new PendingBatch(body, in.list(() -> LogLines.read(in)), marksToSet);
+        pending = new PendingBatch(body, in.list(() -> RawLineChunk.read(in)), marksToSet);
         hasMadeBatch = in.flag();
         standings.read(in, version);
         route = in.text();
@@ -251,6 +253,6 @@ public final class ShipperCheckpoint {
     }
 
     private static long checksum(byte[] content) {
-        return Integer.toUnsignedLong(Disk.checksum(content, 0, content.length));
+        return Integer.toUnsignedLong(FileOperations.checksum(content, 0, content.length));
     }
 }

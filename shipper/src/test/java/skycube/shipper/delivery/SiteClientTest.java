@@ -76,7 +76,7 @@ class SiteClientTest {
         SiteClient client = clientOfNodeThatTakes(Duration.ofMinutes(2));
 
         assertThat(client.postTogether(List.of(BATCH, BATCH)))
-                .extracting(Courier.Reply::status)
+                .extracting(RetryingSender.Reply::status)
                 .containsExactly(0, 0);
     }
 

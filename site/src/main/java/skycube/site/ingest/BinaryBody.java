@@ -45,7 +45,8 @@ public record BinaryBody(Batch batch, long hash) {
     }
 
     /** @throws BodyException with {@code NEEDS_LINES} if the site could not save every record, or the body is damaged */
-    static BinaryBody read(byte[] body, Schema schema, SiteTime now, Allowance.Share share) throws BodyException {
+    static BinaryBody read(byte[] body, Schema schema, SiteTime now, RequestMemoryBudget.Share share)
+            throws BodyException {
         try {
             var in = new ByteReader(body);
             require(in.fixed() == digestOf(schema), "it was made under another schema");
@@ -75,7 +76,7 @@ public record BinaryBody(Batch batch, long hash) {
 
     private static void requireTimely(Batch batch, SiteTime now) throws BodyException {
         for (int record = 0; record < batch.size(); record++) {
-            require(Rules.isTimely(batch.times()[record], now), "a record's time is out of range");
+            require(LineLimits.isTimely(batch.times()[record], now), "a record's time is out of range");
         }
     }
 
@@ -92,7 +93,7 @@ public record BinaryBody(Batch batch, long hash) {
                 for (int entry = 0; entry < texts.entries(); entry++) {
                     int from = texts.offsets()[entry];
                     int to = texts.offsets()[entry + 1];
-                    require(to - from <= Rules.MAX_TEXT_BYTES, "a text is too long");
+                    require(to - from <= LineLimits.MAX_TEXT_BYTES, "a text is too long");
                     require(
                             isAscii
                                     || isUtf8(texts.bytes(), from, to)

@@ -41,8 +41,11 @@ public final class BinaryBodyMaker {
             return Optional.empty();
         }
         try (var lines = new DecodedBody(
-                new ByteArrayInputStream(zstdLines), Encoding.ZSTD, MAX_LINE_BYTES, new Allowance(0).new Share())) {
-            Parsed parsed = reader.read(lines, LineSyntax.LOOSE, SiteTime.exactly(nowMillis));
+                new ByteArrayInputStream(zstdLines),
+                BodyCompression.ZSTD,
+                MAX_LINE_BYTES,
+                new RequestMemoryBudget(0).new Share())) {
+            ParsedBody parsed = reader.read(lines, LineSyntax.LOOSE, SiteTime.exactly(nowMillis));
             return parsed.badLineCount() > 0 || parsed.batch().size() == 0
                     ? Optional.empty()
                     : Optional.of(new BinaryBody(parsed.batch(), lines.hash()).encode(schemaDigest));

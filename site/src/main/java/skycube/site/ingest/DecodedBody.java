@@ -12,22 +12,23 @@ import skycube.site.ingest.BodyException.Reason;
  * A request's body, decompressed, limited, paid for and hashed as it is read. Every failure is a {@link BodyException}.
  * Closing it leaves the request's own stream open.
  */
-final class DecodedBody extends BulkStream {
+final class DecodedBody extends BulkReadInputStream {
     static final int MAX_BYTES = 16 << 20;
     static final int MAX_OTLP_BYTES = 64 << 20;
     /** Compression may make a body a little larger, but a stream that never yields anything must end too. */
     private static final int MAX_ENCODING_BYTES = 1 << 20;
 
-    private final Encoding encoding;
+    private final BodyCompression encoding;
     private final int maxBytes;
     private final InputStream decoded;
-    private final Allowance.Share share;
+    private final RequestMemoryBudget.Share share;
     // Processors compute both at the speed of memory. Only a producer that wants to fool itself can make them collide.
     private final CRC32C highHash = new CRC32C();
     private final CRC32 lowHash = new CRC32();
     private long length;
 
-    DecodedBody(InputStream sent, Encoding encoding, int maxBytes, Allowance.Share share) throws BodyException {
+    DecodedBody(InputStream sent, BodyCompression encoding, int maxBytes, RequestMemoryBudget.Share share)
+            throws BodyException {
         this.maxBytes = maxBytes;
         this.encoding = encoding;
         this.share = share;
@@ -77,7 +78,7 @@ final class DecodedBody extends BulkStream {
         }
     }
 
-    private static BodyException explain(IOException failure, Encoding encoding) {
+    private static BodyException explain(IOException failure, BodyCompression encoding) {
         String why = Objects.requireNonNullElse(failure.getMessage(), "it ends too soon");
         return failure instanceof BodyException explained
                 ? explained
@@ -87,7 +88,7 @@ final class DecodedBody extends BulkStream {
                                 .formatted(encoding.name().toLowerCase(Locale.ROOT), why));
     }
 
-    private final class Encoded extends BulkStream {
+    private final class Encoded extends BulkReadInputStream {
         private final InputStream sent;
         private long length;
 

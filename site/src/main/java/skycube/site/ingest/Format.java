@@ -20,13 +20,14 @@ public enum Format {
     }
 
     /** The same records, one to a line, with those members at least. */
-    InputStream toLines(InputStream body, Supplier<Set<String>> members, Allowance.Share share) throws IOException {
+    InputStream toLines(InputStream body, Supplier<Set<String>> members, RequestMemoryBudget.Share share)
+            throws IOException {
         return switch (this) {
             case NDJSON -> body;
             case BINARY -> throw new IllegalStateException("a binary body has no lines");
-            case JSON_ARRAY -> new ArrayLines(body);
-            case OTLP_PROTOBUF -> OtlpLogs.toLines(new OtlpProtobuf(body), members.get(), share);
-            case OTLP_JSON -> OtlpLogs.toLines(new OtlpJson(body, share), members.get(), share);
+            case JSON_ARRAY -> new JsonArraySplitter(body);
+            case OTLP_PROTOBUF -> OtlpLogsConverter.toLines(new OtlpProtobuf(body), members.get(), share);
+            case OTLP_JSON -> OtlpLogsConverter.toLines(new OtlpJson(body, share), members.get(), share);
         };
     }
 }

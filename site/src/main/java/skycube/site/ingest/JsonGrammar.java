@@ -81,8 +81,8 @@ final class JsonGrammar {
 
     private static int skipUnquoted(byte[] bytes, int at, int depth) {
         return switch (bytes[at]) {
-            case '{' -> depth < Rules.MAX_DEPTH ? skipContents(bytes, at + 1, '}', depth + 1) : BAD;
-            case '[' -> depth < Rules.MAX_DEPTH ? skipContents(bytes, at + 1, ']', depth + 1) : BAD;
+            case '{' -> depth < LineLimits.MAX_DEPTH ? skipContents(bytes, at + 1, '}', depth + 1) : BAD;
+            case '[' -> depth < LineLimits.MAX_DEPTH ? skipContents(bytes, at + 1, ']', depth + 1) : BAD;
             case 't' -> skipLiteral(bytes, at, "true");
             case 'f' -> skipLiteral(bytes, at, "false");
             case 'n' -> skipLiteral(bytes, at, "null");

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
 import skycube.cube.Schema;
-import skycube.formats.Formats;
+import skycube.formats.FormatResolver;
 import skycube.formats.LineFormat;
 import skycube.formats.ParsedLine;
 import skycube.site.SiteTime;
@@ -17,14 +17,14 @@ import skycube.site.SiteTime;
 /**
  * How the lines of a body spell their records.
  *
- * @param isLoose whether values may be spelled as logs have them, which {@link LooseValues} describes
+ * @param isLoose whether values may be spelled as logs have them, which {@link LenientValueParser} describes
  * @param mapping makes a record of each line, or is null if the lines are records already
  */
 public record LineSyntax(boolean isLoose, @Nullable LineFormat mapping) {
     public static final LineSyntax STRICT = new LineSyntax(false, null);
     public static final LineSyntax LOOSE = new LineSyntax(true, null);
 
-    /** Reads the lines that {@link FastLine} does not. */
+    /** Reads the lines that {@link FastLineParser} does not. */
     interface CarefulReader {
         /** Adds the line's record, if it has one, and returns nothing, or returns its first flaw. */
         Optional<String> read(byte[] bytes, int from, int to, SiteTime now, BatchBuilder into) throws BodyException;
@@ -37,13 +37,13 @@ public record LineSyntax(boolean isLoose, @Nullable LineFormat mapping) {
      */
     public static LineSyntax of(String format, String changes, Schema schema) {
         if (!format.equals("json")) {
-            return new LineSyntax(true, Formats.forRequest("like = " + format.replaceAll("\\R", " "), changes));
+            return new LineSyntax(true, FormatResolver.forRequest("like = " + format.replaceAll("\\R", " "), changes));
         }
-        return changes.isBlank() ? LOOSE : new LineSyntax(true, Formats.forRequest(ownNames(schema), changes));
+        return changes.isBlank() ? LOOSE : new LineSyntax(true, FormatResolver.forRequest(ownNames(schema), changes));
     }
 
     CarefulReader carefulReader(Schema schema) {
-        var records = new JacksonLine(schema, isLoose);
+        var records = new ReferenceLineParser(schema, isLoose);
         if (!(mapping instanceof LineFormat format)) {
             return records;
         }
@@ -59,14 +59,15 @@ public record LineSyntax(boolean isLoose, @Nullable LineFormat mapping) {
         return mapping != null
                 ? mapping.fields()
                 : Stream.concat(
-                                LooseValues.TIME_MEMBERS.stream(),
+                                LenientValueParser.TIME_MEMBERS.stream(),
                                 schema.fields().stream().map(Column::name))
                         .collect(Collectors.toSet());
     }
 
     /** The format in which each column comes from the member of its own name. */
     private static String ownNames(Schema schema) {
-        var text = new StringBuilder("layout = json\nts = time " + String.join(" | time ", LooseValues.TIME_MEMBERS));
+        var text = new StringBuilder(
+                "layout = json\nts = time " + String.join(" | time ", LenientValueParser.TIME_MEMBERS));
         for (Column.Field field : schema.fields()) {
             String unit = field.type() == Column.Type.TEXT ? "text" : "number";
             text.append("\ncolumn %1$s = %2$s %1$s".formatted(field.name(), unit))

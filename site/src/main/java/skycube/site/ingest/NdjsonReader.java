@@ -29,9 +29,9 @@ public final class NdjsonReader {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
     private final Schema schema;
-    private final FastLine fast;
+    private final FastLineParser fast;
     private final BatchBuilder records;
-    private final List<Parsed.BadLine> badLines = new ArrayList<>();
+    private final List<ParsedBody.BadLine> badLines = new ArrayList<>();
     private final byte[] usualBuffer = new byte[BUFFER_BYTES + SPARE_BYTES];
     private final List<LineRange> badRanges = new ArrayList<>();
     private LineSyntax syntax = LineSyntax.STRICT;
@@ -42,22 +42,22 @@ public final class NdjsonReader {
 
     public NdjsonReader(Schema schema) {
         this.schema = schema;
-        fast = new FastLine(schema);
+        fast = new FastLineParser(schema);
         careful = syntax.carefulReader(schema);
         records = new BatchBuilder(schema);
     }
 
     /** For a caller that is sure of the time. */
-    public Parsed read(InputStream in, long nowMillis) throws IOException {
+    public ParsedBody read(InputStream in, long nowMillis) throws IOException {
         return read(in, SiteTime.exactly(nowMillis));
     }
 
-    public Parsed read(InputStream in, SiteTime now) throws IOException {
+    public ParsedBody read(InputStream in, SiteTime now) throws IOException {
         return read(in, LineSyntax.STRICT, now);
     }
 
     /** Reads to the end. The caller bounds the stream's length, and with it the memory that this takes. */
-    public Parsed read(InputStream in, LineSyntax syntax, SiteTime now) throws IOException {
+    public ParsedBody read(InputStream in, LineSyntax syntax, SiteTime now) throws IOException {
         if (!syntax.equals(this.syntax)) {
             this.syntax = syntax;
             careful = syntax.carefulReader(schema);
@@ -81,8 +81,9 @@ public final class NdjsonReader {
         }
         buffer[filled] = '\n';
         readLines(buffer, filled, now);
-        Batch batch = syntax.isLoose() ? LooseValues.withNullsForDashes(records.build(), schema) : records.build();
-        return new Parsed(batch, List.copyOf(badLines), badLineCount, List.copyOf(badRanges));
+        Batch batch =
+                syntax.isLoose() ? LenientValueParser.withNullsForDashes(records.build(), schema) : records.build();
+        return new ParsedBody(batch, List.copyOf(badLines), badLineCount, List.copyOf(badRanges));
     }
 
     private static int endOfWholeLines(byte[] buffer, int filled) {
@@ -99,7 +100,7 @@ public final class NdjsonReader {
         for (int at = marked ? mark : 0; at < end; ) {
             lineNumber++;
             int lineFeed = syntax.mapping() == null ? fast.read(buffer, at, now, records) : JsonGrammar.BAD;
-            if (lineFeed == FastLine.MAY_BE_TIMELY) {
+            if (lineFeed == FastLineParser.MAY_BE_TIMELY) {
                 throw BodyException.timeUnknown("line " + lineNumber);
             }
             at = 1 + (lineFeed != JsonGrammar.BAD ? lineFeed : passOver(buffer, at, now));
@@ -114,13 +115,14 @@ public final class NdjsonReader {
             end++;
         }
         boolean isSurelyBad = !syntax.isLoose() || end - start < SHORTEST_TIME_BYTES;
-        if (end > start && isSurelyBad && badLines.size() == Parsed.MAX_LISTED) {
+        if (end > start && isSurelyBad && badLines.size() == ParsedBody.MAX_LISTED) {
             countBadLine();
         } else if (end > start) {
             int excerptBytes = Math.min(end - from, MAX_EXCERPT_BYTES);
             careful.read(buffer, from, end, now, records).ifPresent(error -> {
-                if (badLines.size() < Parsed.MAX_LISTED) {
-                    badLines.add(new Parsed.BadLine(lineNumber, error, new String(buffer, from, excerptBytes, UTF_8)));
+                if (badLines.size() < ParsedBody.MAX_LISTED) {
+                    badLines.add(
+                            new ParsedBody.BadLine(lineNumber, error, new String(buffer, from, excerptBytes, UTF_8)));
                 }
                 countBadLine();
             });

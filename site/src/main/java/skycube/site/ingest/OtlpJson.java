@@ -17,7 +17,7 @@ import java.nio.charset.CoderResult;
 import java.nio.charset.CodingErrorAction;
 
 /** OTLP's JSON encoding, in which a 64-bit integer may be a number or a string. */
-final class OtlpJson implements OtlpSyntax {
+final class OtlpJson implements OtlpMessageReader {
     private static final JsonFactory JSON = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
@@ -30,7 +30,7 @@ final class OtlpJson implements OtlpSyntax {
     private static final int COPY_BYTES_PER_CHAR = 6;
 
     private final JsonParser json;
-    private final Allowance.Share share;
+    private final RequestMemoryBudget.Share share;
 
     /**
      * Bytes that are not UTF-8 become two first halves of a surrogate pair, so they spoil only the text that holds them.
@@ -50,7 +50,7 @@ final class OtlpJson implements OtlpSyntax {
         }
     }
 
-    OtlpJson(InputStream body, Allowance.Share share) throws IOException {
+    OtlpJson(InputStream body, RequestMemoryBudget.Share share) throws IOException {
         this.share = share;
         json = JSON.createParser(new InputStreamReader(body, new MarkingDecoder()));
     }

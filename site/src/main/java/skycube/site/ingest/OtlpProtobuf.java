@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /** OTLP's binary encoding. Generated classes would build the whole request in memory, at many times its size. */
-final class OtlpProtobuf implements OtlpSyntax {
+final class OtlpProtobuf implements OtlpMessageReader {
     private final CodedInputStream in;
     private int tag;
 

@@ -17,12 +17,12 @@ public final class RejectedLines {
     private static final String STAND_IN = "{\"skycube_unfit\":";
 
     /** @param source the producer's name, or else where the request came from */
-    public record Sample(long atMillis, String source, Parsed.BadLine line) {}
+    public record Sample(long atMillis, String source, ParsedBody.BadLine line) {}
 
     private final Deque<Sample> newestFirst = new ArrayDeque<>();
     private long count;
 
-    synchronized void add(Parsed parsed, String source, long nowMillis) {
+    synchronized void add(ParsedBody parsed, String source, long nowMillis) {
         count += parsed.badLineCount();
         parsed.badLines().stream()
                 .limit(MAX_PER_BODY)
@@ -42,8 +42,8 @@ public final class RejectedLines {
     }
 
     /** A log's line holds more than its record, such as the client's address and the query string. The shipper keeps it. */
-    private static Parsed.BadLine shown(Parsed.BadLine line, String source) {
+    private static ParsedBody.BadLine shown(ParsedBody.BadLine line, String source) {
         boolean isOfLog = SHIPPER.matcher(source).matches() && !line.excerpt().startsWith(STAND_IN);
-        return isOfLog ? new Parsed.BadLine(line.line(), line.error(), "") : line;
+        return isOfLog ? new ParsedBody.BadLine(line.line(), line.error(), "") : line;
     }
 }

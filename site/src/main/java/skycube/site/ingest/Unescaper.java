@@ -7,7 +7,7 @@ final class Unescaper {
     private static final int UNICODE_ESCAPE_BYTES = 6;
 
     /** With room for the character that crosses the limit, and for reading a word at a time. */
-    final byte[] utf8 = new byte[Rules.MAX_TEXT_BYTES + JsonGrammar.PADDING];
+    final byte[] utf8 = new byte[LineLimits.MAX_TEXT_BYTES + JsonGrammar.PADDING];
 
     /**
      * Takes the inside of a string that {@link JsonGrammar#skipRestOfText} has passed.
@@ -17,7 +17,7 @@ final class Unescaper {
     int unescape(byte[] bytes, int from, int to) {
         int length = 0;
         int at = from;
-        while (at < to && length <= Rules.MAX_TEXT_BYTES) {
+        while (at < to && length <= LineLimits.MAX_TEXT_BYTES) {
             if (bytes[at] == '\\') {
                 int character = characterAt(bytes, at);
                 length = put(character, length);
@@ -26,7 +26,7 @@ final class Unescaper {
                 utf8[length++] = bytes[at++];
             }
         }
-        return length <= Rules.MAX_TEXT_BYTES ? length : JsonGrammar.BAD;
+        return length <= LineLimits.MAX_TEXT_BYTES ? length : JsonGrammar.BAD;
     }
 
     /** The code point that the escape at this backslash stands for, or {@link JsonGrammar#BAD}. A surrogate pair is one. */

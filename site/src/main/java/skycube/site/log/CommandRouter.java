@@ -13,14 +13,14 @@ import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Role;
 import skycube.site.SiteLog.Trouble;
-import skycube.site.log.raft.Raft;
+import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.Commands;
-import skycube.site.log.state.FleetNews;
-import skycube.site.log.state.Outcomes;
+import skycube.site.log.state.CommandCodec;
+import skycube.site.log.state.FactsFromHubs;
+import skycube.site.log.state.OutcomeCodec;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Catalog;
-import skycube.wire.ControlMessages;
+import skycube.wire.ControlMessageCodec;
 import skycube.wire.LogHistory;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
@@ -28,18 +28,18 @@ import skycube.wire.VoteRequest;
 
 /** Takes each kind of command to the leader's {@link Proposer}, past the checks that it must pass. Safe for any thread. */
 final class CommandRouter {
-    private final LogParts parts;
-    private final NodeCondition condition;
-    private final Admission admission;
+    private final LogComponents parts;
+    private final DiskHealthTracker condition;
+    private final BatchAdmissionControl admission;
     private final EpochStarter epochs;
     private final ReceiptPacer pacer;
     private volatile CompletableFuture<?> noting = CompletableFuture.completedFuture(null);
     private volatile CompletableFuture<?> remembering = CompletableFuture.completedFuture(null);
 
-    CommandRouter(LogParts parts, NodeCondition condition) {
+    CommandRouter(LogComponents parts, DiskHealthTracker condition) {
         this.parts = parts;
         this.condition = condition;
-        admission = new Admission(parts.surroundings.maxWaitingBytes(), parts.deadlines);
+        admission = new BatchAdmissionControl(parts.surroundings.maxWaitingBytes(), parts.deadlines);
         epochs = new EpochStarter(parts.proposer);
         pacer = new ReceiptPacer(
                 parts.config.listener()::backlogMillis,
@@ -56,15 +56,15 @@ final class CommandRouter {
             return CompletableFuture.completedFuture(
                     new Refusal(condition.isDiskFull() ? Trouble.DISK_FULL : Trouble.UNAVAILABLE, health.detail()));
         }
-        return admit(Commands.encode(command.get()), this::route).thenApply(Outcomes::decode);
+        return admit(CommandCodec.encode(command.get()), this::route).thenApply(OutcomeCodec::decode);
     }
 
     void remember(List<SignedEntry> entries) {
         List<SignedEntry> news =
                 entries.stream().filter(entry -> !catalog().has(entry)).toList();
         if (!news.isEmpty() && remembering.isDone()) {
-            remembering = route(
-                    Commands.encode(new Command.Remember(news, parts.siteNow().wall())));
+            remembering = route(CommandCodec.encode(
+                    new Command.Remember(news, parts.siteNow().wall())));
         }
     }
 
@@ -73,18 +73,18 @@ final class CommandRouter {
         // reserve.
         return parts.leadingTerm().isEmpty()
                 ? CompletableFuture.failedFuture(new IOException("this node does not lead"))
-                : propose(Commands.encode(new Command.Vote(request))).thenApply(ControlMessages::decodeReply);
+                : propose(CommandCodec.encode(new Command.Vote(request))).thenApply(ControlMessageCodec::decodeReply);
     }
 
     void forget(List<Long> digests) {
         if (parts.leadingTerm().isPresent() && remembering.isDone()) {
-            remembering = propose(Commands.encode(new Command.Forget(digests)));
+            remembering = propose(CommandCodec.encode(new Command.Forget(digests)));
         }
     }
 
-    void note(FleetNews news) {
+    void note(FactsFromHubs news) {
         if (!fleetNews().with(news).equals(fleetNews()) && parts.leadingTerm().isPresent() && noting.isDone()) {
-            noting = propose(Commands.encode(new Command.NoteFleetNews(news)));
+            noting = propose(CommandCodec.encode(new Command.NoteFleetNews(news)));
         }
     }
 
@@ -97,18 +97,19 @@ final class CommandRouter {
     }
 
     CompletableFuture<byte[]> proposeSettings(SiteSettings changes) {
-        return parts.proposer.propose(Commands.encode(new Command.Configure(changes)));
+        return parts.proposer.propose(CommandCodec.encode(new Command.Configure(changes)));
     }
 
     CompletableFuture<byte[]> proposeForwarded(byte[] command) {
         return ForwardedCommands.refusal(parts.config.schema(), command)
-                .map(reason -> Admission.refuse(Trouble.UNAVAILABLE, reason))
+                .map(reason -> BatchAdmissionControl.refuse(Trouble.UNAVAILABLE, reason))
                 .orElseGet(() -> admit(command, this::proposePaced));
     }
 
     /** Returns the term, if this node leads. */
     OptionalLong beginEpochIfLeading() {
-        OptionalLong term = parts.engine.raft().map(Raft::leadingTerm).orElse(OptionalLong.empty());
+        OptionalLong term =
+                parts.engine.raft().map(RunningRatisServer::leadingTerm).orElse(OptionalLong.empty());
         if (term.isPresent() && term.getAsLong() != parts.replica.summary().epochTerm()) {
             epochs.onLeading(term.getAsLong(), parts.siteNow().wall(), folders());
         }
@@ -125,7 +126,7 @@ final class CommandRouter {
     private LogHistory.Folders folders() {
         Stream<FolderOrigin> ofPeers = parts.peers.all().stream()
                 .flatMap(peer -> peer.lastStatus().stream())
-                .map(Status::folder);
+                .map(NodeStatus::folder);
         return FolderOrigin.ofSite(
                 Stream.concat(Stream.of(parts.copies.origin()), ofPeers).toList());
     }
@@ -134,8 +135,8 @@ final class CommandRouter {
         return condition
                 .fullDisks()
                 .refusal()
-                .map(reason -> Admission.refuse(Trouble.DISK_FULL, reason))
-                .or(() -> schemaConflict().map(reason -> Admission.refuse(Trouble.UNAVAILABLE, reason)))
+                .map(reason -> BatchAdmissionControl.refuse(Trouble.DISK_FULL, reason))
+                .or(() -> schemaConflict().map(reason -> BatchAdmissionControl.refuse(Trouble.UNAVAILABLE, reason)))
                 .orElseGet(() -> admission.admit(command, route));
     }
 
@@ -165,7 +166,7 @@ final class CommandRouter {
         return parts.replica.summary().catalog();
     }
 
-    private FleetNews fleetNews() {
+    private FactsFromHubs fleetNews() {
         return parts.replica.summary().fleetNews();
     }
 }

@@ -4,7 +4,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.Commands;
+import skycube.site.log.state.CommandCodec;
 import skycube.wire.LogHistory;
 
 /** Proposes the command that begins a leader's epoch, once for each term. Safe for any thread. */
@@ -23,7 +23,7 @@ final class EpochStarter {
         if (term != proposedTerm || proposal.isCompletedExceptionally()) {
             proposedTerm = term;
             long id = random.nextLong(1, Long.MAX_VALUE);
-            proposal = proposer.propose(Commands.encode(new Command.BeginEpoch(term, id, wallMillis, folders)));
+            proposal = proposer.propose(CommandCodec.encode(new Command.BeginEpoch(term, id, wallMillis, folders)));
         }
     }
 }

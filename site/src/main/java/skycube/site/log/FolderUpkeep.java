@@ -9,7 +9,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
-import skycube.site.log.raft.Raft;
+import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.store.SegmentSorter;
 import skycube.site.log.store.SegmentSorter.Step;
 
@@ -22,20 +22,20 @@ final class FolderUpkeep {
     private static final long SORT_PAUSE_MILLIS = 1_500;
     private static final Logger LOG = LoggerFactory.getLogger(FolderUpkeep.class);
 
-    private final LogParts parts;
-    private final NodeCondition condition;
-    private final MemberNames names;
-    private final SettingsRequest settingsRequest;
+    private final LogComponents parts;
+    private final DiskHealthTracker condition;
+    private final MemberNamesFile names;
+    private final SettingsChangeRequester settingsRequest;
     private final SegmentSorter sorter;
-    private final SortSchedule sortSchedule = new SortSchedule();
+    private final SegmentSortPolicy sortSchedule = new SegmentSortPolicy();
 
-    FolderUpkeep(LogParts parts, NodeCondition condition, CommandRouter commands) {
+    FolderUpkeep(LogComponents parts, DiskHealthTracker condition, CommandRouter commands) {
         this.parts = parts;
         this.condition = condition;
         LogConfig config = parts.config;
-        names = new MemberNames(config.folder(), config.members());
-        settingsRequest =
-                new SettingsRequest(config.folder().resolve("settings"), config.settings(), commands::configure);
+        names = new MemberNamesFile(config.folder(), config.members());
+        settingsRequest = new SettingsChangeRequester(
+                config.folder().resolve("settings"), config.settings(), commands::configure);
         sorter = new SegmentSorter(
                 parts.store,
                 parts.segments,
@@ -70,7 +70,7 @@ final class FolderUpkeep {
 
     void mend() throws IOException, InterruptedException {
         if (parts.gate.isAside()) {
-            Thread.sleep(LogParts.TICK);
+            Thread.sleep(LogComponents.TICK);
         } else {
             parts.segmentRepairer.turn();
         }
@@ -84,7 +84,7 @@ final class FolderUpkeep {
             }
         } catch (IOException e) {
             LOG.warn("Sorting a record file failed, and will be tried again: {}", e.toString());
-            Thread.sleep(SortSchedule.PATIENCE_MILLIS);
+            Thread.sleep(SegmentSortPolicy.PATIENCE_MILLIS);
         }
     }
 
@@ -100,7 +100,7 @@ final class FolderUpkeep {
 
     /** A follower has cores to spare, since it totals nothing. */
     private boolean isFirstFollower() {
-        Optional<String> leader = parts.engine.raft().flatMap(Raft::leader);
+        Optional<String> leader = parts.engine.raft().flatMap(RunningRatisServer::leader);
         return parts.config.members().stream()
                 .map(LogConfig.Member::name)
                 .filter(name -> !leader.equals(Optional.of(name)))

@@ -4,7 +4,7 @@ import java.util.Optional;
 import skycube.cube.BatchCodec;
 import skycube.cube.Schema;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.Commands;
+import skycube.site.log.state.CommandCodec;
 
 /**
  * Checks what another node asks the leader to propose. A committed entry cannot be skipped, so one that cannot be applied
@@ -16,7 +16,7 @@ final class ForwardedCommands {
     /** Says why the command must not enter the log, if it must not. */
     static Optional<String> refusal(Schema schema, byte[] command) {
         try {
-            return switch (Commands.decode(schema, command)) {
+            return switch (CommandCodec.decode(schema, command)) {
                 case Command.Save save -> {
                     // The cube unpacks a column only when a view reads it, which is after the batch has its receipt.
                     var _ = BatchCodec.decode(schema, save.encoded());

@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 import skycube.cube.Schema;
-import skycube.site.PaneSource;
-import skycube.site.RollUpSource;
+import skycube.site.PaneCopySource;
+import skycube.site.RollUpCopySource;
 import skycube.site.SiteLog;
 import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
@@ -21,7 +21,7 @@ import skycube.site.log.state.SiteSettings;
  * @param members the site's three nodes; this one listens at its own address
  * @param folder the log's own, under the node's data folder; it is made if it is missing
  * @param trust admits the nodes of this site and nobody else; it is asked about certificates only, never addresses
- * @param settings those in this node's topology. The site's own are in its log: see {@link SettingsRequest}.
+ * @param settings those in this node's topology. The site's own are in its log: see {@link SettingsChangeRequester}.
  * @param neededFrom the oldest time that a standing query still needs, from which on records or retained totals stay: {@code
  *     Long.MAX_VALUE} if none needs any, 0 while that is not known. Asked at the leader only, from any thread.
  * @param rolledUpBefore the time before which this node has the long-term roll-up on its disk. Records expire only once
@@ -43,8 +43,8 @@ public record LogConfig(
         LongSupplier rolledUpBefore,
         LongSupplier retainedBefore,
         SiteLog.Listener listener,
-        PaneSource panes,
-        RollUpSource rollUp,
+        PaneCopySource panes,
+        RollUpCopySource rollUp,
         Consumer<Throwable> onFatal) {
     /** A node, and the address of its log port. */
     public record Member(String name, String host, int port) {

@@ -4,15 +4,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import skycube.site.ingest.Attempts;
-import skycube.site.log.port.CallService;
+import skycube.site.ingest.UnsequencedRequestOutcomes;
+import skycube.site.log.port.RpcServer;
 
 /** What the nodes of a site ask of each other besides Raft: calls of plain bytes, whose kind is the ordinal. */
 enum PeerCall {
-    /** A {@link StatusRequest}, for a {@link Status}. */
+    /** A {@link StatusRequest}, for a {@link NodeStatus}. */
     STATUS(_ -> Duration.ofSeconds(1)),
     /** A command, for its outcome. */
-    FORWARD(Admission::patience),
+    FORWARD(BatchAdmissionControl::patience),
     /** An offset, for a chunk of the checkpoint. */
     CHECKPOINT(_ -> Duration.ofSeconds(5)),
     /** A segment's name and an offset, for a chunk of it. */
@@ -25,7 +25,7 @@ enum PeerCall {
     /** Settings, which the leader is to commit. Unlike a batch, they are taken while a disk is full. */
     CONFIGURE(_ -> Duration.ofSeconds(5)),
     /** The id of an attempt that the node took, for whether it has ended without a 200. The reply waits for that end. */
-    ATTEMPT(_ -> Attempts.PATIENCE),
+    ATTEMPT(_ -> UnsequencedRequestOutcomes.PATIENCE),
     /** Nothing, for a {@link ReadIndex.Report}. */
     READ_INDEX(_ -> Duration.ofSeconds(1)),
     /** Nothing, for the schema with which the site's log began. */
@@ -50,8 +50,8 @@ enum PeerCall {
         this.patience = patience;
     }
 
-    static CallService service(Handler handler) {
-        return new CallService((kind, request) -> handler.handle(values()[kind], request));
+    static RpcServer service(Handler handler) {
+        return new RpcServer((kind, request) -> handler.handle(values()[kind], request));
     }
 
     Duration patienceFor(byte[] request) {

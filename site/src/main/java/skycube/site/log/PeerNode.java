@@ -18,11 +18,11 @@ import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.site.PaneSource;
-import skycube.site.RollUpSource;
-import skycube.site.log.port.CallChannel;
+import skycube.site.PaneCopySource;
+import skycube.site.RollUpCopySource;
 import skycube.site.log.port.FailedAtPeerException;
 import skycube.site.log.port.PeerDialer;
+import skycube.site.log.port.RpcClient;
 import skycube.site.log.port.Tunnel;
 import skycube.site.log.port.WrongPeerException;
 import skycube.site.log.state.SealPolicy;
@@ -32,7 +32,7 @@ import skycube.site.log.store.SegmentRepairer;
 import skycube.wire.LogHistory;
 
 /** One of the other two nodes, as this one sees it. One thread polls; any may make the other calls. */
-final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource {
+final class PeerNode implements SegmentRepairer.Source, PaneCopySource, RollUpCopySource {
     /** How often a node is asked for its status, and how long a silence then makes it unreachable. */
     enum Attention {
         /** While this node is waiting for what it may hear. */
@@ -58,18 +58,18 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerNode.class);
 
-    private record Heard(Status status, long askedAt, long atElapsed) {}
+    private record Heard(NodeStatus status, long askedAt, long atElapsed) {}
 
     private final String name;
     private final long fieldsDigest;
     private final PeerDialer dialer;
-    private final List<CallChannel> lanes;
-    private final Deadlines deadlines;
+    private final List<RpcClient> lanes;
+    private final PolledTimeouts deadlines;
     private final SiteClock clock;
     private final Supplier<Now> time;
     private volatile @Nullable Heard heard;
-    private volatile @Nullable Status conflicting;
-    private volatile @Nullable Status withOtherFields;
+    private volatile @Nullable NodeStatus conflicting;
+    private volatile @Nullable NodeStatus withOtherFields;
     private volatile boolean isWrongNodeOrVersion;
     private volatile Attention attention = Attention.URGENT;
     private volatile String trouble = "it has not answered";
@@ -78,12 +78,12 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
 
     private boolean wasAway;
 
-    PeerNode(PeerDialer dialer, long fieldsDigest, Deadlines deadlines, SiteClock clock, Supplier<Now> time) {
+    PeerNode(PeerDialer dialer, long fieldsDigest, PolledTimeouts deadlines, SiteClock clock, Supplier<Now> time) {
         this.name = dialer.node();
         this.fieldsDigest = fieldsDigest;
         this.dialer = dialer;
         this.lanes = Stream.of(PeerCall.Lane.values())
-                .map(_ -> new CallChannel(dialer))
+                .map(_ -> new RpcClient(dialer))
                 .toList();
         this.deadlines = deadlines;
         this.clock = clock;
@@ -95,17 +95,17 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
     }
 
     /** The newest status since this process began, however old. */
-    Optional<Status> lastStatus() {
+    Optional<NodeStatus> lastStatus() {
         return Optional.ofNullable(heard).map(Heard::status);
     }
 
     /** The reply to the last call, if the node has applied another log, or another fork. It then counts as unheard. */
-    Optional<Status> conflictingStatus() {
+    Optional<NodeStatus> conflictingStatus() {
         return Optional.ofNullable(conflicting);
     }
 
     boolean hasJoinedWithOtherFields() {
-        return withOtherFields instanceof Status status && status.standing().hasJoined();
+        return withOtherFields instanceof NodeStatus status && status.standing().hasJoined();
     }
 
     /** Whether the last call was answered, but showed a wrong schema, folder, address or version at one end or the other. */
@@ -114,7 +114,7 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
     }
 
     /** Empty if the node is unreachable. */
-    Optional<Status> status() {
+    Optional<NodeStatus> status() {
         return silence(time.get()) < attention.silenceMillis ? lastStatus() : Optional.empty();
     }
 
@@ -153,7 +153,7 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
 
             askedAt = now.elapsed();
             asking = make(PeerCall.STATUS, request.encode())
-                    .thenApply(Status::decode)
+                    .thenApply(NodeStatus::decode)
                     .thenAccept(status -> onStatus(status, now, request.tip(), history))
                     .exceptionally(this::onSilence);
         }
@@ -233,7 +233,7 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
     }
 
     void close() {
-        lanes.forEach(CallChannel::close);
+        lanes.forEach(RpcClient::close);
     }
 
     private CompletableFuture<byte[]> make(PeerCall call, byte[] request) {
@@ -263,7 +263,7 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
         return null;
     }
 
-    private void onStatus(Status status, Now asked, LogTip ownTip, LogHistory ownHistory) {
+    private void onStatus(NodeStatus status, Now asked, AppliedLogEnd ownTip, LogHistory ownHistory) {
         isWrongNodeOrVersion = false;
         if (status.fieldsDigest() != fieldsDigest) {
             trouble = "its schema has other fields; give all three nodes the same";
@@ -272,7 +272,7 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
             return;
         }
         withOtherFields = null;
-        Standing standing = status.standing();
+        NodeIdentityStatus standing = status.standing();
         if (!standing.holdsCallersTip() && !standing.tip().liesOn(ownHistory)) {
             trouble = "its folder holds another "
                     + (standing.tip().isOfAnotherLogThan(ownTip) ? "log" : "fork of the log");

@@ -10,10 +10,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import skycube.cube.CorruptException;
 import skycube.cube.Schema;
-import skycube.site.log.port.CallChannel;
+import skycube.site.log.port.ConnectionPurpose;
 import skycube.site.log.port.LogPort;
 import skycube.site.log.port.NodeTls;
-import skycube.site.log.port.Purpose;
+import skycube.site.log.port.RpcClient;
 import skycube.wire.SchemaFormat;
 
 /** Asks a site's other nodes with which schema its log began, for a node that has yet to open its own copy of the log. */
@@ -38,7 +38,7 @@ public record PeerSchemas(LogConfig.Member self, List<LogConfig.Member> members,
     public List<Schema> await(Consumer<List<String>> onWaiting) throws IOException, InterruptedException {
         try (var port = new LogPort(tls, self.name())) {
             port.offer(
-                    Purpose.CALLS,
+                    ConnectionPurpose.CALLS,
                     PeerCall.service((call, _) -> call == PeerCall.SCHEMA
                             ? CompletableFuture.completedFuture(NOTHING)
                             : CompletableFuture.failedFuture(new IOException("the log is not running"))));
@@ -61,7 +61,7 @@ public record PeerSchemas(LogConfig.Member self, List<LogConfig.Member> members,
     }
 
     private void ask(LogConfig.Member peer, Replies replies) {
-        try (var channel = new CallChannel(peer.dialer(tls))) {
+        try (var channel = new RpcClient(peer.dialer(tls))) {
             byte[] reply = channel.call(PeerCall.SCHEMA.ordinal(), NOTHING)
                     .orTimeout(PeerCall.SCHEMA.patienceFor(NOTHING).toMillis(), TimeUnit.MILLISECONDS)
                     .join();

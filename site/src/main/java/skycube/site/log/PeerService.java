@@ -5,17 +5,17 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.site.RollUpSource;
-import skycube.site.log.raft.Raft;
+import skycube.site.RollUpCopySource;
+import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.SegmentRepairer;
 import skycube.wire.SchemaFormat;
 
 /** Answers the other nodes' {@link PeerCall}s. Safe for any thread. */
-record PeerService(LogParts parts, NodeCondition condition, CommandRouter commands, long fieldsDigest) {
+record PeerService(LogComponents parts, DiskHealthTracker condition, CommandRouter commands, long fieldsDigest) {
     CompletableFuture<byte[]> serve(PeerCall call, byte[] request) throws IOException {
         var in = new ByteReader(request);
         return switch (call) {
@@ -24,10 +24,10 @@ record PeerService(LogParts parts, NodeCondition condition, CommandRouter comman
             case FORWARD -> commands.proposeForwarded(request);
             case CHECKPOINT ->
                 CompletableFuture.completedFuture(
-                        Disk.read(parts.config.checkpointFile(), in.varint(), SegmentRepairer.CHUNK_BYTES));
+                        FileOperations.read(parts.config.checkpointFile(), in.varint(), SegmentRepairer.CHUNK_BYTES));
             case SEGMENT ->
-                CompletableFuture.completedFuture(
-                        Disk.read(parts.segments.file(in.varint()), in.varint(), SegmentRepairer.CHUNK_BYTES));
+                CompletableFuture.completedFuture(FileOperations.read(
+                        parts.segments.file(in.varint()), in.varint(), SegmentRepairer.CHUNK_BYTES));
             case PANE ->
                 CompletableFuture.completedFuture(
                         parts.config.panes().readPane(in.varint(), in.below(Integer.MAX_VALUE), in.varint()));
@@ -35,7 +35,7 @@ record PeerService(LogParts parts, NodeCondition condition, CommandRouter comman
                 CompletableFuture.completedFuture(parts.config
                         .rollUp()
                         .readRollUp(
-                                RollUpSource.Family.values()[in.below(RollUpSource.Family.values().length)],
+                                RollUpCopySource.Family.values()[in.below(RollUpCopySource.Family.values().length)],
                                 new Span(in.varint(), in.varint()),
                                 in.varint()));
             case CONFIGURE -> commands.proposeSettings(SiteSettings.read(in));
@@ -50,7 +50,7 @@ record PeerService(LogParts parts, NodeCondition condition, CommandRouter comman
 
     /** A node that has not joined may be on an old disk, and so may have forgotten a vote. */
     CompletableFuture<ReadIndex.Report> readIndexReport() {
-        if (!(parts.engine.raft().orElse(null) instanceof Raft raft) || !parts.membership.hasJoined()) {
+        if (!(parts.engine.raft().orElse(null) instanceof RunningRatisServer raft) || !parts.membership.hasJoined()) {
             return CompletableFuture.failedFuture(new IOException("this node takes no part in the log"));
         }
         OptionalLong leading = raft.leadingTerm();
@@ -60,12 +60,12 @@ record PeerService(LogParts parts, NodeCondition condition, CommandRouter comman
                 parts.replica.summary().position()));
     }
 
-    private Status status(StatusRequest caller) throws IOException {
-        Raft raft = parts.engine.raft().orElseThrow(() -> new IOException("the log is not running"));
-        Standing standing = parts.membership.answer(caller, parts.replica.summary());
+    private NodeStatus status(StatusRequest caller) throws IOException {
+        RunningRatisServer raft = parts.engine.raft().orElseThrow(() -> new IOException("the log is not running"));
+        NodeIdentityStatus standing = parts.membership.answer(caller, parts.replica.summary());
         boolean leads = raft.leadingTerm().isPresent();
         Now now = parts.surroundings.now();
-        return new Status(
+        return new NodeStatus(
                 fieldsDigest,
                 now.wall(),
                 parts.arrivals.unsettledMillis(now),

@@ -9,7 +9,7 @@ import skycube.site.log.store.SegmentRepairer;
 /** The other two nodes of the site, and what follows from their statuses together. Safe for any thread. */
 record Peers(List<PeerNode> all) {
     /** Those of the nodes that are reachable. */
-    Stream<Status> statuses() {
+    Stream<NodeStatus> statuses() {
         return all.stream().flatMap(peer -> peer.status().stream());
     }
 
@@ -19,7 +19,7 @@ record Peers(List<PeerNode> all) {
 
     /** Records before this time have expired by an entry that is committed, though this node may not have it yet. */
     long keptFrom() {
-        return statuses().mapToLong(Status::keptFrom).max().orElse(0);
+        return statuses().mapToLong(NodeStatus::keptFrom).max().orElse(0);
     }
 
     /** The reachable first, since a call to any other may take long to fail. */
@@ -30,7 +30,7 @@ record Peers(List<PeerNode> all) {
                 .toList();
     }
 
-    long heldByQuorum(long own, Function<Status, Long> ofPeer) {
+    long heldByQuorum(long own, Function<NodeStatus, Long> ofPeer) {
         return RollUpQuorum.heldBefore(
                 Stream.concat(Stream.of(own), statuses().map(ofPeer)).toList());
     }

@@ -25,7 +25,7 @@ final class Proposer {
     private final Deque<Proposal> queue = new ArrayDeque<>();
     private final Function<byte[], CompletableFuture<byte[]>> raft;
     private long parcelId = new SecureRandom().nextLong();
-    private final EntryPace pace = new EntryPace();
+    private final EntryBatchingPolicy pace = new EntryBatchingPolicy();
     private long proposedAtNanos = System.nanoTime();
     private long queuedBytes;
 

@@ -6,7 +6,7 @@ import java.util.List;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
-import skycube.site.log.raft.Raft;
+import skycube.site.log.raft.RunningRatisServer;
 
 /**
  * Packs commands into Raft entries. Ratis costs by the entry, so several commands share a parcel; and its buffers grow
@@ -20,7 +20,7 @@ import skycube.site.log.raft.Raft;
  * An instance puts parcels together again. One that lacks a piece is dropped, on every node alike.
  */
 final class RaftEntries {
-    static final int PIECE_BYTES = Raft.MAX_ENTRY_BYTES - 64;
+    static final int PIECE_BYTES = RunningRatisServer.MAX_ENTRY_BYTES - 64;
 
     private static final int VERSION = 1;
     private static final int MAX_LENGTH_BYTES = 10;

@@ -17,7 +17,7 @@ final class ReceiptPacer {
     /** A cube that is this far behind has missed the 15 s already, so holding producers up would only delay the finals too. */
     private static final long MAX_BACKLOG_MILLIS = 15_000;
 
-    /** It counts from a batch's arrival, and is well within {@link Admission#patience}. */
+    /** It counts from a batch's arrival, and is well within {@link BatchAdmissionControl#patience}. */
     private static final long MAX_DELAY_MILLIS = 3_000;
 
     private record Delayed(long arrivedAt, CompletableFuture<Void> release) {}

@@ -11,24 +11,24 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.cube.Now;
 import skycube.site.SiteLog.Health;
 import skycube.site.SiteLog.Role;
 import skycube.site.log.raft.EntryId;
-import skycube.site.log.raft.Mark;
-import skycube.site.log.raft.Raft;
+import skycube.site.log.raft.ProgressMark;
 import skycube.site.log.raft.RollbackGuard;
+import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
-import skycube.site.log.state.Terms;
+import skycube.site.log.state.RaftTermEncoding;
 import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.SegmentFolder;
 import skycube.site.log.store.SegmentRepairer;
 
 /**
  * Takes a node from whatever its disk holds to serving, and says at each step what it waits for: room on its disk, its {@link
- * Membership}, a leader, the leader's entries or checkpoint, and the records that it lacks. One thread polls it.
+ * IncarnationCheck}, a leader, the leader's entries or checkpoint, and the records that it lacks. One thread polls it.
  */
 final class Recovery {
     /** The operator makes a file of this name to let a node go on without what it waits for. */
@@ -49,29 +49,29 @@ final class Recovery {
             "this node has stepped aside because its disk does not answer in time; it catches up by itself once it does";
 
     private final LogConfig config;
-    private final Engine engine;
+    private final RaftSupervisor engine;
     private final Replica replica;
     private final RollbackGuard gate;
-    private final Membership membership;
-    private final HistoryConflicts conflicts;
-    private final UnappliedEpochs unapplied;
+    private final IncarnationCheck membership;
+    private final LogConflictResolver conflicts;
+    private final UnappliedEntriesCheck unapplied;
     private final SegmentFolder segments;
     private final SegmentRepairer segmentRepairer;
     private final List<PeerNode> peers;
     private @Nullable EntryId target;
-    private @Nullable Raft lastRun;
+    private @Nullable RunningRatisServer lastRun;
     private long runningSince = Long.MAX_VALUE;
     private long comparedAt = Now.LONG_AGO;
     private long remindedAt = Now.LONG_AGO;
-    private volatile @Nullable Raft caughtUpRun;
+    private volatile @Nullable RunningRatisServer caughtUpRun;
     private volatile String wait = "starting";
 
     Recovery(
             LogConfig config,
-            Engine engine,
+            RaftSupervisor engine,
             Replica replica,
             RollbackGuard gate,
-            Membership membership,
+            IncarnationCheck membership,
             SegmentFolder segments,
             SegmentRepairer segmentRepairer,
             List<PeerNode> peers) {
@@ -80,19 +80,19 @@ final class Recovery {
         this.replica = replica;
         this.gate = gate;
         this.membership = membership;
-        this.conflicts = new HistoryConflicts(peers, config.folder());
-        this.unapplied = new UnappliedEpochs(config.schema(), peers);
+        this.conflicts = new LogConflictResolver(peers, config.folder());
+        this.unapplied = new UnappliedEntriesCheck(config.schema(), peers);
         this.segments = segments;
         this.segmentRepairer = segmentRepairer;
         this.peers = peers;
     }
 
     /** The running Raft server, once the node has caught up and its listener has been reset. */
-    Optional<Raft> caughtUp() {
+    Optional<RunningRatisServer> caughtUp() {
         return engine.raft().filter(raft -> raft == caughtUpRun);
     }
 
-    Optional<PeerNode> leader(Raft raft) {
+    Optional<PeerNode> leader(RunningRatisServer raft) {
         return raft.leader()
                 .flatMap(name ->
                         peers.stream().filter(peer -> peer.name().equals(name)).findFirst());
@@ -108,14 +108,14 @@ final class Recovery {
     }
 
     Health health() {
-        Raft raft = caughtUp().orElse(null);
+        RunningRatisServer raft = caughtUp().orElse(null);
         if (gate.isStalled()) {
             return new Health(Role.NOT_SERVING, STALLED); // The thread that polls may hang on that disk too.
         } else if (raft == null) {
             return new Health(Role.NOT_SERVING, wait);
         } else if (segments.suspectCount() > 0) {
             return new Health(Role.NOT_SERVING, waitForRecords());
-        } else if (Terms.isLossAcceptedBetween(replica.summary().epochTerm(), raft.term())) {
+        } else if (RaftTermEncoding.isLossAcceptedBetween(replica.summary().epochTerm(), raft.term())) {
             return new Health(Role.NOT_SERVING, "catching up with the log that goes on after an accepted loss");
         } else if (raft.leadingTerm().isPresent()) {
             return new Health(Role.LEADER, "");
@@ -123,22 +123,22 @@ final class Recovery {
         return leader(raft).isPresent() ? new Health(Role.FOLLOWER, "") : new Health(Role.NOT_SERVING, waitForLeader());
     }
 
-    void poll(FullDisks disks, Now now) throws IOException {
+    void poll(FullDiskPolicy disks, Now now) throws IOException {
         remindWhileWaiting(now);
         gate.setAside(disks.mustStepAside());
         if (membership.resignIfReplaced() || gate.isAside()) {
             caughtUpRun = null;
             target = null;
         }
-        Raft raft = engine.raft().orElse(null);
+        RunningRatisServer raft = engine.raft().orElse(null);
         if (raft == null) {
             say("the log is not running on this node: it is starting, or its disk is full");
             return;
         }
         runningSince = Math.min(runningSince, now.elapsed());
-        LogTip tip = replica.summary().tip();
+        AppliedLogEnd tip = replica.summary().tip();
         if (!membership.hasJoined()) {
-            FieldAgreement.refuseIfSiteHasOthers(peers, config.schema());
+            SchemaFieldsCheck.refuseIfSiteHasOthers(peers, config.schema());
             conflicts.refuseIfForeign(tip);
         }
         Optional<PeerNode> fork = conflicts.winningFork(tip, raft.leadingTerm().isPresent());
@@ -155,12 +155,12 @@ final class Recovery {
             LOG.warn(
                     "The entries after this folder's checkpoint may be of another history, so they will come from the peers");
             engine.stop();
-            Raft.dropEntries(config.raftFolder());
+            RunningRatisServer.dropEntries(config.raftFolder());
         } else if (Files.exists(overrideFile()) && hasHadTimeToHearPeers(now)) {
             override(raft);
         } else if (membership.hasJoined() && mustTakeUpPeersTerm(raft)) {
             engine.stop();
-            gate.raiseFloor(new Mark(peersTerm(), EntryId.NONE));
+            gate.raiseFloor(new ProgressMark(peersTerm(), EntryId.NONE));
         } else if (raft.wantsCheckpoint()) {
             pullCheckpoint(raft);
         } else if (raft != caughtUpRun) {
@@ -175,7 +175,7 @@ final class Recovery {
         }
     }
 
-    private Optional<String> obstacle(Raft raft) throws IOException {
+    private Optional<String> obstacle(RunningRatisServer raft) throws IOException {
         if (raft != lastRun) {
             lastRun = raft;
             target = null;
@@ -190,8 +190,8 @@ final class Recovery {
                     ? summary.applied()
                     : leader(raft)
                             .flatMap(PeerNode::status)
-                            .filter(Status::leads)
-                            .map(Status::applied)
+                            .filter(NodeStatus::leads)
+                            .map(NodeStatus::applied)
                             .orElse(null);
         }
         if (segments.suspectCount() > 0) {
@@ -209,13 +209,13 @@ final class Recovery {
      * A peer refuses all terms before its own, and Raft alone would not tell a leader that has a quorum without it. Its
      * term is later after an accepted loss, or if its folder was of another history.
      */
-    private boolean mustTakeUpPeersTerm(Raft raft) {
+    private boolean mustTakeUpPeersTerm(RunningRatisServer raft) {
         long term = raft.term();
         boolean leadsQuorum = raft.leadingTerm().isPresent()
                 && peers.stream()
                         .flatMap(peer -> peer.status().stream())
                         .anyMatch(status -> status.mark().term() == term);
-        return leadsQuorum ? peersTerm() > term : Terms.isLossAcceptedBetween(term, peersTerm());
+        return leadsQuorum ? peersTerm() > term : RaftTermEncoding.isLossAcceptedBetween(term, peersTerm());
     }
 
     private long peersTerm() {
@@ -246,10 +246,10 @@ final class Recovery {
         Replica.Summary own = replica.summary();
         LogState adopted = checkpoint.state();
         if (own.tip().liesOn(adopted.history())
-                || LogTip.of(adopted.history(), adopted.position()).liesOn(own.history())) {
+                || AppliedLogEnd.of(adopted.history(), adopted.position()).liesOn(own.history())) {
             return; // The checkpoint is from before the fork, or the conflict is over.
         }
-        if (!Files.deleteIfExists(overrideFile()) && !HistoryConflicts.isLossAccepted(own.history(), adopted)) {
+        if (!Files.deleteIfExists(overrideFile()) && !LogConflictResolver.isLossAccepted(own.history(), adopted)) {
             return;
         }
         say("adopting the log of " + winner.name() + ", because the site went on without this folder's last entries");
@@ -258,19 +258,19 @@ final class Recovery {
                 own.position());
         engine.stop();
         membership.forgetPromises();
-        Raft.dropEntries(config.raftFolder());
+        RunningRatisServer.dropEntries(config.raftFolder());
         install(bytes, adopted);
     }
 
     private void install(byte[] checkpoint, LogState adopted) throws IOException {
         engine.stop();
         config.listener()
-                .discardFrom(HistoryConflicts.agreeBefore(
+                .discardFrom(LogConflictResolver.agreeBefore(
                         replica.summary().history(), adopted.history(), adopted.sealedBefore()));
         engine.install(checkpoint);
     }
 
-    private void pullCheckpoint(Raft raft) throws IOException {
+    private void pullCheckpoint(RunningRatisServer raft) throws IOException {
         byte[] bytes;
         Checkpoint checkpoint;
         try {
@@ -295,22 +295,22 @@ final class Recovery {
     }
 
     /** The operator's word is taken for what {@code /health} says that the node waits for. */
-    private void override(Raft raft) throws IOException {
+    private void override(RunningRatisServer raft) throws IOException {
         Files.delete(overrideFile());
-        Disk.sync(config.folder());
+        FileOperations.sync(config.folder());
         if (health().role() != Role.NOT_SERVING) {
             LOG.warn("Ignoring {}: this node waits for nothing", overrideFile());
         } else if (membership.hasJoined() && segments.suspectCount() > 0) {
             LOG.warn("The operator accepts the loss of the segments that no other node has");
             segmentRepairer.acceptLoss();
         } else {
-            Mark best = peers.stream()
+            ProgressMark best = peers.stream()
                     .flatMap(peer -> peer.status().stream())
-                    .map(Status::mark)
-                    .reduce(raft.mark(), Mark::max);
+                    .map(NodeStatus::mark)
+                    .reduce(raft.mark(), ProgressMark::max);
             LOG.warn("On the operator's word, going on from {}; whatever came after it is lost", best.last());
             engine.stop();
-            membership.force(new Mark(Terms.afterAcceptedLoss(best.term()), best.last()));
+            membership.force(new ProgressMark(RaftTermEncoding.afterAcceptedLoss(best.term()), best.last()));
         }
     }
 

@@ -19,19 +19,19 @@ import skycube.site.Lease;
 import skycube.site.SiteLog;
 import skycube.site.log.raft.EntryId;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.Commands;
-import skycube.site.log.state.FleetNews;
+import skycube.site.log.state.CommandCodec;
+import skycube.site.log.state.FactsFromHubs;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.LogState;
-import skycube.site.log.state.Outcomes;
+import skycube.site.log.state.OutcomeCodec;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.CheckpointFile;
 import skycube.wire.Catalog;
-import skycube.wire.ControlMessages;
+import skycube.wire.ControlMessageCodec;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
-import skycube.wire.vote.LogMark;
+import skycube.wire.vote.SealDigest;
 
 /** This node's copy of the replicated state. Entries are applied under its lock; the summaries need none. */
 final class Replica {
@@ -41,14 +41,14 @@ final class Replica {
             long position,
             long sealedBefore,
             Catalog catalog,
-            FleetNews fleetNews,
+            FactsFromHubs fleetNews,
             LogHistory history,
             long epochTerm,
             SiteSettings settings,
             SettingHistory settingHistory,
             long appliedBytes) {
-        LogTip tip() {
-            return LogTip.of(history, position);
+        AppliedLogEnd tip() {
+            return AppliedLogEnd.of(history, position);
         }
     }
 
@@ -70,7 +70,7 @@ final class Replica {
             0,
             0,
             Catalog.EMPTY,
-            FleetNews.NONE,
+            FactsFromHubs.NONE,
             LogHistory.EMPTY,
             0,
             SiteSettings.INITIAL,
@@ -79,7 +79,7 @@ final class Replica {
 
     private final Semaphore changes = new Semaphore(0);
     private volatile int producerCount;
-    private volatile Supplier<LogMark> newestMark = () -> LogMark.NONE;
+    private volatile Supplier<SealDigest> newestMark = () -> SealDigest.NONE;
     private volatile LeaseSummary leaseSummary = LeaseSummary.NONE;
 
     /** @param onEpoch is told the sealed time at which each epoch begins */
@@ -105,7 +105,7 @@ final class Replica {
     }
 
     /** Unlike the summary, it has a seal before the listener hears of it. */
-    LogMark newestMark() {
+    SealDigest newestMark() {
         return newestMark.get();
     }
 
@@ -144,7 +144,8 @@ final class Replica {
             // Only the leader that began an epoch may write in it, or two forks of the log could share the epoch.
             long commandTerm = command instanceof Command.BeginEpoch epoch ? epoch.term() : applying.epochTerm();
             if (command instanceof Command.Vote(var request)) {
-                outcomes.add(commandTerm == id.term() ? ControlMessages.encode(applying.vote(request)) : new byte[0]);
+                outcomes.add(
+                        commandTerm == id.term() ? ControlMessageCodec.encode(applying.vote(request)) : new byte[0]);
                 continue;
             }
             Optional<SiteLog.Outcome> outcome =
@@ -154,7 +155,7 @@ final class Replica {
                 // The epoch is known before the listener hears of any position in it.
                 publish(summary.applied(), applying, 0);
             }
-            outcomes.add(outcome.map(Outcomes::encode).orElse(new byte[0]));
+            outcomes.add(outcome.map(OutcomeCodec::encode).orElse(new byte[0]));
             // A batch that is refused says nothing of how far its producer has got, and a lease says it exactly.
             if (outcome.filter(SiteLog.Receipt.class::isInstance).isPresent()
                     && command instanceof Command.Save save
@@ -186,7 +187,7 @@ final class Replica {
     private List<Command> decode(EntryId id, byte[] entry) {
         try {
             return entries.add(entry).stream()
-                    .map(bytes -> Commands.decode(schema, bytes))
+                    .map(bytes -> CommandCodec.decode(schema, bytes))
                     .toList();
         } catch (CorruptException e) {
             throw new CorruptException(

@@ -16,20 +16,20 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
+import skycube.site.CommittedRecords;
 import skycube.site.Lease;
 import skycube.site.LeaseRequest;
-import skycube.site.PaneSource;
-import skycube.site.Records;
-import skycube.site.RollUpSource;
+import skycube.site.PaneCopySource;
+import skycube.site.RollUpCopySource;
 import skycube.site.SiteLog;
 import skycube.site.SiteTime;
-import skycube.site.ingest.Attempts;
+import skycube.site.ingest.UnsequencedRequestOutcomes;
 import skycube.site.log.port.NodeInfoExchange;
 import skycube.site.log.port.Tunnel;
-import skycube.site.log.raft.Raft;
+import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.FleetNews;
+import skycube.site.log.state.FactsFromHubs;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Catalog;
@@ -38,7 +38,7 @@ import skycube.wire.NodeInfo;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.vote.LogMark;
+import skycube.wire.vote.SealDigest;
 
 /** One node's part in its site's log, on Apache Ratis. {@code docs/site-log.md} tells how it works and fails. */
 public final class ReplicatedLog implements SiteLog {
@@ -56,22 +56,22 @@ public final class ReplicatedLog implements SiteLog {
             int suspectSegments,
             long mendedSegments) {}
 
-    private final LogParts parts;
-    private final NodeCondition condition;
+    private final LogComponents parts;
+    private final DiskHealthTracker condition;
     private final CommandRouter commands;
-    private final ElectionWait elections;
+    private final LeaderChangeRetrier elections;
     private final PeerService service;
-    private final Loops loops;
+    private final BackgroundLoops loops;
     private volatile Consumer<Tunnel> tunnelServer = tunnel -> tunnel.close("that node is starting");
 
-    private ReplicatedLog(LogConfig config, Surroundings surroundings) {
-        parts = new LogParts(config, surroundings, this::serve, tunnel -> tunnelServer.accept(tunnel));
-        condition = new NodeCondition(parts);
+    private ReplicatedLog(LogConfig config, LogEnvironment surroundings) {
+        parts = new LogComponents(config, surroundings, this::serve, tunnel -> tunnelServer.accept(tunnel));
+        condition = new DiskHealthTracker(parts);
         commands = new CommandRouter(parts, condition);
-        elections = new ElectionWait(
+        elections = new LeaderChangeRetrier(
                 parts.recovery::isElecting, () -> surroundings.now().elapsed());
-        service = new PeerService(parts, condition, commands, FieldAgreement.digest(config.schema()));
-        loops = new Loops(parts.engine::onFailure);
+        service = new PeerService(parts, condition, commands, SchemaFieldsCheck.digest(config.schema()));
+        loops = new BackgroundLoops(parts.engine::onFailure);
     }
 
     /**
@@ -81,16 +81,16 @@ public final class ReplicatedLog implements SiteLog {
      */
     public static ReplicatedLog open(LogConfig config) {
         try {
-            Disk.makeFolder(config.folder());
-            FieldAgreement.claim(config.folder(), config.schema());
-            new MemberNames(config.folder(), config.members()).claim();
+            FileOperations.makeFolder(config.folder());
+            SchemaFieldsCheck.claim(config.folder(), config.schema());
+            new MemberNamesFile(config.folder(), config.members()).claim();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return open(config, Surroundings.real(config.folder()));
+        return open(config, LogEnvironment.real(config.folder()));
     }
 
-    static ReplicatedLog open(LogConfig config, Surroundings surroundings) {
+    static ReplicatedLog open(LogConfig config, LogEnvironment surroundings) {
         // The codec unpacks a native library on first use, which a disk that has filled up since would fail for good.
         BatchCodec.encode(new BatchBuilder(config.schema()).build());
         var log = new ReplicatedLog(config, surroundings);
@@ -100,7 +100,7 @@ public final class ReplicatedLog implements SiteLog {
 
     /** Whether a node has ever taken part in a log on that folder. */
     public static boolean existsIn(Path folder) throws IOException {
-        return Files.isDirectory(folder) && FolderLabel.holdsLog(folder);
+        return Files.isDirectory(folder) && FixedSettingFile.holdsLog(folder);
     }
 
     @Override
@@ -136,7 +136,7 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     /** Tells which of this site's requests have ended without a 200. */
-    public Attempts attempts() {
+    public UnsequencedRequestOutcomes attempts() {
         return parts.attempts;
     }
 
@@ -156,17 +156,17 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     /** Like {@link #remember}, but only a leader is heard. Success shows in {@link #fleetNews}. */
-    public void note(FleetNews news) {
+    public void note(FactsFromHubs news) {
         commands.note(news);
     }
 
     @Override
-    public LogMark newestMark() {
+    public SealDigest newestMark() {
         return parts.replica.newestMark();
     }
 
     /** Read it before {@link #catalog}, which then has all that it speaks of. */
-    public FleetNews fleetNews() {
+    public FactsFromHubs fleetNews() {
         return parts.replica.summary().fleetNews();
     }
 
@@ -187,7 +187,7 @@ public final class ReplicatedLog implements SiteLog {
 
     @Override
     public long leadDoubtMillis() {
-        return parts.engine.raft().map(Raft::leadDoubtMillis).orElse((long) Integer.MAX_VALUE);
+        return parts.engine.raft().map(RunningRatisServer::leadDoubtMillis).orElse((long) Integer.MAX_VALUE);
     }
 
     @Override
@@ -223,18 +223,18 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     @Override
-    public Records records() {
+    public CommittedRecords records() {
         return parts.store;
     }
 
     /** The node that leads, as far as this one knows. Cheap. */
     public Optional<String> leader() {
-        return parts.engine.raft().flatMap(Raft::leader);
+        return parts.engine.raft().flatMap(RunningRatisServer::leader);
     }
 
     /** Those of the leader, while that is another node and this one has caught up with it. */
-    public Optional<PaneSource> leadersPanes() {
-        return parts.recovery.caughtUp().flatMap(parts.recovery::leader).map(PaneSource.class::cast);
+    public Optional<PaneCopySource> leadersPanes() {
+        return parts.recovery.caughtUp().flatMap(parts.recovery::leader).map(PaneCopySource.class::cast);
     }
 
     /** Whether the node has caught up, so that it may lack nothing but a leader. */
@@ -252,7 +252,7 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     /** The other two nodes' copies of the long-term roll-up. */
-    public List<RollUpSource> peersRollUps() {
+    public List<RollUpCopySource> peersRollUps() {
         return List.copyOf(parts.peers.all());
     }
 
@@ -307,14 +307,14 @@ public final class ReplicatedLog implements SiteLog {
 
     private void startLoops() {
         var upkeep = new FolderUpkeep(parts, condition, commands);
-        Duration tick = LogParts.TICK;
+        Duration tick = LogComponents.TICK;
         loops.start("log-recovery", tick, upkeep::recover);
         loops.start("log-ticker", tick, new SealTicker(parts, condition, commands)::tick);
         loops.start("log-proposer", Duration.ZERO, parts.proposer::turn);
         loops.start("log-checkpoints", Duration.ZERO, upkeep::tendFiles);
         loops.start("log-deadlines", tick.multipliedBy(2), parts.deadlines::enforce);
         loops.start("log-receipts", tick.dividedBy(2), commands::releaseReceipts);
-        loops.start("log-disk-watch", DiskWatch.INTERVAL, condition::watchDisk);
+        loops.start("log-disk-watch", SlowDiskDetector.INTERVAL, condition::watchDisk);
         loops.start("log-mender", Duration.ZERO, upkeep::mend);
         loops.start("log-sorter", Duration.ZERO, upkeep::sortSegments);
     }

@@ -4,18 +4,18 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import skycube.cube.Now;
 import skycube.site.log.PeerNode.Attention;
-import skycube.site.log.raft.Raft;
-import skycube.site.log.state.Holdings;
+import skycube.site.log.raft.RunningRatisServer;
+import skycube.site.log.state.RollUpProgress;
 import skycube.site.log.state.SealPolicy;
 
 /** Polls the other nodes, and tells the {@link Sealer} all that may hold a seal back. One thread calls it, once a tick. */
 final class SealTicker {
-    private final LogParts parts;
-    private final NodeCondition condition;
+    private final LogComponents parts;
+    private final DiskHealthTracker condition;
     private final CommandRouter commands;
-    private final StallDetector commits = new StallDetector(Duration.ofSeconds(2), LogParts.TICK);
+    private final StallDetector commits = new StallDetector(Duration.ofSeconds(2), LogComponents.TICK);
 
-    SealTicker(LogParts parts, NodeCondition condition, CommandRouter commands) {
+    SealTicker(LogComponents parts, DiskHealthTracker condition, CommandRouter commands) {
         this.parts = parts;
         this.condition = condition;
         this.commands = commands;
@@ -28,10 +28,10 @@ final class SealTicker {
         Replica.Summary own = parts.replica.summary();
         long unsettledMillis =
                 Math.max(parts.arrivals.unsettledMillis(now), pollPeers(own, attention(term.isPresent(), now), now));
-        Raft.Progress progress = parts.engine.progress();
+        RunningRatisServer.Progress progress = parts.engine.progress();
         boolean isStuck = commits.poll(progress.committed(), progress.appended());
         Sealer sealer = parts.sealer;
-        if (condition.refuses() || parts.peers.statuses().anyMatch(Status::refuses)) {
+        if (condition.refuses() || parts.peers.statuses().anyMatch(NodeStatus::refuses)) {
             sealer.onNodeRefusing(now);
         }
         sealer.onApplied(own.applied().index(), progress.committed(), now);
@@ -61,7 +61,7 @@ final class SealTicker {
                         .ifPresent(running -> Thread.startVirtualThread(() -> running.reconnect(peer.name())));
             }
             unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
-            if (peer.status().map(Status::refuses).orElse(true)) {
+            if (peer.status().map(NodeStatus::refuses).orElse(true)) {
                 parts.sealer.onFollowerAway(peer.name(), now);
             }
         }
@@ -78,10 +78,10 @@ final class SealTicker {
         return leads ? Attention.CLOSE : Attention.LOOSE;
     }
 
-    private Holdings holdings() {
-        return new Holdings(
-                parts.peers.heldByQuorum(parts.config.rolledUpBefore().getAsLong(), Status::rolledUpBefore),
-                parts.peers.heldByQuorum(parts.config.retainedBefore().getAsLong(), Status::retainedBefore));
+    private RollUpProgress holdings() {
+        return new RollUpProgress(
+                parts.peers.heldByQuorum(parts.config.rolledUpBefore().getAsLong(), NodeStatus::rolledUpBefore),
+                parts.peers.heldByQuorum(parts.config.retainedBefore().getAsLong(), NodeStatus::retainedBefore));
     }
 
     /** To the seals, a full disk is a failed node, and a site that refuses records or commits them too slowly has no quorum. */

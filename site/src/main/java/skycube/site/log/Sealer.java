@@ -8,9 +8,9 @@ import skycube.cube.Batch;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.Commands;
-import skycube.site.log.state.Holdings;
+import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.LeaseSummary;
+import skycube.site.log.state.RollUpProgress;
 import skycube.site.log.state.SealPolicy;
 
 /** Runs a {@link SealPolicy} while this node leads, and proposes the seals and the notes by which leases run out. Safe for any thread. */
@@ -45,7 +45,7 @@ final class Sealer {
             OptionalLong leadingTerm,
             Replica.Summary state,
             LeaseSummary leases,
-            Holdings held,
+            RollUpProgress held,
             int reachable,
             long unsettledMillis,
             Now now) {
@@ -56,13 +56,13 @@ final class Sealer {
                     ? new Command.Configure(config.settings())
                     : new Command.Seal(
                             before, Math.min(held.keepFrom(neededFrom), before), Math.min(neededFrom, before));
-            pending = proposer.propose(Commands.encode(command));
+            pending = proposer.propose(CommandCodec.encode(command));
         } else if (leadingTerm.isPresent()
                 && reachable > 0
                 && leases.needsNote(now.since(notedAt))
                 && pending.isDone()) {
             notedAt = now.elapsed();
-            pending = proposer.propose(Commands.encode(new Command.NoteServing(now.wall())));
+            pending = proposer.propose(CommandCodec.encode(new Command.NoteServing(now.wall())));
         }
     }
 
@@ -70,13 +70,13 @@ final class Sealer {
      * The thread that polls calls this while the site refuses records. Nothing is sealed then, but records must go on
      * expiring, or the disks would stay full.
      */
-    void expire(Holdings held, Now now) {
+    void expire(RollUpProgress held, Now now) {
         long asOf = Span.sliceOf(now.wall());
         if (asOf != expiredAsOf && pending.isDone()) {
             expiredAsOf = asOf;
             long neededFrom = Math.max(0, config.neededFrom().getAsLong());
-            pending = proposer.propose(
-                    Commands.encode(new Command.Expire(asOf, held.keepFrom(neededFrom), Math.min(neededFrom, asOf))));
+            pending = proposer.propose(CommandCodec.encode(
+                    new Command.Expire(asOf, held.keepFrom(neededFrom), Math.min(neededFrom, asOf))));
         }
     }
 

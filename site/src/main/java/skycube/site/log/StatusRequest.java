@@ -2,14 +2,14 @@ package skycube.site.log;
 
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.site.log.raft.Incarnations;
+import skycube.site.log.raft.NodeIncarnationTable;
 
 /**
- * What a node says of itself when it asks for a {@link Status}.
+ * What a node says of itself when it asks for a {@link NodeStatus}.
  *
- * @param incarnation see {@link Incarnations#claimed}
+ * @param incarnation see {@link NodeIncarnationTable#claimed}
  */
-record StatusRequest(String node, long incarnation, LogTip tip) {
+record StatusRequest(String node, long incarnation, AppliedLogEnd tip) {
     byte[] encode() {
         var out = new ByteWriter().text(node).fixed(incarnation);
         tip.write(out);
@@ -17,6 +17,6 @@ record StatusRequest(String node, long incarnation, LogTip tip) {
     }
 
     static StatusRequest read(ByteReader in) {
-        return new StatusRequest(in.text(), in.fixed(), LogTip.read(in));
+        return new StatusRequest(in.text(), in.fixed(), AppliedLogEnd.read(in));
     }
 }

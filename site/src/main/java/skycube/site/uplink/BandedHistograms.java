@@ -12,14 +12,14 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Cells;
-import skycube.cube.Key;
-import skycube.cube.Keys;
-import skycube.cube.Name;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
-import skycube.wire.Bands;
+import skycube.cube.GroupKey;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.KeyedTotals;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.PartialTotals;
+import skycube.cube.ViewShape;
 import skycube.wire.OrderMessage.Detail;
+import skycube.wire.PercentileBands;
 
 /**
  * Turns the histograms that leave one window into runs, as its {@link SendPolicy} says. It keeps their buckets, so that after a change of the
@@ -39,7 +39,7 @@ final class BandedHistograms {
 
     private static final class Group {
         final List<Histogram> histograms;
-        Bands sentIn = Bands.ALL;
+        PercentileBands sentIn = PercentileBands.ALL;
         int cells;
 
         Group(int distributions) {
@@ -58,29 +58,29 @@ final class BandedHistograms {
         }
     }
 
-    private final Shape shape;
+    private final ViewShape shape;
     private final SendPolicy wish;
-    private final Map<Name, Group> groups = new LinkedHashMap<>();
+    private final Map<GroupKey, Group> groups = new LinkedHashMap<>();
 
     /** False once a group has crossed without being kept, since it must not be kept from halfway. */
     private boolean keepsMore = true;
 
-    private final Set<Name> asked = new HashSet<>();
+    private final Set<GroupKey> asked = new HashSet<>();
     private long memoryBytes;
 
-    BandedHistograms(Shape shape, SendPolicy wish) {
+    BandedHistograms(ViewShape shape, SendPolicy wish) {
         this.shape = shape;
         this.wish = wish;
     }
 
     /** From now on all the buckets of those groups cross by themselves. */
-    void onAsked(List<Name> names) {
+    void onAsked(List<GroupKey> names) {
         asked.addAll(names);
     }
 
     /** Returns the groups of which a wanted bucket has crossed only within a longer run. They catch up when they next cross. */
-    List<Name> lackingDetail() {
-        Function<Name, Bands> bands = bands();
+    List<GroupKey> lackingDetail() {
+        Function<GroupKey, PercentileBands> bands = bands();
         return groups.entrySet().stream()
                 .filter(group -> !group.getValue().sentIn.includes(bands.apply(group.getKey())))
                 .map(Map.Entry::getKey)
@@ -88,35 +88,36 @@ final class BandedHistograms {
     }
 
     /** Takes note of a block that is about to cross, and returns whether it must then go through {@link #cellsOf}. */
-    boolean admits(Partial block) {
-        Keys keys = block.groups().keys();
+    boolean admits(PartialTotals block) {
+        NumberedKeySet keys = block.groups().keys();
         int most = keepsMore && shape.distributions() > 0 ? wish.mostBandedGroups(shape) : 0;
         keepsMore &= keys.size() <= most && keys.keyBytes() <= (long) Detail.MAX_NAME_BYTES * keys.size();
         for (int row = 0; keepsMore && row < keys.size(); row++) {
-            groups.computeIfAbsent(new Name(keys.get(row)), name -> {
+            groups.computeIfAbsent(new GroupKey(keys.get(row)), name -> {
                 memoryBytes += GROUP_BYTES * shape.distributions() + name.bytes().length;
                 return new Group(shape.distributions());
             });
             keepsMore = groups.size() < most;
         }
-        return !groups.isEmpty() && groups.keySet().stream().anyMatch(name -> keys.find(name.bytes()) != Keys.ABSENT);
+        return !groups.isEmpty()
+                && groups.keySet().stream().anyMatch(name -> keys.find(name.bytes()) != NumberedKeySet.ABSENT);
     }
 
     /** Returns what crosses in place of the block's histograms. */
-    List<Cell> cellsOf(Partial block) {
-        Keys keys = block.groups().keys();
+    List<Cell> cellsOf(PartialTotals block) {
+        NumberedKeySet keys = block.groups().keys();
         @Nullable Group[] kept = new Group[keys.size()];
         for (int row = 0; row < kept.length; row++) {
-            kept[row] = groups.get(new Name(keys.get(row)));
+            kept[row] = groups.get(new GroupKey(keys.get(row)));
         }
         var cells = new ArrayList<Cell>();
         for (int distribution = 0; distribution < shape.distributions(); distribution++) {
             keepOrPassOn(block, distribution, kept, cells);
         }
-        Function<Name, Bands> bands = bands();
+        Function<GroupKey, PercentileBands> bands = bands();
         for (int row = 0; row < kept.length; row++) {
             if (kept[row] instanceof Group group) {
-                group.sentIn = bands.apply(new Name(keys.get(row)));
+                group.sentIn = bands.apply(new GroupKey(keys.get(row)));
                 takeUnsent(group, row, block.groups().get(row, 0) > 0, cells);
                 memoryBytes += CELL_BYTES * group.takeGrowth();
             }
@@ -125,38 +126,39 @@ final class BandedHistograms {
     }
 
     /** Returns the block with those cells, if there are any, in place of its histograms. */
-    static Partial replace(Partial block, Optional<List<Cell>> cells, Shape shape) {
+    static PartialTotals replace(PartialTotals block, Optional<List<Cell>> cells, ViewShape shape) {
         return cells.map(present -> blockOf(block.groups(), present, shape)).orElse(block);
     }
 
-    private static Partial blockOf(Cells groups, List<Cell> cells, Shape shape) {
-        List<Cells> histograms = Partial.empty(shape).histograms();
-        var key = new Key();
+    private static PartialTotals blockOf(KeyedTotals groups, List<Cell> cells, ViewShape shape) {
+        List<KeyedTotals> histograms = PartialTotals.empty(shape).histograms();
+        var key = new GroupKeyBuilder();
         for (Cell cell : cells) {
-            Cells histogram = histograms.get(cell.distribution);
+            KeyedTotals histogram = histograms.get(cell.distribution);
             histogram.merge(
                     histogram.row(key.clear().encoded(groups.keys(), cell.group).integer(cell.run)), 0, cell.count);
         }
-        return new Partial(groups, histograms);
+        return new PartialTotals(groups, histograms);
     }
 
     long memoryBytes() {
         return memoryBytes;
     }
 
-    private Function<Name, Bands> bands() {
-        Function<Name, Bands> wished = groups.isEmpty() ? _ -> Bands.ALL : wish.bandsByGroup(shape);
-        return group -> asked.contains(group) ? Bands.ALL : wished.apply(group);
+    private Function<GroupKey, PercentileBands> bands() {
+        Function<GroupKey, PercentileBands> wished =
+                groups.isEmpty() ? _ -> PercentileBands.ALL : wish.bandsByGroup(shape);
+        return group -> asked.contains(group) ? PercentileBands.ALL : wished.apply(group);
     }
 
-    private void keepOrPassOn(Partial block, int distribution, @Nullable Group[] kept, List<Cell> cells) {
-        Cells buckets = block.histograms().get(distribution);
-        var key = new Key();
+    private void keepOrPassOn(PartialTotals block, int distribution, @Nullable Group[] kept, List<Cell> cells) {
+        KeyedTotals buckets = block.histograms().get(distribution);
+        var key = new GroupKeyBuilder();
         for (int cell = 0; cell < buckets.size(); cell++) {
             byte[] bytes = key.clear().encoded(buckets.keys(), cell).bytes();
-            int length = Key.skip(shape.keys(), bytes);
+            int length = GroupKeyBuilder.skip(shape.keys(), bytes);
             int row = block.groups().keys().find(bytes, 0, length);
-            int bucket = (int) Key.integerAt(bytes, length);
+            int bucket = (int) GroupKeyBuilder.integerAt(bytes, length);
             if (kept[row] instanceof Group group) {
                 group.histograms.get(distribution).byBucket.mergeLong(bucket, buckets.get(cell, 0), Long::sum);
             } else {
@@ -170,7 +172,7 @@ final class BandedHistograms {
      * tells the codec that the table is a selection, so that it expects no counts of the other buckets that it knows.
      */
     private void takeUnsent(Group group, int row, boolean hasRecords, List<Cell> cells) {
-        Bands bands = group.sentIn;
+        PercentileBands bands = group.sentIn;
         boolean listsEmpty = hasRecords && bands.size() <= MAX_LISTED_BUCKETS;
         for (int distribution = 0; distribution < shape.distributions(); distribution++) {
             Histogram histogram = group.histograms.get(distribution);

@@ -2,11 +2,11 @@ package skycube.site.uplink;
 
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Cells;
 import skycube.cube.Coarsener;
-import skycube.cube.Key;
-import skycube.cube.Keys;
-import skycube.cube.Shape;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.KeyedTotals;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.ViewShape;
 import skycube.wire.Report.Coarse;
 import skycube.wire.Report.Status;
 
@@ -14,17 +14,17 @@ import skycube.wire.Report.Status;
 final class CoarseTotals {
     private static final int LISTED_GROUPS = 16;
 
-    private final Shape shape;
+    private final ViewShape shape;
     private final Coarsener coarsener;
-    private final Cells parents;
+    private final KeyedTotals parents;
 
     /** On the coarse groups that {@link #largest} has left out. */
     private final long[] caps;
 
-    CoarseTotals(Shape shape, Coarsener coarsener) {
+    CoarseTotals(ViewShape shape, Coarsener coarsener) {
         this.shape = shape;
         this.coarsener = coarsener;
-        parents = new Cells(shape.folds());
+        parents = new KeyedTotals(shape.folds());
         caps = shape.identities();
     }
 
@@ -32,7 +32,7 @@ final class CoarseTotals {
         return parents.memoryBytes();
     }
 
-    void add(Cells groups, int row) {
+    void add(KeyedTotals groups, int row) {
         parents.merge(parents.row(coarsener.of(groups.keys(), row)), groups, row);
     }
 
@@ -45,10 +45,10 @@ final class CoarseTotals {
     }
 
     /** Minima and maxima stay: they are still of the window's records. */
-    void subtract(Cells groups, int row) {
-        Key key = coarsener.of(groups.keys(), row);
+    void subtract(KeyedTotals groups, int row) {
+        GroupKeyBuilder key = coarsener.of(groups.keys(), row);
         int parent = parents.keys().find(key.bytes(), 0, key.length());
-        for (int measure = 0; parent != Keys.ABSENT && measure < shape.width(); measure++) {
+        for (int measure = 0; parent != NumberedKeySet.ABSENT && measure < shape.width(); measure++) {
             if (parents.isLargeSum(parent, measure)) {
                 parents.addToSum(parent, measure, groups.sum(row, measure).negate());
             } else if (shape.folds().get(measure).isAdditive()) {
@@ -60,7 +60,7 @@ final class CoarseTotals {
     CoarseTotals largest() {
         var largest = new CoarseTotals(shape, coarsener);
         BitSet unlisted = parents.allRows();
-        for (int parent : Ranking.largest(unlisted, LISTED_GROUPS, row -> parents.get(row, 0))) {
+        for (int parent : RowsByWeight.largest(unlisted, LISTED_GROUPS, row -> parents.get(row, 0))) {
             largest.parents.add(parents, parent);
             unlisted.clear(parent);
         }
@@ -71,7 +71,7 @@ final class CoarseTotals {
     /** Null if the names are too long for a status. */
     @Nullable
     Coarse forReport() {
-        var copy = new Cells(shape.folds());
+        var copy = new KeyedTotals(shape.folds());
         copy.addAll(parents);
         return copy.memoryBytes() <= Status.MAX_DETAIL_BYTES / 4 ? new Coarse(copy, caps) : null;
     }

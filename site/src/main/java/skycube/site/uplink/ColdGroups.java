@@ -9,11 +9,11 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.Coarsener;
-import skycube.cube.HashedKeys;
+import skycube.cube.GroupKey;
+import skycube.cube.HashOrderedKeys;
 import skycube.cube.KeyIndex;
-import skycube.cube.Keys;
-import skycube.cube.Name;
-import skycube.cube.Shape;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.ViewShape;
 
 /**
  * The small groups of a window that only one increment has had, as a flood's are. They stay in that increment, which many
@@ -29,10 +29,10 @@ final class ColdGroups {
     /** A refresh brings an increment for each of two slices, and other windows have yet to read those. */
     private static final int LOTS_ON_HEAP = 2;
 
-    private final Shape shape;
+    private final ViewShape shape;
     private final ObjIntConsumer<IndexedPartial> releaser;
     private final KeyIndex index = new KeyIndex();
-    private final List<ColdLot> lots = new ArrayList<>();
+    private final List<ColdGroupRows> lots = new ArrayList<>();
     private final CoarseTotals coarse;
     private int coarsenedLots;
     private int spilledLots;
@@ -40,7 +40,7 @@ final class ColdGroups {
     private long lotBytes;
 
     /** @param releaser merges a row into the window's table */
-    ColdGroups(Shape shape, Coarsener coarsener, ObjIntConsumer<IndexedPartial> releaser) {
+    ColdGroups(ViewShape shape, Coarsener coarsener, ObjIntConsumer<IndexedPartial> releaser) {
         this.shape = shape;
         this.releaser = releaser;
         coarse = new CoarseTotals(shape, coarsener);
@@ -61,7 +61,7 @@ final class ColdGroups {
      * @param rows those whose keys the window's table lacks. It keeps this set.
      * @return the rows that it has taken, for reading
      */
-    BitSet add(Increment increment, BitSet rows) {
+    BitSet add(SharedTotalsDelta increment, BitSet rows) {
         index.removeKnown(increment.hashedKeys(), rows).forEach(this::release);
         rows.and(increment.smallRows());
         int count = rows.cardinality();
@@ -70,23 +70,23 @@ final class ColdGroups {
             return new BitSet();
         }
         index.add(increment.hashedKeys(), rows);
-        lots.add(new ColdLot(shape, increment.table(), rows));
+        lots.add(new ColdGroupRows(shape, increment.table(), rows));
         size += count;
         lotBytes += increment.table().memoryBytes();
         return rows;
     }
 
-    void release(Collection<Name> names) {
-        var keys = new Keys();
+    void release(Collection<GroupKey> names) {
+        var keys = new NumberedKeySet();
         var rows = new BitSet();
         names.forEach(name -> rows.set(keys.add(name.bytes())));
-        index.removeKnown(new HashedKeys(keys), rows).forEach(this::release);
+        index.removeKnown(new HashOrderedKeys(keys), rows).forEach(this::release);
     }
 
     /** Releases the rows that are chosen from each lot in which a group may withhold more than that amount. */
-    void releaseAbove(int measure, long amount, Function<ColdLot, IntStream> choice) {
+    void releaseAbove(int measure, long amount, Function<ColdGroupRows, IntStream> choice) {
         for (int number = 0; number < lots.size(); number++) {
-            ColdLot lot = lots.get(number);
+            ColdGroupRows lot = lots.get(number);
             if (lot.mayExceed(measure, amount)) {
                 for (int row : choice.apply(lot).toArray()) {
                     release(number, row);
@@ -97,7 +97,7 @@ final class ColdGroups {
     }
 
     /** The lots in which a group may withhold more than that amount. */
-    Stream<ColdLot> lotsAbove(int measure, long amount) {
+    Stream<ColdGroupRows> lotsAbove(int measure, long amount) {
         return lots.stream().filter(lot -> lot.mayExceed(measure, amount));
     }
 
@@ -109,7 +109,7 @@ final class ColdGroups {
     /** For reading. Each group's key is coarsened once, and only if this is called. */
     CoarseTotals coarse() {
         for (; coarsenedLots < lots.size(); coarsenedLots++) {
-            ColdLot lot = lots.get(coarsenedLots);
+            ColdGroupRows lot = lots.get(coarsenedLots);
             lot.rows().stream().forEach(row -> coarse.add(lot.table().groups(), row));
         }
         return coarse;
@@ -132,7 +132,7 @@ final class ColdGroups {
     }
 
     private void release(int number, int row) {
-        ColdLot lot = lots.get(number);
+        ColdGroupRows lot = lots.get(number);
         releaser.accept(lot.table(), row);
         lot.remove(row);
         size--;

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import skycube.cube.Now;
-import skycube.site.ControlLog;
+import skycube.site.CatalogAndVoteLog;
 import skycube.wire.Catalog;
 import skycube.wire.FleetMessage;
 import skycube.wire.Message;
@@ -30,7 +30,7 @@ final class ControlHandler {
 
     private record OpenVote(CompletableFuture<VoteReply> reply, BiConsumer<Message, Now> replyTo, long since) {}
 
-    private final ControlLog log;
+    private final CatalogAndVoteLog log;
     private final Predicate<Catalog.Entry> mayStore;
     private final List<OpenVote> votes = new ArrayList<>();
     private Catalog lastCatalog = Catalog.EMPTY;
@@ -40,7 +40,7 @@ final class ControlHandler {
     /** The digests of forged entries, until the log has dropped them. */
     private List<Long> forgetting = List.of();
 
-    ControlHandler(ControlLog log, Predicate<Catalog.Entry> mayStore) {
+    ControlHandler(CatalogAndVoteLog log, Predicate<Catalog.Entry> mayStore) {
         this.log = log;
         this.mayStore = mayStore;
     }

@@ -1,8 +1,8 @@
 package skycube.site.uplink;
 
 import java.util.List;
-import skycube.cube.Demand;
 import skycube.cube.Now;
+import skycube.cube.ViewDemand;
 import skycube.site.Cube;
 
 /** Builds frames as an {@link Uplink} does, and drops them. It uses no connection, and nothing of the site's log. */
@@ -14,7 +14,7 @@ public final class DryRunFrameScheduler {
     private long frames;
 
     /** @param real those of the node's uplink. Their cube is left alone, and the outboxes keep within their {@code memoryBytes}. */
-    public DryRunFrameScheduler(Uplink.Parts real, Cube cube, List<Demand> demands, Now now) {
+    public DryRunFrameScheduler(Uplink.Parts real, Cube cube, List<ViewDemand> demands, Now now) {
         var parts = new Uplink.Parts(
                 real.layout(),
                 real.site(),

@@ -10,7 +10,7 @@ import java.util.List;
  * @param groups how many all these windows withhold
  * @param bytes about what they want to send
  */
-record FirstReport(Channel channel, List<Outbox> sealed, long groups, long bytes) {
+record FirstReport(ViewReporter channel, List<WindowOutbox> sealed, long groups, long bytes) {
     /** A report of so few groups takes about a millisecond. */
     private static final long CHEAP_GROUPS = 2_000;
 

@@ -4,10 +4,10 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import skycube.cube.Cells;
 import skycube.cube.Column;
-import skycube.cube.Key;
-import skycube.cube.Shape;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.KeyedTotals;
+import skycube.cube.ViewShape;
 
 /**
  * Tells whether a window is <em>flooded</em>: it has many groups of a single record, and they are most of its groups. It goes by a
@@ -38,15 +38,15 @@ final class FloodDetector {
      * Whether the groups are mostly combinations of a few names. Frames spell each name once, and pages would spell it again
      * and again.
      */
-    static boolean haveRecurringNames(Cells groups, Shape shape) {
+    static boolean haveRecurringNames(KeyedTotals groups, ViewShape shape) {
         var seen = new LongOpenHashSet();
-        var key = new Key();
+        var key = new GroupKeyBuilder();
         long distinctBytes = 0;
         for (int row = 0; row < groups.size(); row++) {
             byte[] bytes = key.clear().encoded(groups.keys(), row).bytes();
             int at = 0;
             for (Column.Type type : shape.keys()) {
-                int length = Key.skip(type, bytes, at) - at;
+                int length = GroupKeyBuilder.skip(type, bytes, at) - at;
                 distinctBytes += seen.add(HASHER.hashBytesToLong(bytes, at, length)) ? length : 0;
                 at += length;
             }
@@ -69,11 +69,11 @@ final class FloodDetector {
         return isFlooded || (followsFlood && areMostSingle());
     }
 
-    void add(Cells groups) {
+    void add(KeyedTotals groups) {
         if (isFlooded || groups.size() < LEAST_GROUPS) {
             return;
         }
-        var key = new Key();
+        var key = new GroupKeyBuilder();
         for (int row = 0; row < groups.size(); row++) {
             key.clear().encoded(groups.keys(), row);
             long hash = HASHER.hashBytesToLong(key.bytes(), 0, key.length());

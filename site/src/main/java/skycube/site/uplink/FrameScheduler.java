@@ -12,26 +12,26 @@ import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.View;
+import skycube.cube.ViewDemand;
 import skycube.site.Cube;
 import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage.Progress;
+import skycube.wire.LogPositionTimes;
 import skycube.wire.Message;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Gone;
 import skycube.wire.OrderMessage.Orders;
 import skycube.wire.OrderMessage.Steer;
 import skycube.wire.OrderMessage.TooCostly;
-import skycube.wire.PositionTimes;
 
 /**
  * Builds one chain's frames. Each spends its bytes in this order: the cheap {@link FirstReport}s; the refreshes that are due,
  * cheapest first, none
- * beyond a fair share of the link; then top-ups, the window that is nearest to done first, at the hubs' {@link Pace}.
+ * beyond a fair share of the link; then top-ups, the window that is nearest to done first, at the hubs' {@link TailRateLimit}.
  * While a hub {@linkplain Steer#awaited awaits} replies, top-ups are small and long tails wait.
  *
  * <p>Time is spent in the same order. A frame ends when the {@link WorkTimer} says so, and once a round of refreshes has used up
@@ -55,7 +55,7 @@ final class FrameScheduler {
     /** Asks that came before their query had been committed here, as the first of a look back do. */
     private record Early(Orders orders, long at) {}
 
-    private record Refresh(Channel channel, long wantedBytes, long effort) {
+    private record Refresh(ViewReporter channel, long wantedBytes, long effort) {
         int magnitude() {
             return 64 - Long.numberOfLeadingZeros(effort >> 12);
         }
@@ -64,7 +64,7 @@ final class FrameScheduler {
     record Built(byte[] frame, Progress progress) {}
 
     /** @param urgentBytes the part of {@code bytes} that makes the window's answers useful, if not yet exact */
-    private record Errand(Channel channel, Outbox outbox, long bytes, long urgentBytes) {
+    private record Errand(ViewReporter channel, WindowOutbox outbox, long bytes, long urgentBytes) {
         /** What to send in one go: an urgent part does not take a long tail along. */
         long portion(long room) {
             return urgentBytes > 0 && bytes > room ? Math.min(room, 2 * urgentBytes) : bytes;
@@ -79,17 +79,17 @@ final class FrameScheduler {
     private final Supplier<Schema> presentSchema;
 
     private final WorkTimer timer;
-    private final Channels channels = new Channels();
-    private final Deque<Channel> due = new ArrayDeque<>();
+    private final ViewReporterSet channels = new ViewReporterSet();
+    private final Deque<ViewReporter> due = new ArrayDeque<>();
     private final List<Early> earlyOrders = new ArrayList<>();
-    private final LoadAdmission admission;
-    private final Pace pace = new Pace();
+    private final WindowLoadAdmission admission;
+    private final TailRateLimit pace = new TailRateLimit();
     /** What goes to open windows counts against this one too. */
-    private final Pace openPace = new Pace();
+    private final TailRateLimit openPace = new TailRateLimit();
 
-    private final PositionTimes logPositions = new PositionTimes();
+    private final LogPositionTimes logPositions = new LogPositionTimes();
 
-    private Map<Long, List<Demand>> demanded = Map.of();
+    private Map<Long, List<ViewDemand>> demanded = Map.of();
     private FrameCodec.Encoder encoder;
     private boolean isStartingOver;
     private Cube.Cut cut;
@@ -115,7 +115,7 @@ final class FrameScheduler {
     FrameScheduler(Uplink.Parts parts, Supplier<Schema> presentSchema, Now now) {
         this.presentSchema = presentSchema;
         this.parts = parts;
-        admission = new LoadAdmission(parts.outboxes(), parts.memoryBytes());
+        admission = new WindowLoadAdmission(parts.outboxes(), parts.memoryBytes());
         encoder = parts.codec().encoder();
         timer = new WorkTimer(parts.clock());
         cut = parts.cube().cut();
@@ -135,11 +135,11 @@ final class FrameScheduler {
         return cut.sealedBefore();
     }
 
-    void demand(SortedMap<Long, List<Demand>> byView, Now now) {
-        var next = new ArrayList<Channel>();
+    void demand(SortedMap<Long, List<ViewDemand>> byView, Now now) {
+        var next = new ArrayList<ViewReporter>();
         byView.forEach(
                 (id, demands) -> next.add(channelFor(id, demands.getFirst().view())));
-        Set<Channel> gone = channels.replace(next);
+        Set<ViewReporter> gone = channels.replace(next);
         gone.forEach(channel -> channel.windows().close());
         due.removeAll(gone);
         byView.forEach((id, demands) -> {
@@ -155,10 +155,10 @@ final class FrameScheduler {
         waiting.forEach(early -> onOrders(early.orders, new Now(early.at, now.wall())));
     }
 
-    private Channel channelFor(long id, View view) {
-        return channels.find(id) instanceof Channel kept && kept.reports(view)
+    private ViewReporter channelFor(long id, View view) {
+        return channels.find(id) instanceof ViewReporter kept && kept.reports(view)
                 ? kept
-                : new Channel(parts.cube(), id, view, presentSchema.get());
+                : new ViewReporter(parts.cube(), id, view, presentSchema.get());
     }
 
     void onOrders(Orders orders, Now now) {
@@ -181,7 +181,7 @@ final class FrameScheduler {
     void poll(Consumer<Message> toHubs, Now now) {
         noteLogPosition(parts.cube().logPosition(), now);
         admission.poll(channels, now);
-        for (Channel channel : channels.active()) {
+        for (ViewReporter channel : channels.active()) {
             long view = channel.id();
             channel.poll(admission.roomOf(channel.windows()), window -> toHubs.accept(new Gone(view, window)), now);
             channel.windows().takeTooCostly(window -> toHubs.accept(new TooCostly(view, window)));
@@ -236,7 +236,7 @@ final class FrameScheduler {
             beginRound(bytesPerSecond, now);
         }
         long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
-        var draft = new Draft(encoder, timer, number, maxBytes, bytesPerSecond);
+        var draft = new FrameDraft(encoder, timer, number, maxBytes, bytesPerSecond);
         List<FirstReport> owed = firstReportsOf(channels.active().stream());
         if (!wereRefreshesCrowdedOut) {
             owed.stream().filter(FirstReport::isCheap).forEach(report -> send(report, draft, maxBytes, now));
@@ -278,14 +278,14 @@ final class FrameScheduler {
     }
 
     /** Returns whether it refreshed any. A costly refresh does not share a frame with the cheap ones, which would wait for it. */
-    private boolean refreshSome(Draft draft, long maxBytes, Now now) {
+    private boolean refreshSome(FrameDraft draft, long maxBytes, Now now) {
         boolean hasRefreshed = false;
         while (!due.isEmpty()
                 && draft.room() > 0
                 && (!hasRefreshed || due.element().wantedBytes() < draft.room())) {
             hasRefreshed = true;
             long bytes = Math.min(Math.min(fairBytes, openPace.frameBytes()), Math.max(draft.room(), maxBytes / 2));
-            Channel channel = due.remove();
+            ViewReporter channel = due.remove();
             channel.onHubWait(hubWaitMillis);
             channel.refresh(cut, cutAt, withinCredit(bytes), draft, now);
             channels.onRefreshed(channel, now);
@@ -340,14 +340,14 @@ final class FrameScheduler {
         return left / Math.max(1, wanted.length - served);
     }
 
-    private List<FirstReport> firstReportsOf(Stream<Channel> some) {
+    private List<FirstReport> firstReportsOf(Stream<ViewReporter> some) {
         return some.flatMap(channel -> channel.firstReport(cut.sealedBefore()).stream())
                 .sorted(Comparator.comparingInt(FirstReport::magnitude))
                 .toList();
     }
 
     /** What cannot fit anyway begins with a few groups, so that the other views' answers do not wait for it. */
-    private void send(FirstReport report, Draft draft, long maxBytes, Now now) {
+    private void send(FirstReport report, FrameDraft draft, long maxBytes, Now now) {
         if (draft.room() > 0) {
             report.channel()
                     .topUp(report.sealed(), report.bytes() > maxBytes ? 0 : withinCredit(draft.room()), draft, now);
@@ -355,7 +355,7 @@ final class FrameScheduler {
     }
 
     /** @param owed as they were when the frame began */
-    private void topUp(List<FirstReport> owed, Draft draft, long maxBytes, boolean onlySmall, Now now) {
+    private void topUp(List<FirstReport> owed, FrameDraft draft, long maxBytes, boolean onlySmall, Now now) {
         firstReportsOf(owed.stream().map(FirstReport::channel)).forEach(report -> send(report, draft, maxBytes, now));
         List<Errand> errands = errands();
         backlogBytes = errands.stream().mapToLong(Errand::bytes).sum();
@@ -394,8 +394,8 @@ final class FrameScheduler {
 
     private List<Errand> errands() {
         var errands = new ArrayList<Errand>();
-        for (Channel channel : channels.active()) {
-            for (Outbox outbox : channel.windows().outboxes().all()) {
+        for (ViewReporter channel : channels.active()) {
+            for (WindowOutbox outbox : channel.windows().outboxes().all()) {
                 long bytes = channel.backlogBytes(outbox);
                 if (bytes > 0) {
                     errands.add(new Errand(channel, outbox, bytes, channel.urgentBytes(outbox)));
@@ -411,7 +411,7 @@ final class FrameScheduler {
         return Math.clamp(bytesPerSecond / 6, Math.min(100_000, bytesPerSecond / 2), 500_000);
     }
 
-    private void withView(long view, Consumer<Windows> action) {
+    private void withView(long view, Consumer<WindowAskHandler> action) {
         channels.change(view, channel -> action.accept(channel.windows()));
     }
 }

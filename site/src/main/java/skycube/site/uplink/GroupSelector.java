@@ -6,8 +6,8 @@ import java.util.Iterator;
 import java.util.LongSummaryStatistics;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import skycube.cube.Cells;
 import skycube.cube.Fold;
+import skycube.cube.KeyedTotals;
 import skycube.wire.SendThreshold;
 
 /**
@@ -15,12 +15,12 @@ import skycube.wire.SendThreshold;
  *
  * @param totals of the whole window, by measure
  */
-record GroupSelector(Withholding withholding, long[] totals, boolean isSealed) {
+record GroupSelector(WithheldTotals withholding, long[] totals, boolean isSealed) {
     /** It releases nothing, and stops counting at the limit. */
     boolean passesMoreThan(int limit, SendThreshold threshold, BitSet among) {
         long count =
                 withholding.sizes().passing(threshold, totals, isSealed, among).cardinality();
-        Iterator<ColdLot> lots = withholding
+        Iterator<ColdGroupRows> lots = withholding
                 .cold()
                 .lotsAbove(threshold.measure(), amountOf(threshold))
                 .iterator();
@@ -51,7 +51,7 @@ record GroupSelector(Withholding withholding, long[] totals, boolean isSealed) {
 
     private void releaseLargest(int count, int measure, BitSet among) {
         if (withholding.cold().size() > 0) {
-            Cells table = withholding.cells();
+            KeyedTotals table = withholding.cells();
             LongSummaryStatistics known = largestOf(table, among, count, measure)
                     .mapToLong(row -> table.get(row, measure))
                     .summaryStatistics();
@@ -62,13 +62,13 @@ record GroupSelector(Withholding withholding, long[] totals, boolean isSealed) {
         }
     }
 
-    private static IntStream largestOf(Cells cells, BitSet among, int count, int measure) {
+    private static IntStream largestOf(KeyedTotals cells, BitSet among, int count, int measure) {
         var held = new BitSet();
         among.stream().filter(row -> cells.get(row, measure) > 0).forEach(held::set);
-        return Arrays.stream(Ranking.largest(held, count, row -> cells.get(row, measure)));
+        return Arrays.stream(RowsByWeight.largest(held, count, row -> cells.get(row, measure)));
     }
 
-    private BitSet passingIn(ColdLot lot, SendThreshold threshold) {
+    private BitSet passingIn(ColdGroupRows lot, SendThreshold threshold) {
         return lot.sizes().passing(threshold, totals, isSealed, lot.rows());
     }
 

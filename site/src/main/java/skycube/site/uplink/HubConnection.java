@@ -10,9 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
-import skycube.wire.Chain;
 import skycube.wire.Connection;
 import skycube.wire.FlowMessage.FlowControl;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.LinkControl;
 import skycube.wire.LogThrottle;
@@ -36,7 +36,7 @@ final class HubConnection {
     /** The most that passes from the end of one turn to the next poll. */
     private static final long BETWEEN_TURNS_MILLIS = 75;
 
-    private record Sent(Chain chain, long number, LinkControl.Flight flight) {
+    private record Sent(FrameChainId chain, long number, LinkControl.Flight flight) {
         Sent noSoonerThan(long time) {
             return with(flight.without(time - flight.sentAt()));
         }
@@ -60,7 +60,7 @@ final class HubConnection {
     private final Set<Session> knowingSessions = new HashSet<>();
 
     /** The frames of that chain before that number have been sent in this session, or acknowledged. */
-    private Chain knownChain = Chain.NONE;
+    private FrameChainId knownChain = FrameChainId.NONE;
 
     private long knownBefore;
     private @Nullable Session session;
@@ -198,7 +198,7 @@ final class HubConnection {
         if (session != next) {
             inFlight.forEach(sent -> budget.onAbandoned(sent.flight()));
             inFlight.clear();
-            knownChain = Chain.NONE;
+            knownChain = FrameChainId.NONE;
             if (session == null && !dialing.hasFailedOver()) {
                 changedAt = now.elapsed();
             }
@@ -244,7 +244,7 @@ final class HubConnection {
     }
 
     /** The hub has answered for that chain's frames before {@code next}, and so for all that were sent before them. */
-    void onDelivered(Chain chain, long next, long waitedMillis, Now now) {
+    void onDelivered(FrameChainId chain, long next, long waitedMillis, Now now) {
         know(chain, next);
         while (!inFlight.isEmpty()) {
             Sent sent = inFlight.getFirst();
@@ -263,13 +263,13 @@ final class HubConnection {
     }
 
     /** Frames that the hub will not acknowledge as they are, since it could not apply them. */
-    void abandon(Chain chain) {
+    void abandon(FrameChainId chain) {
         while (!inFlight.isEmpty() && inFlight.getFirst().chain().compareTo(chain) <= 0) {
             budget.onAbandoned(inFlight.removeFirst().flight());
         }
     }
 
-    private void know(Chain chain, long before) {
+    private void know(FrameChainId chain, long before) {
         if (chain.compareTo(knownChain) >= 0) {
             knownBefore = chain.equals(knownChain) ? Math.max(knownBefore, before) : before;
             knownChain = chain;

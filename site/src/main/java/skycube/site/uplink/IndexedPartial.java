@@ -3,21 +3,21 @@ package skycube.site.uplink;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
-import skycube.cube.Cells;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.KeyedTotals;
+import skycube.cube.PartialTotals;
 import skycube.cube.Totals;
-import skycube.wire.ValuesAbove;
+import skycube.cube.ViewShape;
+import skycube.wire.CountAboveBucket;
 
 /**
  * A partial whose groups can be merged or moved one by one, each with its histograms' buckets. A flood has millions of buckets,
  * so a pass over all of them for each report would hold up the other views. The index is made when it is first needed.
  */
 final class IndexedPartial {
-    private final Shape shape;
-    private final Partial partial;
+    private final ViewShape shape;
+    private final PartialTotals partial;
     /** By distribution. */
     private final List<BucketLists> lists;
 
@@ -43,17 +43,17 @@ final class IndexedPartial {
         }
     }
 
-    IndexedPartial(Partial partial, Shape shape) {
+    IndexedPartial(PartialTotals partial, ViewShape shape) {
         this.shape = shape;
         this.partial = partial;
         lists = Stream.generate(BucketLists::new).limit(shape.distributions()).toList();
     }
 
-    Partial partial() {
+    PartialTotals partial() {
         return partial;
     }
 
-    Cells groups() {
+    KeyedTotals groups() {
         return partial.groups();
     }
 
@@ -68,8 +68,8 @@ final class IndexedPartial {
     void mergeBuckets(int group, IndexedPartial other, int otherGroup) {
         for (int distribution = 0; distribution < lists.size(); distribution++) {
             BucketLists own = listsOf(distribution);
-            Cells target = partial.histograms().get(distribution);
-            Cells source = other.partial.histograms().get(distribution);
+            KeyedTotals target = partial.histograms().get(distribution);
+            KeyedTotals source = other.partial.histograms().get(distribution);
             other.listsOf(distribution).forEachBucketOf(otherGroup, bucket -> {
                 target.add(source, bucket);
                 if (target.size() > own.nextByBucket.size()) {
@@ -80,10 +80,10 @@ final class IndexedPartial {
     }
 
     /** Adds that group's buckets to the target's histograms, and leaves them empty here. */
-    void moveBuckets(int group, Partial target) {
+    void moveBuckets(int group, PartialTotals target) {
         for (int distribution = 0; distribution < lists.size(); distribution++) {
-            Cells from = partial.histograms().get(distribution);
-            Cells to = target.histograms().get(distribution);
+            KeyedTotals from = partial.histograms().get(distribution);
+            KeyedTotals to = target.histograms().get(distribution);
             listsOf(distribution).forEachBucketOf(group, bucket -> {
                 if (from.get(bucket, 0) > 0) {
                     to.add(from, bucket);
@@ -93,12 +93,13 @@ final class IndexedPartial {
         }
     }
 
-    long count(int group, ValuesAbove values) {
-        Cells histogram = partial.histograms().get(values.distribution());
+    long count(int group, CountAboveBucket values) {
+        KeyedTotals histogram = partial.histograms().get(values.distribution());
         int keyLength = groups().keys().length(group);
         long[] count = {0};
         listsOf(values.distribution()).forEachBucketOf(group, row -> {
-            if (histogram.get(row, 0) > 0 && Key.integerAt(histogram.keys().get(row), keyLength) > values.bucket()) {
+            if (histogram.get(row, 0) > 0
+                    && GroupKeyBuilder.integerAt(histogram.keys().get(row), keyLength) > values.bucket()) {
                 count[0] += histogram.get(row, 0);
             }
         });
@@ -107,10 +108,10 @@ final class IndexedPartial {
 
     private BucketLists listsOf(int distribution) {
         BucketLists known = lists.get(distribution);
-        Cells histogram = partial.histograms().get(distribution);
+        KeyedTotals histogram = partial.histograms().get(distribution);
         while (known.nextByBucket.size() < histogram.size()) {
             byte[] key = histogram.keys().get(known.nextByBucket.size());
-            known.addNextBucketTo(groups().keys().find(key, 0, Key.skip(shape.keys(), key)));
+            known.addNextBucketTo(groups().keys().find(key, 0, GroupKeyBuilder.skip(shape.keys(), key)));
         }
         return known;
     }

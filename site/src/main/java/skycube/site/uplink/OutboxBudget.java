@@ -33,30 +33,30 @@ public final class OutboxBudget {
     }
 
     /** Whether the outboxes hold so little that another large window can be loaded beside them, however short the disk is. */
-    boolean hasSpareRoom(Collection<Channel> channels) {
+    boolean hasSpareRoom(Collection<ViewReporter> channels) {
         return channels.stream()
                         .flatMap(channel -> channel.windows().outboxes().all().stream())
-                        .mapToLong(Outbox::memoryBytes)
+                        .mapToLong(WindowOutbox::memoryBytes)
                         .sum()
                 <= roomBytes() / 2;
     }
 
-    void enforce(Collection<Channel> all) {
+    void enforce(Collection<ViewReporter> all) {
         // Most of thousands of views pass every increment on, and so have nothing to give up.
-        List<Channel> channels =
+        List<ViewReporter> channels =
                 all.stream().filter(OutboxBudget::holdsAnything).toList();
         long room = roomBytes();
         long overlapRoom = Math.min(heapBytes, room / 2);
         boolean isDiskShort = isDiskShort();
         all.forEach(channel -> channel.windows().outboxes().limitLoads(isDiskShort, overlapRoom));
-        shed(channels, Channel::heldBytes, overlapRoom, outboxes -> outboxes.summarize(outboxes.held()));
-        shed(channels, Channel::overlapBytes, overlapRoom, outboxes -> outboxes.summarize(outboxes.overlapping()));
-        shed(channels, channel -> channel.windows().outboxes().queuedBytes(), room / 2, Outboxes::forgetQueued);
-        shed(channels, Channel::openBytes, room, outboxes -> outboxes.summarize(outboxes.open()));
+        shed(channels, ViewReporter::heldBytes, overlapRoom, outboxes -> outboxes.summarize(outboxes.held()));
+        shed(channels, ViewReporter::overlapBytes, overlapRoom, outboxes -> outboxes.summarize(outboxes.overlapping()));
+        shed(channels, channel -> channel.windows().outboxes().queuedBytes(), room / 2, ViewOutboxes::forgetQueued);
+        shed(channels, ViewReporter::openBytes, room, outboxes -> outboxes.summarize(outboxes.open()));
     }
 
-    static boolean holdsAnything(Channel channel) {
-        for (Outbox outbox : channel.windows().outboxes().all()) {
+    static boolean holdsAnything(ViewReporter channel) {
+        for (WindowOutbox outbox : channel.windows().outboxes().all()) {
             if (outbox.withheldGroups() > 0 || outbox.memoryBytes() > EMPTY_OUTBOX_BYTES) {
                 return true;
             }
@@ -70,12 +70,15 @@ public final class OutboxBudget {
     }
 
     private static void shed(
-            Collection<Channel> channels, ToLongFunction<Channel> bytesOf, long limit, Consumer<Outboxes> giveUp) {
+            Collection<ViewReporter> channels,
+            ToLongFunction<ViewReporter> bytesOf,
+            long limit,
+            Consumer<ViewOutboxes> giveUp) {
         long excess = channels.stream().mapToLong(bytesOf).sum() - limit;
         if (excess <= 0) {
             return;
         }
-        for (Channel channel : channels.stream()
+        for (ViewReporter channel : channels.stream()
                 .sorted(Comparator.comparingLong(bytesOf).reversed())
                 .toList()) {
             if (excess > 0) {

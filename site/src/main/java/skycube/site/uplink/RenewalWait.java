@@ -1,7 +1,7 @@
 package skycube.site.uplink;
 
 import skycube.cube.Now;
-import skycube.wire.Chain;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
 
 /** Offers a new chain to a hub that has lost its place in the present one, until that hub accepts. */
@@ -12,11 +12,11 @@ final class RenewalWait {
     private static final long UNREACHED_MILLIS = 3_000;
 
     private final HubConnection line;
-    private final Chain chain;
+    private final FrameChainId chain;
     private long offeredAt = Now.LONG_AGO;
     private long reachedAt;
 
-    RenewalWait(HubConnection line, Chain chain, Now now) {
+    RenewalWait(HubConnection line, FrameChainId chain, Now now) {
         this.line = line;
         this.chain = chain;
         reachedAt = now.elapsed();

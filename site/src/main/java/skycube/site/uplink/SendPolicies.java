@@ -8,23 +8,23 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import skycube.cube.Demand;
+import skycube.cube.ViewDemand;
 import skycube.wire.OrderMessage.Steer;
 
 /** Holds one view's {@link SendPolicy} for each length of window. */
 final class SendPolicies {
     private final Map<Long, SendPolicy> byLength = new TreeMap<>();
-    private final WantedBands bands = new WantedBands();
+    private final WantedPercentileBands bands = new WantedPercentileBands();
 
     SendPolicy of(long length) {
         return byLength.computeIfAbsent(length, _ -> new SendPolicy(bands));
     }
 
-    WantedBands bands() {
+    WantedPercentileBands bands() {
         return bands;
     }
 
-    void demand(List<Demand> demands) {
+    void demand(List<ViewDemand> demands) {
         bands.demand(demands);
         demands.forEach(demand -> of(demand.windows().length()));
         byLength.forEach((length, policy) -> policy.demand(demands.stream()
@@ -33,7 +33,7 @@ final class SendPolicies {
     }
 
     /** Drops the policies that neither a demand nor an outbox needs. */
-    void retain(List<Demand> demands, Collection<Outbox> outboxes) {
+    void retain(List<ViewDemand> demands, Collection<WindowOutbox> outboxes) {
         byLength.keySet()
                 .retainAll(Stream.concat(
                                 demands.stream().map(demand -> demand.windows().length()),
@@ -42,11 +42,11 @@ final class SendPolicies {
     }
 
     /** Tags are looked for in the two oldest open windows, which have the most groups. */
-    void onSteer(Steer steer, Collection<Outbox> outboxes) {
+    void onSteer(Steer steer, Collection<WindowOutbox> outboxes) {
         SendPolicy policy = byLength.get(steer.length());
         if (policy != null) {
             boolean finer = !policy.sieves(false).equals(steer.sieves());
-            List<Outbox> steered = outboxes.stream()
+            List<WindowOutbox> steered = outboxes.stream()
                     .filter(outbox -> outbox.window().length() == steer.length())
                     .toList();
             var watch = new ArrayList<>(steer.watch());

@@ -6,15 +6,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import skycube.cube.Buckets;
-import skycube.cube.Demand;
-import skycube.cube.Name;
-import skycube.cube.Shape;
-import skycube.wire.Bands;
+import skycube.cube.GroupKey;
+import skycube.cube.HistogramBuckets;
+import skycube.cube.ViewDemand;
+import skycube.cube.ViewShape;
+import skycube.wire.CountAboveBucket;
 import skycube.wire.OrderMessage.Detail;
 import skycube.wire.OrderMessage.Steer;
+import skycube.wire.PercentileBands;
 import skycube.wire.SendThreshold;
-import skycube.wire.ValuesAbove;
 
 /** What is wanted of one view's windows of one length: first by the queries' demands, then as the hub steers. */
 final class SendPolicy {
@@ -22,38 +22,38 @@ final class SendPolicy {
     /** A band begins one or two such steps below a threshold, so that it seldom has to follow it. */
     private static final int STEP_BUCKETS = 16;
 
-    private final WantedBands bands;
-    private final Set<Name> watched = new LinkedHashSet<>();
+    private final WantedPercentileBands bands;
+    private final Set<GroupKey> watched = new LinkedHashSet<>();
     private List<SendThreshold> sieves = List.of();
     private boolean whole;
     private boolean listsAll;
     private int depth;
 
     /** @param bands those of the whole view, whose windows share their blocks */
-    SendPolicy(WantedBands bands) {
+    SendPolicy(WantedPercentileBands bands) {
         this.bands = bands;
     }
 
     /** How many groups of a window should be kept so that their histograms can cross in bands. */
-    int mostBandedGroups(Shape shape) {
+    int mostBandedGroups(ViewShape shape) {
         if (bands.isEnabled()) {
             return Detail.MAX_GROUPS;
         }
-        return bands.areWindowsApart() && !highBuckets(shape).equals(Bands.ALL) ? Steer.MAX_WATCHED : 0;
+        return bands.areWindowsApart() && !highBuckets(shape).equals(PercentileBands.ALL) ? Steer.MAX_WATCHED : 0;
     }
 
-    Function<Name, Bands> bandsByGroup(Shape shape) {
+    Function<GroupKey, PercentileBands> bandsByGroup(ViewShape shape) {
         if (bands.isEnabled()) {
             return bands::of;
         }
-        Bands high = highBuckets(shape);
-        return group -> watched.contains(group) ? Bands.ALL : high;
+        PercentileBands high = highBuckets(shape);
+        return group -> watched.contains(group) ? PercentileBands.ALL : high;
     }
 
-    void demand(List<Demand> demands) {
-        whole = demands.stream().anyMatch(Demand::whole);
-        listsAll = demands.stream().anyMatch(Demand::listsAll);
-        depth = demands.stream().mapToInt(Demand::depth).max().orElse(0);
+    void demand(List<ViewDemand> demands) {
+        whole = demands.stream().anyMatch(ViewDemand::whole);
+        listsAll = demands.stream().anyMatch(ViewDemand::listsAll);
+        depth = demands.stream().mapToInt(ViewDemand::depth).max().orElse(0);
     }
 
     void steer(Steer steer) {
@@ -82,19 +82,19 @@ final class SendPolicy {
         return listsAll;
     }
 
-    Collection<Name> watched() {
+    Collection<GroupKey> watched() {
         return watched;
     }
 
     /** Where groups cross only for their high values, the hub needs no more than a count of the others to rule them out. */
-    private Bands highBuckets(Shape shape) {
+    private PercentileBands highBuckets(ViewShape shape) {
         int lowest = sieves(true).stream()
-                .mapToInt(sieve -> ValuesAbove.of(sieve.measure(), shape)
-                        .map(ValuesAbove::bucket)
+                .mapToInt(sieve -> CountAboveBucket.of(sieve.measure(), shape)
+                        .map(CountAboveBucket::bucket)
                         .orElse(0))
                 .min()
                 .orElse(0);
-        return Bands.between((lowest / STEP_BUCKETS - 1) * STEP_BUCKETS, Buckets.COUNT);
+        return PercentileBands.between((lowest / STEP_BUCKETS - 1) * STEP_BUCKETS, HistogramBuckets.COUNT);
     }
 
     /** How many of the largest groups to send when there is no send threshold. */

@@ -1,8 +1,8 @@
 package skycube.site.uplink;
 
 import java.util.List;
-import skycube.cube.Keys;
-import skycube.cube.Partial;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.PartialTotals;
 import skycube.wire.Report.Block;
 
 /** Learns what cells cost on the link, so that a report can be sized before it is coded. */
@@ -19,8 +19,8 @@ final class SizeEstimator {
     private long usualCells;
 
     /** How many cells it counts as. */
-    static long cellsOf(Partial partial) {
-        Keys names = partial.groups().keys();
+    static long cellsOf(PartialTotals partial) {
+        NumberedKeySet names = partial.groups().keys();
         return partial.size() + cellsOfNames(names.size(), names.keyBytes());
     }
 
@@ -34,7 +34,7 @@ final class SizeEstimator {
     }
 
     void learn(long cells, long bytes) {
-        if (cells >= Outbox.FEW_GROUPS) {
+        if (cells >= WindowOutbox.FEW_GROUPS) {
             // A small report may be all known names, which says little about what a large one would cost.
             double weight = Math.min(1, 2.0 * cells / Math.max(1, usualCells));
             bytesPerCell = Math.max(0.25, weight * bytes / cells + (1 - weight) * bytesPerCell);
@@ -49,7 +49,7 @@ final class SizeEstimator {
 
     /** How many cells fit, if none of their names has crossed before. */
     static int newCellsWithin(long bytes) {
-        return Math.clamp((long) (bytes / NEW_CELL_BYTES), Outbox.FEW_GROUPS, Integer.MAX_VALUE);
+        return Math.clamp((long) (bytes / NEW_CELL_BYTES), WindowOutbox.FEW_GROUPS, Integer.MAX_VALUE);
     }
 
     /** Cells beyond the usual number are taken to be new, as they are when a flood begins. */
@@ -58,6 +58,6 @@ final class SizeEstimator {
         double cells = bytes <= usualBytes
                 ? bytes / bytesPerCell
                 : usualCells + (bytes - usualBytes) / Math.max(bytesPerCell, NEW_CELL_BYTES);
-        return (int) Math.max(Outbox.FEW_GROUPS, cells);
+        return (int) Math.max(WindowOutbox.FEW_GROUPS, cells);
     }
 }

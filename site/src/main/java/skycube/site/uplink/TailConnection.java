@@ -7,7 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.wire.BulkSender;
+import skycube.wire.BulkBytesTracker;
 import skycube.wire.LinkControl;
 import skycube.wire.PeerMessage.Taken;
 import skycube.wire.Session;
@@ -15,7 +15,7 @@ import skycube.wire.TailMessage;
 import skycube.wire.TailMessage.TailPage;
 import skycube.wire.TailMessage.TailPiece;
 import skycube.wire.TailMessage.TailRequest;
-import skycube.wire.TailRequests;
+import skycube.wire.TailSendState;
 
 /** What one hub wants of this site's tails, and the pages that are on their way to it. */
 final class TailConnection {
@@ -25,18 +25,18 @@ final class TailConnection {
     private final LinkControl budget;
 
     /** The hub may speak on a session before the site has chosen it. */
-    private final Map<Session, TailRequests> requests = new HashMap<>();
+    private final Map<Session, TailSendState> requests = new HashMap<>();
 
     private @Nullable Session session;
-    private BulkSender sent;
+    private BulkBytesTracker sent;
 
     TailConnection(LinkControl budget) {
         this.budget = budget;
-        sent = new BulkSender(budget);
+        sent = new BulkBytesTracker(budget);
     }
 
     void onMessage(Session from, TailMessage message) {
-        requests.computeIfAbsent(from, _ -> new TailRequests()).onMessage(message);
+        requests.computeIfAbsent(from, _ -> new TailSendState()).onMessage(message);
     }
 
     void onTaken(Taken taken, Now now) {
@@ -48,7 +48,7 @@ final class TailConnection {
         if (session != routes.session()) {
             session = routes.session();
             sent.abandon();
-            sent = new BulkSender(budget);
+            sent = new BulkBytesTracker(budget);
         } else if (sent.stalledMillis(now) >= STALL_MILLIS) {
             sent.abandon();
         } else {
@@ -57,7 +57,7 @@ final class TailConnection {
     }
 
     Stream<TailRequest> unsent() {
-        return Stream.ofNullable(requests.get(session)).flatMap(TailRequests::unsent);
+        return Stream.ofNullable(requests.get(session)).flatMap(TailSendState::unsent);
     }
 
     /** Sends a page if the link has room, the hub has given credit, and the source has one. */
@@ -65,7 +65,7 @@ final class TailConnection {
         if (session == null
                 || !budget.hasRoom()
                 || sent.hasAbandoned()
-                || !(requests.get(session) instanceof TailRequests wanted)) {
+                || !(requests.get(session) instanceof TailSendState wanted)) {
             return Optional.empty();
         }
         Optional<TailPage> page = wanted.next(source);

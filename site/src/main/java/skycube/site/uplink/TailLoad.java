@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
+import skycube.cube.PartialTotals;
 import skycube.cube.View;
-import skycube.cube.aggregate.ExactValues;
+import skycube.cube.ViewShape;
+import skycube.cube.aggregate.ExactPercentileView;
 import skycube.site.Cube;
 import skycube.wire.TailMessage.TailPiece;
 import skycube.wire.TailMessage.TailRequest;
@@ -23,20 +23,20 @@ final class TailLoad implements Cube.Overflow {
 
     private final TailRequest request;
     private final TailSeal seal;
-    private final Shape shape;
+    private final ViewShape shape;
     private final long memoryBytes;
-    private final CompletableFuture<Partial> reading;
+    private final CompletableFuture<PartialTotals> reading;
     private final CompletableFuture<List<SortedPage>> pages;
 
     /** Only the cube touches it until the load is done. */
     private GroupSorter sorter;
 
-    /** @param ofValues whether the tail is that of the view's {@link ExactValues} */
+    /** @param ofValues whether the tail is that of the view's {@link ExactPercentileView} */
     TailLoad(Cube cube, View view, boolean ofValues, TailRequest request, long epoch, long memoryBytes) {
         this.request = request;
         this.memoryBytes = memoryBytes;
         seal = new TailSeal(epoch, cube.sealPosition(request.window().end()));
-        shape = (ofValues ? ExactValues.viewOf(view) : view).shape();
+        shape = (ofValues ? ExactPercentileView.viewOf(view) : view).shape();
         sorter = new GroupSorter(shape, request.from(), memoryBytes);
         reading = ofValues ? cube.loadValues(view, request.window()) : cube.load(view, request.window(), this);
         pages = reading.thenApply(this::finish);
@@ -48,7 +48,7 @@ final class TailLoad implements Cube.Overflow {
     }
 
     @Override
-    public void take(Partial totals) {
+    public void take(PartialTotals totals) {
         sorter.add(totals.groups());
     }
 
@@ -101,7 +101,7 @@ final class TailLoad implements Cube.Overflow {
         return pages.state() == Future.State.SUCCESS ? pages.resultNow() : List.of();
     }
 
-    private List<SortedPage> finish(Partial rest) {
+    private List<SortedPage> finish(PartialTotals rest) {
         take(rest);
         List<SortedPage> run = sorter.finish();
         return run.isEmpty() ? List.of(SortedPage.EMPTY) : run;

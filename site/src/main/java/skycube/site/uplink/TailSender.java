@@ -8,9 +8,9 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.Demand;
 import skycube.cube.Now;
-import skycube.cube.aggregate.ExactValues;
+import skycube.cube.ViewDemand;
+import skycube.cube.aggregate.ExactPercentileView;
 import skycube.site.Cube;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.RollUpPendingException;
@@ -40,7 +40,7 @@ final class TailSender {
     /** Until these are forgotten, they keep their requests from being tried again. */
     private final List<TailLoad> failed = new ArrayList<>();
 
-    private SortedMap<Long, List<Demand>> demands = new TreeMap<>();
+    private SortedMap<Long, List<ViewDemand>> demands = new TreeMap<>();
     private long retriedAt = Now.LONG_AGO;
 
     /** @param memoryBytes about what all its loads may hold together */
@@ -50,7 +50,7 @@ final class TailSender {
         loadBytes = Math.max(LEAST_LOAD_BYTES, memoryBytes / (2 * MOST_LOADS));
     }
 
-    void demand(SortedMap<Long, List<Demand>> byView) {
+    void demand(SortedMap<Long, List<ViewDemand>> byView) {
         demands = byView;
     }
 
@@ -139,7 +139,7 @@ final class TailSender {
     /** Empty while no query that this site knows has that view. */
     private Optional<TailLoad> begin(TailRequest request, long epoch) {
         boolean ofValues = !demands.containsKey(request.view());
-        return Optional.ofNullable(demands.get(ofValues ? ExactValues.idOf(request.view()) : request.view()))
+        return Optional.ofNullable(demands.get(ofValues ? ExactPercentileView.idOf(request.view()) : request.view()))
                 .map(found -> new TailLoad(cube, found.getFirst().view(), ofValues, request, epoch, loadBytes));
     }
 

@@ -15,35 +15,35 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
-import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.cube.SchemaGrowth;
-import skycube.cube.Spill;
-import skycube.site.ControlLog;
+import skycube.cube.SpillFiles;
+import skycube.cube.ViewDemand;
+import skycube.site.CatalogAndVoteLog;
 import skycube.site.Cube;
 import skycube.site.RecordsBehindException;
 import skycube.site.SiteSchema;
-import skycube.site.log.state.CopyCheck;
+import skycube.site.log.state.RestoredLogVerdict;
 import skycube.wire.Catalog;
 import skycube.wire.CatalogMessage;
-import skycube.wire.Chain;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FlowMessage.FlowControl;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage;
 import skycube.wire.FrameMessage.Ack;
 import skycube.wire.FrameMessage.Lost;
 import skycube.wire.FrameMessage.Origin;
 import skycube.wire.KeptFrom;
-import skycube.wire.Layout;
 import skycube.wire.LinkControl;
 import skycube.wire.LogHistory;
 import skycube.wire.LogThrottle;
 import skycube.wire.Message;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.OrderMessage.Orders;
 import skycube.wire.PeerMessage.Relayed;
 import skycube.wire.PeerMessage.Taken;
@@ -74,11 +74,11 @@ public final class Uplink implements Endpoint {
      * @param clock elapsed milliseconds, which also pass within a poll
      */
     public record Parts(
-            Layout layout,
-            Layout.Site site,
+            ClusterLayout layout,
+            ClusterLayout.Site site,
             Cube cube,
-            ControlLog catalog,
-            Supplier<List<Demand>> demands,
+            CatalogAndVoteLog catalog,
+            Supplier<List<ViewDemand>> demands,
             Supplier<OptionalLong> leadingTerm,
             Supplier<LogHistory> history,
             Connection.Dialer dialer,
@@ -93,11 +93,11 @@ public final class Uplink implements Endpoint {
 
         /** For a node that is never in doubt whether it still leads. */
         public Parts(
-                Layout layout,
-                Layout.Site site,
+                ClusterLayout layout,
+                ClusterLayout.Site site,
                 Cube cube,
-                ControlLog catalog,
-                Supplier<List<Demand>> demands,
+                CatalogAndVoteLog catalog,
+                Supplier<List<ViewDemand>> demands,
                 Supplier<OptionalLong> leadingTerm,
                 Supplier<LogHistory> history,
                 Connection.Dialer dialer,
@@ -136,7 +136,7 @@ public final class Uplink implements Endpoint {
     /** For metrics. Rates are in bytes a second. */
     public record Stats(long bytesSent, long framesSent, long chainsBegun, long linkRate, long backlogBytes) {}
 
-    private record Broadcast(FrameScheduler feed, Delivery delivery, FrameCredit credit, long beganAt) {}
+    private record Broadcast(FrameScheduler feed, FrameDelivery delivery, FrameCredit credit, long beganAt) {}
 
     private final Parts parts;
     private final SiteSchema schema;
@@ -159,13 +159,13 @@ public final class Uplink implements Endpoint {
     private long framesSent;
     private long bytesSent;
     private volatile Stats stats = new Stats(0, 0, 0, 0, 0);
-    private volatile HubNeeds needs = HubNeeds.UNKNOWN;
+    private volatile OldestNeededTimes needs = OldestNeededTimes.UNKNOWN;
     private volatile boolean knowsAllQueries;
     private volatile long sealedBefore;
     private volatile long regionsKnownThrough;
     private volatile long storedCheckedEpoch;
     private volatile long checkedEpoch;
-    private volatile CopyCheck copyCheck = CopyCheck.NONE;
+    private volatile RestoredLogVerdict copyCheck = RestoredLogVerdict.NONE;
     private volatile Optional<String> schemaConflict = Optional.empty();
 
     public Uplink(Parts parts) {
@@ -185,7 +185,7 @@ public final class Uplink implements Endpoint {
         for (HubConnection line : lines) {
             Session session = line.dialing().sessionOn(from);
             try {
-                Message message = session == null ? null : Messages.decode(bytes);
+                Message message = session == null ? null : MessageCodec.decode(bytes);
                 if (message instanceof CatalogMessage.Definitions(var entries, var _)) {
                     entries.forEach(signed -> noteSchema(signed.entry()));
                 }
@@ -223,7 +223,7 @@ public final class Uplink implements Endpoint {
                     .mapToLong(LogHistory.Epoch::id)
                     .reduce(0, (_, later) -> later);
             checkedEpoch = 0;
-            copyCheck = CopyCheck.NONE;
+            copyCheck = RestoredLogVerdict.NONE;
             tails.reset();
             endChain();
             lines.forEach(line -> line.dialing().restart(0, now));
@@ -258,7 +258,7 @@ public final class Uplink implements Endpoint {
             if (broadcast != null) {
                 send(broadcast.feed(), broadcast.delivery(), broadcast.credit(), now);
             }
-        } catch (Spill.NoRoomException e) {
+        } catch (SpillFiles.NoRoomException e) {
             // Only the chain's own tables are half changed, and the site can go on saving records without them.
             LOG.warn("Beginning the chain anew, since neither heap nor disk has room for it: {}", e.toString());
             var _ = discardOrders(now);
@@ -292,7 +292,7 @@ public final class Uplink implements Endpoint {
     }
 
     /** What the hubs last said that they need for final answers. Any thread may ask. */
-    public HubNeeds needs() {
+    public OldestNeededTimes needs() {
         return needs;
     }
 
@@ -320,7 +320,7 @@ public final class Uplink implements Endpoint {
     }
 
     /** What the hubs have told this leader of its log's newest start on copied folders. Any thread may ask. */
-    public CopyCheck copyCheck() {
+    public RestoredLogVerdict copyCheck() {
         return copyCheck;
     }
 
@@ -334,7 +334,7 @@ public final class Uplink implements Endpoint {
                 && copyCheck.epoch() == 0
                 && broadcast != null
                 && lines.stream().anyMatch(broadcast.delivery()::isFollowedBy)) {
-            copyCheck = CopyCheck.passed(history);
+            copyCheck = RestoredLogVerdict.passed(history);
         }
     }
 
@@ -347,7 +347,7 @@ public final class Uplink implements Endpoint {
     }
 
     /** It goes by the fleet, since this node's topology may lack a hub. */
-    private boolean isFollowedByEveryHub(Delivery delivery, Catalog catalog) {
+    private boolean isFollowedByEveryHub(FrameDelivery delivery, Catalog catalog) {
         List<String> followers = lines.stream()
                 .filter(delivery::isFollowedBy)
                 .map(HubConnection::hub)
@@ -373,13 +373,13 @@ public final class Uplink implements Endpoint {
             case FlowControl flowControl -> {
                 line.onOutlook(session, flowControl);
                 Catalog catalog = parts.catalog().catalog();
-                needs = HubNeeds.of(
+                needs = OldestNeededTimes.of(
                         lines.stream().filter(each -> each.isIn(catalog)).toList(), catalog);
             }
             case CatalogMessage.Unproved(var digests) -> control.onUnproved(digests);
             case FleetMessage.ToVoter(var request) -> control.onRequest(request, line::sendVote, now);
             case FrameMessage.LogWentBack(long lostSeal) ->
-                copyCheck = copyCheck.with(CopyCheck.failed(history, lostSeal));
+                copyCheck = copyCheck.with(RestoredLogVerdict.failed(history, lostSeal));
             case SessionMessage.Refused(String reason) -> line.onRefused(reason, now);
             case Relayed(String site, FleetMessage.ToVoter(var request)) ->
                 control.onRequest(request, (vote, later) -> line.sendVote(new Relayed(site, vote), later), now);
@@ -408,7 +408,7 @@ public final class Uplink implements Endpoint {
                     current.credit().onAck(ack, now);
                 });
             }
-            case Lost(Chain chain) -> {
+            case Lost(FrameChainId chain) -> {
                 hub.abandon(chain);
                 inChain(chain).ifPresent(current -> current.delivery().onLost(hub));
             }
@@ -422,7 +422,7 @@ public final class Uplink implements Endpoint {
         }
     }
 
-    private Optional<Broadcast> inChain(Chain chain) {
+    private Optional<Broadcast> inChain(FrameChainId chain) {
         return Optional.ofNullable(broadcast)
                 .filter(current -> current.delivery().chain().equals(chain));
     }
@@ -444,16 +444,16 @@ public final class Uplink implements Endpoint {
 
     private void renewChain(long leadingTerm, Now now) {
         if (broadcast != null) {
-            Delivery.State state = now.since(broadcast.beganAt()) < CHAIN_GAP_MILLIS
-                    ? Delivery.State.RUNNING
+            FrameDelivery.State state = now.since(broadcast.beganAt()) < CHAIN_GAP_MILLIS
+                    ? FrameDelivery.State.RUNNING
                     : broadcast.delivery().state();
             // Only a chain's first frame tells the hubs from when the site has kept a field.
             boolean isOutdated = !toldKeptFrom.equals(parts.catalog().keptFrom());
-            if (state == Delivery.State.BROKEN
+            if (state == FrameDelivery.State.BROKEN
                     || isOutdated
                     || now.since(broadcast.delivery().heardAt()) > ABANDON_MILLIS) {
                 endChain();
-            } else if (state == Delivery.State.RENEWAL_DUE) {
+            } else if (state == FrameDelivery.State.RENEWAL_DUE) {
                 broadcast.feed().startOver();
                 beginChain(broadcast.feed(), leadingTerm, now);
             }
@@ -464,7 +464,7 @@ public final class Uplink implements Endpoint {
     }
 
     private void beginChain(FrameScheduler feed, long leadingTerm, Now now) {
-        var chain = new Chain(leadingTerm, chainsBegun++);
+        var chain = new FrameChainId(leadingTerm, chainsBegun++);
         LOG.info("Beginning {}", chain);
         toldKeptFrom = parts.catalog().keptFrom();
         var origin = new Origin(
@@ -472,19 +472,19 @@ public final class Uplink implements Endpoint {
                 history.abridged(Origin.EPOCHS),
                 storedCheckedEpoch,
                 toldKeptFrom);
-        broadcast =
-                new Broadcast(feed, new Delivery(chain, origin, lines, budget, now), new FrameCredit(), now.elapsed());
+        broadcast = new Broadcast(
+                feed, new FrameDelivery(chain, origin, lines, budget, now), new FrameCredit(), now.elapsed());
         passOnDemands(feed, now);
     }
 
     private void passOnDemands(FrameScheduler feed, Now now) {
-        SortedMap<Long, List<Demand>> byView = byView(parts.demands().get());
+        SortedMap<Long, List<ViewDemand>> byView = byView(parts.demands().get());
         feed.demand(byView, now);
         tails.demand(byView);
     }
 
-    static SortedMap<Long, List<Demand>> byView(List<Demand> demands) {
-        return demands.stream().collect(Collectors.groupingBy(Demand::id, TreeMap::new, Collectors.toList()));
+    static SortedMap<Long, List<ViewDemand>> byView(List<ViewDemand> demands) {
+        return demands.stream().collect(Collectors.groupingBy(ViewDemand::id, TreeMap::new, Collectors.toList()));
     }
 
     private void endChain() {
@@ -495,7 +495,7 @@ public final class Uplink implements Endpoint {
         }
     }
 
-    private void send(FrameScheduler feed, Delivery delivery, FrameCredit credit, Now now) {
+    private void send(FrameScheduler feed, FrameDelivery delivery, FrameCredit credit, Now now) {
         delivery.poll(now);
         // Looking over every view takes a while, and what gathers meanwhile shares a frame.
         if (now.since(turnAt) < TURN_MILLIS) {
@@ -525,7 +525,7 @@ public final class Uplink implements Endpoint {
     }
 
     /** After a large frame there may be more to report, so the next turn comes at once, and tails wait for it. */
-    private void sendFrame(FrameScheduler.Built built, Delivery delivery, FrameCredit credit, Now now) {
+    private void sendFrame(FrameScheduler.Built built, FrameDelivery delivery, FrameCredit credit, Now now) {
         credit.onSent(built.frame().length);
         FrameMessage.Progress marked = built.progress().with(parts.catalog().newestMark());
         delivery.add(new FrameScheduler.Built(built.frame(), marked), now);

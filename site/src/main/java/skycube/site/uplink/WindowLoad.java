@@ -3,7 +3,7 @@ package skycube.site.uplink;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import skycube.cube.Partial;
+import skycube.cube.PartialTotals;
 import skycube.site.Cube;
 
 /**
@@ -17,15 +17,18 @@ final class WindowLoad implements Cube.Overflow {
     /** A window of up to this size is always kept whole. */
     private static final long LEAST_ROOM_BYTES = 1 << 18;
 
-    private final Supplier<Outbox> blank;
+    private final Supplier<WindowOutbox> blank;
     private final long roomBytes;
-    private final CompletableFuture<Partial> reading;
-    private final CompletableFuture<Outbox> result;
+    private final CompletableFuture<PartialTotals> reading;
+    private final CompletableFuture<WindowOutbox> result;
 
     /** Only the cube touches it until the load is done. */
-    private Outbox loaded;
+    private WindowOutbox loaded;
 
-    WindowLoad(Supplier<Outbox> blank, long roomBytes, Function<Cube.Overflow, CompletableFuture<Partial>> loader) {
+    WindowLoad(
+            Supplier<WindowOutbox> blank,
+            long roomBytes,
+            Function<Cube.Overflow, CompletableFuture<PartialTotals>> loader) {
         this.blank = blank;
         this.roomBytes = roomBytes;
         loaded = blank.get();
@@ -39,12 +42,12 @@ final class WindowLoad implements Cube.Overflow {
     }
 
     @Override
-    public void take(Partial part) {
+    public void take(PartialTotals part) {
         add(part, true);
     }
 
     @Override
-    public boolean takeLargeChunk(Supplier<Partial> totals) {
+    public boolean takeLargeChunk(Supplier<PartialTotals> totals) {
         add(totals.get(), false);
         return true;
     }
@@ -54,7 +57,7 @@ final class WindowLoad implements Cube.Overflow {
         loaded = blank.get();
     }
 
-    CompletableFuture<Outbox> result() {
+    CompletableFuture<WindowOutbox> result() {
         return result;
     }
 
@@ -70,10 +73,10 @@ final class WindowLoad implements Cube.Overflow {
     boolean wasLarge() {
         return result.isCompletedExceptionally()
                 || loaded.isSummarized()
-                || loaded.memoryBytes() >= LoadAdmission.SMALL_BYTES;
+                || loaded.memoryBytes() >= WindowLoadAdmission.SMALL_BYTES;
     }
 
-    private Outbox add(Partial part, boolean isOwned) {
+    private WindowOutbox add(PartialTotals part, boolean isOwned) {
         if (loaded.memoryBytes() + part.memoryBytes() > maxBytes()) {
             loaded.summarize();
         }

@@ -3,10 +3,10 @@ package skycube.site.uplink;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Cells;
 import skycube.cube.Coarsener;
 import skycube.cube.Fold;
-import skycube.cube.Shape;
+import skycube.cube.KeyedTotals;
+import skycube.cube.ViewShape;
 import skycube.wire.Report.Withheld;
 
 /**
@@ -15,8 +15,8 @@ import skycube.wire.Report.Withheld;
  */
 final class WithheldBounds {
 
-    private final Shape shape;
-    private final Cells cells;
+    private final ViewShape shape;
+    private final KeyedTotals cells;
     private final ColdGroups cold;
     private final Coarsener coarsener;
     private final long[] caps;
@@ -26,7 +26,7 @@ final class WithheldBounds {
     private @Nullable CoarseTotals coarse;
 
     /** @param groups how many of the cells withhold something */
-    WithheldBounds(Shape shape, Cells cells, int groups, ColdGroups cold, Coarsener coarsener) {
+    WithheldBounds(ViewShape shape, KeyedTotals cells, int groups, ColdGroups cold, Coarsener coarsener) {
         this.cold = cold;
         this.shape = shape;
         this.cells = cells;
@@ -38,13 +38,13 @@ final class WithheldBounds {
         saturated = isSaturated(totals, shape);
     }
 
-    static boolean isSaturated(long[] totals, Shape shape) {
+    static boolean isSaturated(long[] totals, ViewShape shape) {
         return IntStream.range(0, totals.length)
                 .anyMatch(measure -> shape.folds().get(measure) == Fold.SUM && totals[measure] == Fold.UNBOUNDED);
     }
 
     /** That row of another table is being merged in. The caps hold again once {@link #raiseCapsTo} has been told where. */
-    void add(Cells other, int row) {
+    void add(KeyedTotals other, int row) {
         coarse = null;
         for (int measure = 0; measure < totals.length; measure++) {
             Fold fold = shape.folds().get(measure);

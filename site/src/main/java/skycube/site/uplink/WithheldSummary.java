@@ -1,8 +1,8 @@
 package skycube.site.uplink;
 
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Cells;
-import skycube.cube.Shape;
+import skycube.cube.KeyedTotals;
+import skycube.cube.ViewShape;
 import skycube.wire.Report.Withheld;
 
 /**
@@ -10,17 +10,17 @@ import skycube.wire.Report.Withheld;
  * one group had been the largest in them all. So they are wide, but true.
  */
 final class WithheldSummary {
-    private final Shape shape;
+    private final ViewShape shape;
     private final long[] caps;
     private final long[] totals;
 
-    WithheldSummary(Shape shape) {
+    WithheldSummary(ViewShape shape) {
         this.shape = shape;
         caps = shape.identities();
         totals = shape.identities();
     }
 
-    void add(Cells groups) {
+    void add(KeyedTotals groups) {
         long[] tableCaps = shape.identities();
         long[] tableTotals = shape.identities();
         groups.survey(groups.allRows(), tableCaps, tableTotals);

@@ -74,6 +74,6 @@ final class WorkTimer {
 
     /** How many cells can be coded in the time of a frame. Nothing tells where a flood's known names end, hence the limit. */
     int cellsInFrame() {
-        return (int) Math.clamp(FRAME_MILLIS / millisPerCell, 2 * LEAST_CELLS, Draft.MAX_CELLS);
+        return (int) Math.clamp(FRAME_MILLIS / millisPerCell, 2 * LEAST_CELLS, FrameDraft.MAX_CELLS);
     }
 }

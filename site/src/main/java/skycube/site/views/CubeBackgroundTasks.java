@@ -15,44 +15,48 @@ import java.util.function.Consumer;
 
 /** The slow work that {@link LiveTotals} hands off, each kind in a lane of its own. */
 final class CubeBackgroundTasks implements LiveTotals.Helpers {
-    private final Queue<Layer> uncoded = new ConcurrentLinkedQueue<>();
-    private final Inbox inbox;
-    private final Scanner scanner;
-    private final ViewPanes panes;
+    private final Queue<SliceLayer> uncoded = new ConcurrentLinkedQueue<>();
+    private final LiveEventQueue inbox;
+    private final RecordScanner scanner;
+    private final ViewPaneManager panes;
     private final long heldBytes;
-    private final TaskLane catchUps;
-    private final TaskLane olderCatchUps;
-    private final TaskLane writes;
-    private final Consumer<Snapshot> rollUp;
-    private final List<Consumer<Snapshot>> upkeep;
-    private volatile Snapshot latest = Snapshot.NOTHING;
+    private final BoundedTaskExecutor catchUps;
+    private final BoundedTaskExecutor olderCatchUps;
+    private final BoundedTaskExecutor writes;
+    private final Consumer<LiveTotalsSnapshot> rollUp;
+    private final List<Consumer<LiveTotalsSnapshot>> upkeep;
+    private volatile LiveTotalsSnapshot latest = LiveTotalsSnapshot.NOTHING;
 
     CubeBackgroundTasks(
             SiteCube.Parts parts,
-            Scanner scanner,
-            ViewPanes panes,
+            RecordScanner scanner,
+            ViewPaneManager panes,
             RollUpKeeper keeper,
             RetainedTotalsKeeper retainer) {
         this.scanner = scanner;
         this.panes = panes;
         heldBytes = parts.settings().heldBytes();
         // Coding between events keeps tallies from piling up faster than they shrink.
-        inbox = new Inbox(parts.executor(), parts.settings().queueBytes(), parts.elapsedMillis(), this::codeLayers);
-        catchUps = new TaskLane(parts.executor(), parts.settings().threads());
-        olderCatchUps = new TaskLane(parts.executor(), parts.settings().threads());
-        writes = new TaskLane(parts.executor(), parts.settings().threads());
+        inbox = new LiveEventQueue(
+                parts.executor(), parts.settings().queueBytes(), parts.elapsedMillis(), this::codeLayers);
+        catchUps = new BoundedTaskExecutor(parts.executor(), parts.settings().threads());
+        olderCatchUps =
+                new BoundedTaskExecutor(parts.executor(), parts.settings().threads());
+        writes = new BoundedTaskExecutor(parts.executor(), parts.settings().threads());
         rollUp = parts.settings().rollsUp()
                 ? latestOnly(parts.executor(), keeper::tend).andThen(latestOnly(parts.executor(), retainer::tend))
                 : _ -> {};
         upkeep = List.of(
                 latestOnly(parts.executor(), panes::rollUp),
                 latestOnly(parts.executor(), panes::makeUpForAbsence),
-                oncePer(Grain.SLICE, this::tendRollUp),
-                oncePer(Grain.MINUTE, latestOnly(parts.executor(), snapshot -> panes.expire(snapshot.sealedBefore()))));
+                oncePer(PaneLength.SLICE, this::tendRollUp),
+                oncePer(
+                        PaneLength.MINUTE,
+                        latestOnly(parts.executor(), snapshot -> panes.expire(snapshot.sealedBefore()))));
     }
 
     /** Starts a round of the {@link RollUpKeeper}, and one of the {@link RetainedTotalsKeeper}. */
-    void tendRollUp(Snapshot snapshot) {
+    void tendRollUp(LiveTotalsSnapshot snapshot) {
         latest = snapshot.withoutTotals();
         rollUp.accept(latest);
     }
@@ -61,28 +65,35 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
         rollUp.accept(latest);
     }
 
-    Inbox inbox() {
+    LiveEventQueue inbox() {
         return inbox;
     }
 
     @Override
-    public void code(Layer layer) {
+    public void code(SliceLayer layer) {
         uncoded.add(layer);
     }
 
     @Override
     public void catchUp(
-            long slice, long position, List<LiveFeed> feeds, boolean isUrgent, Consumer<Optional<List<Layer>>> done) {
+            long slice,
+            long position,
+            List<LiveViewGeneration> feeds,
+            boolean isUrgent,
+            Consumer<Optional<List<SliceLayer>>> done) {
         (isUrgent ? catchUps : olderCatchUps).execute(() -> {
-            var layers = new ArrayList<Layer>();
+            var layers = new ArrayList<SliceLayer>();
             try {
                 scanner.tallies(
-                        new Scanner.Scan(Grain.SLICE.around(slice), position),
-                        feeds.stream().map(LiveFeed::view).toList(),
+                        new RecordScanner.Scan(PaneLength.SLICE.around(slice), position),
+                        feeds.stream().map(LiveViewGeneration::view).toList(),
                         tallies -> {
-                            layers.add(new Layer(feeds, tallies));
+                            layers.add(new SliceLayer(feeds, tallies));
                             layers.getLast().code();
-                            if (layers.stream().mapToLong(Layer::codedBytes).sum() > heldBytes) {
+                            if (layers.stream()
+                                            .mapToLong(SliceLayer::codedBytes)
+                                            .sum()
+                                    > heldBytes) {
                                 throw new CancellationException();
                             }
                         });
@@ -98,7 +109,7 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
     }
 
     @Override
-    public void writePane(long slice, Snapshot snapshot, Runnable done) {
+    public void writePane(long slice, LiveTotalsSnapshot snapshot, Runnable done) {
         writes.execute(() -> {
             try {
                 panes.write(slice, snapshot);
@@ -114,20 +125,20 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
     }
 
     @Override
-    public void tidy(Snapshot snapshot) {
+    public void tidy(LiveTotalsSnapshot snapshot) {
         upkeep.forEach(job -> job.accept(snapshot));
     }
 
     private void codeLayers() {
-        for (Layer layer = uncoded.poll(); layer != null; layer = uncoded.poll()) {
+        for (SliceLayer layer = uncoded.poll(); layer != null; layer = uncoded.poll()) {
             layer.code();
         }
     }
 
     /** Runs the job in the background, and skips the snapshots that a newer one overtakes meanwhile. */
-    private static Consumer<Snapshot> latestOnly(Executor executor, Consumer<Snapshot> job) {
-        var lane = new TaskLane(executor, 1);
-        var newest = new AtomicReference<Snapshot>();
+    private static Consumer<LiveTotalsSnapshot> latestOnly(Executor executor, Consumer<LiveTotalsSnapshot> job) {
+        var lane = new BoundedTaskExecutor(executor, 1);
+        var newest = new AtomicReference<LiveTotalsSnapshot>();
         return snapshot -> {
             if (newest.getAndSet(snapshot) == null) {
                 lane.execute(() -> job.accept(requireNonNull(newest.getAndSet(null))));
@@ -135,7 +146,7 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
         };
     }
 
-    private static Consumer<Snapshot> oncePer(Grain grain, Consumer<Snapshot> job) {
+    private static Consumer<LiveTotalsSnapshot> oncePer(PaneLength grain, Consumer<LiveTotalsSnapshot> job) {
         var last = new AtomicLong(-1);
         return snapshot -> {
             long start = grain.around(snapshot.sealedBefore()).start();

@@ -5,26 +5,26 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Digest;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
-import skycube.cube.aggregate.Chunk;
+import skycube.cube.PartialTotals;
+import skycube.cube.ViewShape;
+import skycube.cube.aggregate.EncodedTotals;
 
 /**
  * Decodes a large chunk once for all who want it while its totals are in use. A new leader loads each slice of a flood for
  * dozens of windows. Safe for any thread.
  */
 final class DecodedChunks {
-    private record Id(Shape shape, int bytes, long digest) {}
+    private record Id(ViewShape shape, int bytes, long digest) {}
 
     private static final class Entry {
-        private WeakReference<@Nullable Partial> totals = new WeakReference<>(null);
+        private WeakReference<@Nullable PartialTotals> totals = new WeakReference<>(null);
         private volatile boolean hasDecoded;
 
-        synchronized Partial totalsOf(Chunk chunk, Shape shape) {
-            Partial known = totals.get();
+        synchronized PartialTotals totalsOf(EncodedTotals chunk, ViewShape shape) {
+            PartialTotals known = totals.get();
             if (known == null) {
-                known = Partial.empty(shape);
-                Chunk.addTotals(chunk.totals(), known);
+                known = PartialTotals.empty(shape);
+                EncodedTotals.addTotals(chunk.totals(), known);
                 totals = new WeakReference<>(known);
                 hasDecoded = true;
             }
@@ -39,7 +39,7 @@ final class DecodedChunks {
     private final Map<Id, Entry> entries = new ConcurrentHashMap<>();
 
     /** Nobody may write to the result. */
-    Partial totalsOf(Chunk chunk, Shape shape) {
+    PartialTotals totalsOf(EncodedTotals chunk, ViewShape shape) {
         entries.values().removeIf(Entry::isUnused);
         var id = new Id(shape, chunk.totals().length, Digest.of(chunk.totals()));
         return entries.computeIfAbsent(id, _ -> new Entry()).totalsOf(chunk, shape);

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Span;
-import skycube.site.RollUpSource;
+import skycube.site.RollUpCopySource;
 
 /**
  * A family of pane files that outlive their records, one for each span. Every file is synced, and one that is lacking is
@@ -28,22 +28,22 @@ final class DurablePanes {
         UNKNOWN
     }
 
-    private final RollUpSource.Family family;
+    private final RollUpCopySource.Family family;
     private final Predicate<PaneFormat.Directory> isUsable;
-    private final Panes panes;
-    private final Supplier<List<RollUpSource>> peers;
+    private final PaneFileSet panes;
+    private final Supplier<List<RollUpCopySource>> peers;
     private final Set<Span> givenUp = ConcurrentHashMap.newKeySet();
     private final AtomicLong copied = new AtomicLong();
 
     /** @param isUsable tells by its directory whether a file has the views that it must have */
-    DurablePanes(SiteCube.Parts parts, RollUpSource.Family family, Predicate<PaneFormat.Directory> isUsable) {
+    DurablePanes(SiteCube.Parts parts, RollUpCopySource.Family family, Predicate<PaneFormat.Directory> isUsable) {
         this.family = family;
         this.isUsable = isUsable;
-        this.panes = new Panes(parts, family.name().toLowerCase(Locale.ROOT), true);
+        this.panes = new PaneFileSet(parts, family.name().toLowerCase(Locale.ROOT), true);
         this.peers = parts.peers();
     }
 
-    Panes panes() {
+    PaneFileSet panes() {
         return panes;
     }
 
@@ -56,11 +56,11 @@ final class DurablePanes {
         return copied.get();
     }
 
-    void checkDirectory(Panes.Pane pane) {
+    void checkDirectory(PaneFileSet.Pane pane) {
         panes.check(pane, isUsable, false);
     }
 
-    void checkWhole(Panes.Pane pane) {
+    void checkWhole(PaneFileSet.Pane pane) {
         panes.check(pane, isUsable, true);
     }
 
@@ -70,7 +70,7 @@ final class DurablePanes {
             return Copy.HERE;
         }
         Copy outcome = Copy.NOWHERE;
-        for (RollUpSource peer : peers.get()) {
+        for (RollUpCopySource peer : peers.get()) {
             try {
                 if (panes.copyChecked(span, isUsable, offset -> peer.readRollUp(family, span, offset))) {
                     copied.incrementAndGet();
@@ -91,11 +91,11 @@ final class DurablePanes {
      * @return whether any came, so that the question is worth trying again
      * @throws RollUpPendingException if a node that is out of reach may have one, or if a fresh copy could not be read
      */
-    boolean copyLacking(List<Span> spans, Reader.Ask ask, Set<Span> copiedBefore) {
+    boolean copyLacking(List<Span> spans, ViewReader.Ask ask, Set<Span> copiedBefore) {
         boolean hasCopied = false;
         for (Span span : spans) {
             if (!panes.hasFile(span) && !givenUp.contains(span)) {
-                Scanner.requireWanted(ask.isAbandoned());
+                RecordScanner.requireWanted(ask.isAbandoned());
                 Copy copy = copiedBefore.contains(span) ? Copy.UNKNOWN : copy(span);
                 if (copy == Copy.UNKNOWN) {
                     throw new RollUpPendingException(span);

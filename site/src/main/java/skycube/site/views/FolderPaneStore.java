@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /** Panes as the files of one folder, which holds nothing else. */
 public final class FolderPaneStore implements PaneStore {
@@ -20,7 +20,7 @@ public final class FolderPaneStore implements PaneStore {
     /** Makes the folder if need be, and removes the drafts that a crash left in it. */
     public FolderPaneStore(Path folder) throws IOException {
         this.folder = folder;
-        Disk.makeFolder(folder);
+        FileOperations.makeFolder(folder);
         try (var drafts = Files.newDirectoryStream(folder, "*" + DRAFT_SUFFIX)) {
             for (Path draft : drafts) {
                 Files.delete(draft);
@@ -30,7 +30,7 @@ public final class FolderPaneStore implements PaneStore {
 
     @Override
     public SortedMap<String, Long> list() throws IOException {
-        Disk.makeFolder(folder);
+        FileOperations.makeFolder(folder);
         var sizes = new TreeMap<String, Long>();
         try (var files =
                 Files.newDirectoryStream(folder, file -> !file.toString().endsWith(DRAFT_SUFFIX))) {
@@ -68,7 +68,7 @@ public final class FolderPaneStore implements PaneStore {
                 }
                 Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
                 if (durable) {
-                    Disk.sync(folder);
+                    FileOperations.sync(folder);
                 }
             }
 

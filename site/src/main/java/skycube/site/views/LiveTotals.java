@@ -13,13 +13,13 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import skycube.cube.Booked;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Aggregator;
 import skycube.cube.aggregate.Aggregator.Tallies;
 
 /**
- * The totals of the slices that have no panes yet. Only the {@link Inbox}'s turn touches it.
+ * The totals of the slices that have no panes yet. Only the {@link LiveEventQueue}'s turn touches it.
  *
  * <p>Batches go into the aggregator's tallies. A cut, a seal or a lack of memory turns those into layers. A sealed
  * slice's layers are handed over to be written, and held until they are. New views are totalled live at once, while the
@@ -31,7 +31,7 @@ import skycube.cube.aggregate.Aggregator.Tallies;
 final class LiveTotals {
     /** Slow work, done elsewhere. Each job reports back, through the inbox, whether or not it succeeded. */
     interface Helpers {
-        void code(Layer layer);
+        void code(SliceLayer layer);
 
         /**
          * Totals a slice's records through a position. It reports no layers at all if it could not.
@@ -41,16 +41,16 @@ final class LiveTotals {
         void catchUp(
                 long slice,
                 long position,
-                List<LiveFeed> feeds,
+                List<LiveViewGeneration> feeds,
                 boolean isUrgent,
-                Consumer<Optional<List<Layer>>> done);
+                Consumer<Optional<List<SliceLayer>>> done);
 
-        void writePane(long slice, Snapshot snapshot, Runnable done);
+        void writePane(long slice, LiveTotalsSnapshot snapshot, Runnable done);
 
         /** Gets the pane of a slice that was sealed during a rest. It does not report back. */
         void copyPane(long slice);
 
-        void tidy(Snapshot snapshot);
+        void tidy(LiveTotalsSnapshot snapshot);
     }
 
     /** Two are open while seals are on time, and a third if some clocks are a little ahead. */
@@ -58,16 +58,16 @@ final class LiveTotals {
 
     private final CubeSettings settings;
     private final Helpers helpers;
-    private final Increments increments;
+    private final TotalsSinceCut increments;
     private final LongSupplier serials;
-    private final TreeMap<Long, HeldSlice> slices = new TreeMap<>();
-    private List<BoundView> wanted = List.of();
+    private final TreeMap<Long, InMemorySlice> slices = new TreeMap<>();
+    private List<SiteSpecializedView> wanted = List.of();
     private boolean isWantedChanged;
     private boolean isFollowing;
     private boolean mayRest;
     private boolean isResting;
-    private List<LiveFeed> feeds = List.of();
-    private Map<Long, LiveFeed> ready = Map.of();
+    private List<LiveViewGeneration> feeds = List.of();
+    private Map<Long, LiveViewGeneration> ready = Map.of();
     private Aggregator aggregator = new Aggregator(List.of(), Span.SLICE_MILLIS);
     private int slicesCatchingUp;
     private boolean isAbandoned;
@@ -78,7 +78,12 @@ final class LiveTotals {
     private long codedBefore;
 
     /** @param from where the log stands, and which of its open slices hold records */
-    LiveTotals(Snapshot from, CubeSettings settings, Helpers helpers, Increments increments, LongSupplier serials) {
+    LiveTotals(
+            LiveTotalsSnapshot from,
+            CubeSettings settings,
+            Helpers helpers,
+            TotalsSinceCut increments,
+            LongSupplier serials) {
         this.settings = settings;
         this.helpers = helpers;
         this.increments = increments;
@@ -89,7 +94,7 @@ final class LiveTotals {
         slices.putAll(from.slices());
     }
 
-    void keep(List<BoundView> views) {
+    void keep(List<SiteSpecializedView> views) {
         wanted = views;
         isWantedChanged = true;
         advance();
@@ -104,7 +109,7 @@ final class LiveTotals {
         helpers.tidy(outline());
     }
 
-    void add(Booked batch) {
+    void add(PositionedBatch batch) {
         position = batch.position();
         presentMillis = batch.batch().size() > 0 ? batch.batch().times()[0] : presentMillis;
         aggregator.add(batch, Aggregator.ALL_TIME);
@@ -125,17 +130,17 @@ final class LiveTotals {
     }
 
     /** A snapshot whose layers hold everything up to its position. */
-    Snapshot drain() {
+    LiveTotalsSnapshot drain() {
         drainBefore(Long.MAX_VALUE);
         return snapshot();
     }
 
     /** Where the log stands and which slices hold records. It costs no drain, and has no totals. */
-    Snapshot outline() {
+    LiveTotalsSnapshot outline() {
         List<Long> tallied = aggregator.slices(); // It may hand over tallies, and so comes first.
         var all = new TreeMap<>(slices);
-        tallied.forEach(slice -> all.put(slice, HeldSlice.GIVEN_UP));
-        return new Snapshot(position, sealedBefore, ready, all).withoutTotals();
+        tallied.forEach(slice -> all.put(slice, InMemorySlice.GIVEN_UP));
+        return new LiveTotalsSnapshot(position, sealedBefore, ready, all).withoutTotals();
     }
 
     /** After a reset, jobs that are still out report to this object, which must then start no more. */
@@ -144,12 +149,12 @@ final class LiveTotals {
     }
 
     long memoryBytes() {
-        return aggregator.memoryBytes() + HeldSliceBudget.heapBytes(slices);
+        return aggregator.memoryBytes() + SliceMemoryBudget.heapBytes(slices);
     }
 
     /** Without a drain, it is complete for sealed slices only. */
-    private Snapshot snapshot() {
-        return new Snapshot(position, sealedBefore, ready, new TreeMap<>(slices));
+    private LiveTotalsSnapshot snapshot() {
+        return new LiveTotalsSnapshot(position, sealedBefore, ready, new TreeMap<>(slices));
     }
 
     private void considerResting() {
@@ -159,7 +164,7 @@ final class LiveTotals {
     /** While the seal is held, a follower neither cuts nor seals. It would have minutes of tallies to code when it takes over. */
     private void codePassedSlices() {
         long before = Span.sliceOf(presentMillis) - Span.SLICE_MILLIS;
-        if (before > Math.max(codedBefore, sealedBefore + Snapshot.PRESENT_SLICES * Span.SLICE_MILLIS)) {
+        if (before > Math.max(codedBefore, sealedBefore + LiveTotalsSnapshot.PRESENT_SLICES * Span.SLICE_MILLIS)) {
             codedBefore = before;
             drainBefore(before);
         }
@@ -172,26 +177,26 @@ final class LiveTotals {
 
     /** More tallies are about to follow, so these cannot wait to be coded. */
     private void onOverflow(Tallies tallies) {
-        take(tallies, Layer::code);
+        take(tallies, SliceLayer::code);
         giveUpExcess();
     }
 
-    private void take(Tallies tallies, Consumer<Layer> coder) {
+    private void take(Tallies tallies, Consumer<SliceLayer> coder) {
         increments.add(feeds, tallies);
-        var layer = new Layer(feeds, tallies);
+        var layer = new SliceLayer(feeds, tallies);
         if (hold(tallies.slice(), layer)) {
             coder.accept(layer);
         }
     }
 
-    private boolean hold(long slice, Layer layer) {
-        HeldSlice held = slices.getOrDefault(slice, HeldSlice.EMPTY).with(layer);
+    private boolean hold(long slice, SliceLayer layer) {
+        InMemorySlice held = slices.getOrDefault(slice, InMemorySlice.EMPTY).with(layer);
         slices.put(slice, held);
         return held.isWhole();
     }
 
     private void giveUpExcess() {
-        HeldSliceBudget.enforce(slices, presentMillis, settings);
+        SliceMemoryBudget.enforce(slices, presentMillis, settings);
     }
 
     private void advance() {
@@ -224,18 +229,20 @@ final class LiveTotals {
         handedOverBefore = sealedBefore;
     }
 
-    private void changeFeeds(List<BoundView> views) {
+    private void changeFeeds(List<SiteSpecializedView> views) {
         drainBefore(Long.MAX_VALUE);
         feeds = views.stream()
-                .map(view -> ready.getOrDefault(view.id(), new LiveFeed(serials.getAsLong(), view, sealedBefore)))
+                .map(view ->
+                        ready.getOrDefault(view.id(), new LiveViewGeneration(serials.getAsLong(), view, sealedBefore)))
                 .toList();
         aggregator = new Aggregator(
-                views.stream().map(BoundView::view).toList(),
+                views.stream().map(SiteSpecializedView::view).toList(),
                 Span.SLICE_MILLIS,
                 settings.gatheredBytes(),
                 new Aggregator.Overflow(settings.tallyBytes(), this::onOverflow));
-        Predicate<LiveFeed> isOld = feed -> ready.containsKey(feed.view().id());
-        List<LiveFeed> fresh = feeds.stream().filter(isOld.negate()).toList();
+        Predicate<LiveViewGeneration> isOld =
+                feed -> ready.containsKey(feed.view().id());
+        List<LiveViewGeneration> fresh = feeds.stream().filter(isOld.negate()).toList();
         ready = byView(feeds.stream().filter(isOld));
         if (!fresh.isEmpty()) {
             catchUp(fresh);
@@ -246,25 +253,25 @@ final class LiveTotals {
     }
 
     /** The feeds are ready once the newest slices are scanned. A load that needs an older one waits for that. */
-    private void catchUp(List<LiveFeed> fresh) {
+    private void catchUp(List<LiveViewGeneration> fresh) {
         List<Long> open = slices.tailMap(sealedBefore).entrySet().stream()
                 .filter(slice -> slice.getValue().isWhole())
                 .map(Map.Entry::getKey)
                 .toList();
-        int older = Math.max(0, open.size() - Snapshot.PRESENT_SLICES);
+        int older = Math.max(0, open.size() - LiveTotalsSnapshot.PRESENT_SLICES);
         for (long slice : open.subList(older, open.size())) {
             slicesCatchingUp++;
             helpers.catchUp(slice, position, fresh, true, layers -> onCaughtUp(slice, layers));
         }
-        Set<Long> serials = fresh.stream().map(LiveFeed::serial).collect(Collectors.toUnmodifiableSet());
+        Set<Long> serials = fresh.stream().map(LiveViewGeneration::serial).collect(Collectors.toUnmodifiableSet());
         for (long slice : open.subList(0, older).reversed()) {
-            var catchUp = new HeldSlice.CatchUp(serials, new CompletableFuture<>());
+            var catchUp = new InMemorySlice.CatchUp(serials, new CompletableFuture<>());
             slices.computeIfPresent(slice, (_, held) -> held.awaiting(catchUp));
             helpers.catchUp(slice, position, fresh, false, layers -> onOlderCaughtUp(slice, catchUp, layers));
         }
     }
 
-    private void onCaughtUp(long slice, Optional<List<Layer>> layers) {
+    private void onCaughtUp(long slice, Optional<List<SliceLayer>> layers) {
         holdOrGiveUp(slice, layers);
         if (--slicesCatchingUp == 0) {
             ready = byView(feeds.stream());
@@ -273,7 +280,7 @@ final class LiveTotals {
     }
 
     /** A slice that was given up meanwhile may have been sealed and written since, and must not come back. */
-    private void onOlderCaughtUp(long slice, HeldSlice.CatchUp catchUp, Optional<List<Layer>> layers) {
+    private void onOlderCaughtUp(long slice, InMemorySlice.CatchUp catchUp, Optional<List<SliceLayer>> layers) {
         if (isWhole(slice)) {
             slices.computeIfPresent(slice, (_, held) -> held.without(catchUp));
             holdOrGiveUp(slice, layers);
@@ -283,12 +290,12 @@ final class LiveTotals {
     }
 
     private boolean isWhole(long slice) {
-        return slices.getOrDefault(slice, HeldSlice.GIVEN_UP).isWhole();
+        return slices.getOrDefault(slice, InMemorySlice.GIVEN_UP).isWhole();
     }
 
-    private void holdOrGiveUp(long slice, Optional<List<Layer>> layers) {
+    private void holdOrGiveUp(long slice, Optional<List<SliceLayer>> layers) {
         layers.ifPresentOrElse(
-                all -> all.forEach(layer -> hold(slice, layer)), () -> slices.put(slice, HeldSlice.GIVEN_UP));
+                all -> all.forEach(layer -> hold(slice, layer)), () -> slices.put(slice, InMemorySlice.GIVEN_UP));
         giveUpExcess();
     }
 
@@ -297,7 +304,7 @@ final class LiveTotals {
         helpers.tidy(outline());
     }
 
-    private static Map<Long, LiveFeed> byView(Stream<LiveFeed> feeds) {
+    private static Map<Long, LiveViewGeneration> byView(Stream<LiveViewGeneration> feeds) {
         return feeds.collect(Collectors.toUnmodifiableMap(feed -> feed.view().id(), feed -> feed));
     }
 }

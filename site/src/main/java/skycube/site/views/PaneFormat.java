@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.cube.Span;
 
 /**
@@ -156,7 +156,7 @@ final class PaneFormat {
     }
 
     private static int crc(byte[] bytes, int length) {
-        return Disk.checksum(bytes, 0, length);
+        return FileOperations.checksum(bytes, 0, length);
     }
 
     private static void expect(String what, long expected, long found) {

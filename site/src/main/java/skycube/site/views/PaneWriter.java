@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import skycube.cube.ByteWriter;
 import skycube.cube.Span;
-import skycube.cube.aggregate.Chunk;
 import skycube.cube.aggregate.ChunkMerger;
+import skycube.cube.aggregate.EncodedTotals;
 import skycube.site.views.PaneFormat.Extent;
 import skycube.site.views.PaneFormat.Row;
 
@@ -27,15 +27,15 @@ final class PaneWriter {
         this.draft = draft;
     }
 
-    void add(BoundView view, Chunk chunk) {
+    void add(SiteSpecializedView view, EncodedTotals chunk) {
         rows.add(new Row(view.id(), append(chunk.totals()), append(chunk.values())));
     }
 
     /** Merges the chunks of the sources into one, or into several if that would take more memory than allowed. */
-    void addMerged(BoundView view, List<ChunkSource> sources, long maxBytes) {
+    void addMerged(SiteSpecializedView view, List<ChunkSource> sources, long maxBytes) {
         var merger = new ChunkMerger(view.view().shape());
         for (ChunkSource source : sources) {
-            source.read(Part.BOTH, chunk -> {
+            source.read(ChunkPartSelector.BOTH, chunk -> {
                 merger.add(chunk);
                 if (merger.memoryBytes() > maxBytes) {
                     add(view, merger.drain());
@@ -48,11 +48,11 @@ final class PaneWriter {
     }
 
     /** Declares those views whole, also if they had no chunk, and returns the size of the file. */
-    long finish(List<BoundView> views, Span span, long sealPosition) {
+    long finish(List<SiteSpecializedView> views, Span span, long sealPosition) {
         Set<Long> present = rows.stream().map(Row::view).collect(Collectors.toSet());
-        for (BoundView view : views) {
+        for (SiteSpecializedView view : views) {
             if (!present.contains(view.id())) {
-                add(view, new Chunk(new byte[0], new byte[0]));
+                add(view, new EncodedTotals(new byte[0], new byte[0]));
             }
         }
         append(PaneFormat.tail(rows, span, sealPosition));

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Phaser;
 import org.jspecify.annotations.Nullable;
-import skycube.site.Records;
+import skycube.site.CommittedRecords;
 
 /**
  * Shares the pieces of one scan between its caller and some helpers. The caller takes pieces too, and never waits for a helper that
@@ -17,23 +17,23 @@ final class ParallelScan {
     /** What each thread does, once. */
     interface Worker {
         /** @param share hands over the batches of all the pieces that fall to this thread */
-        void work(Records.Piece share);
+        void work(CommittedRecords.Piece share);
     }
 
-    private final Queue<Records.Piece> left;
+    private final Queue<CommittedRecords.Piece> left;
     private final Worker worker;
     /** The caller, and each helper that has begun. */
     private final Phaser atWork = new Phaser(1);
 
     private volatile @Nullable RuntimeException failure;
 
-    private ParallelScan(List<Records.Piece> pieces, Worker worker) {
+    private ParallelScan(List<CommittedRecords.Piece> pieces, Worker worker) {
         this.left = new ConcurrentLinkedQueue<>(pieces);
         this.worker = worker;
     }
 
     /** Returns, or throws the first failure, once no thread works on the scan any more. */
-    static void run(List<Records.Piece> pieces, Executor helpers, int threads, Worker worker) {
+    static void run(List<CommittedRecords.Piece> pieces, Executor helpers, int threads, Worker worker) {
         var scan = new ParallelScan(pieces, worker);
         for (int helper = 1; helper < Math.min(threads, pieces.size()); helper++) {
             helpers.execute(scan::help);
@@ -56,7 +56,7 @@ final class ParallelScan {
     private void work() {
         try {
             worker.work(reader -> {
-                for (Records.Piece piece; (piece = left.poll()) != null; ) {
+                for (CommittedRecords.Piece piece; (piece = left.poll()) != null; ) {
                     piece.scan(reader);
                 }
             });

@@ -10,13 +10,13 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import skycube.cube.Demand;
-import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.site.Horizon;
-import skycube.site.Records;
-import skycube.site.RollUpSource;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
+import skycube.site.CommittedRecords;
+import skycube.site.RetentionHorizon;
+import skycube.site.RollUpCopySource;
 
 /**
  * The standing queries' totals for the time whose records have expired while a hub still lacks final answers. They hold
@@ -27,43 +27,43 @@ import skycube.site.RollUpSource;
  * other is in it once for each slice, under its id plus the slice's number, from 1 to 12.
  */
 final class RetainedTotals {
-    private record Need(BoundView view, Demand demand) {
+    private record Need(SiteSpecializedView view, ViewDemand demand) {
         boolean overlaps(Span span) {
-            Series windows = demand.windows().endingAfter(span.start());
+            WindowSeries windows = demand.windows().endingAfter(span.start());
             return windows.first() < Math.min(span.end(), demand.until());
         }
 
         boolean isInMinutes() {
-            Series windows = demand.windows();
+            WindowSeries windows = demand.windows();
             return LongStream.of(windows.first(), windows.length(), windows.slide())
-                    .allMatch(millis -> millis % Grain.MINUTE.millis == 0);
+                    .allMatch(millis -> millis % PaneLength.MINUTE.millis == 0);
         }
     }
 
     private final DurablePanes files;
-    private final Scanner scanner;
-    private final Supplier<Records> records;
+    private final RecordScanner scanner;
+    private final Supplier<CommittedRecords> records;
     private volatile List<Need> needs = List.of();
 
-    RetainedTotals(SiteCube.Parts parts, Scanner scanner) {
-        this.files = new DurablePanes(parts, RollUpSource.Family.RETAINED, _ -> true);
+    RetainedTotals(SiteCube.Parts parts, RecordScanner scanner) {
+        this.files = new DurablePanes(parts, RollUpCopySource.Family.RETAINED, _ -> true);
         this.scanner = scanner;
         this.records = parts.records();
     }
 
     /** The minutes that have retained time before {@code end}, oldest first. */
-    static List<Span> minutes(Horizon horizon, long start, long end) {
+    static List<Span> minutes(RetentionHorizon horizon, long start, long end) {
         long from = Math.max(start, Math.max(horizon.retainedFrom(), horizon.rollUpFrom()));
-        long minute = Grain.MINUTE.millis;
+        long minute = PaneLength.MINUTE.millis;
         return from >= end || horizon.begunAt() == 0
                 ? List.of()
                 : LongStream.range(Math.floorDiv(from, minute), Math.ceilDiv(end, minute))
-                        .mapToObj(number -> Grain.MINUTE.around(number * minute))
+                        .mapToObj(number -> PaneLength.MINUTE.around(number * minute))
                         .toList();
     }
 
     /** Whether some of the minute's retained time has no records any more. */
-    static boolean hasLostRecords(Span minute, Horizon horizon) {
+    static boolean hasLostRecords(Span minute, RetentionHorizon horizon) {
         return Math.max(minute.start(), horizon.retainedFrom()) < horizon.recordsFrom();
     }
 
@@ -71,21 +71,21 @@ final class RetainedTotals {
         return files;
     }
 
-    void demand(List<Demand> demands, Function<View, BoundView> binder) {
+    void demand(List<ViewDemand> demands, Function<View, SiteSpecializedView> binder) {
         needs = demands.stream()
                 .map(demand -> new Need(binder.apply(demand.view()), demand))
                 .toList();
     }
 
     /** The records before this time have expired, or will as soon as a second node has the file that replaces them. */
-    long replacedBefore(Snapshot snapshot) {
-        Horizon horizon = records.get().horizon();
+    long replacedBefore(LiveTotalsSnapshot snapshot) {
+        RetentionHorizon horizon = records.get().horizon();
         long before = horizon.recordsFrom();
         long end = Math.min(horizon.overdueBefore(), snapshot.sealedBefore());
-        Span minute = Grain.MINUTE.around(Math.max(before, horizon.begunAt()));
+        Span minute = PaneLength.MINUTE.around(Math.max(before, horizon.begunAt()));
         while (minute.end() <= end && files.panes().hasFile(minute)) {
             before = minute.end();
-            minute = Grain.MINUTE.around(before);
+            minute = PaneLength.MINUTE.around(before);
         }
         return before;
     }
@@ -95,31 +95,31 @@ final class RetainedTotals {
      *
      * @throws CancellationException if a query that needs the minute came meanwhile, and may have been answered from its records
      */
-    void make(Span minute, Snapshot snapshot) {
+    void make(Span minute, LiveTotalsSnapshot snapshot) {
         List<Need> known = needs;
         long start = Math.clamp(records.get().horizon().retainedFrom(), minute.start(), minute.end());
-        var byMinute = new TreeMap<Long, BoundView>();
-        var bySlice = new TreeMap<Long, BoundView>();
+        var byMinute = new TreeMap<Long, SiteSpecializedView>();
+        var bySlice = new TreeMap<Long, SiteSpecializedView>();
         for (Need need : known) {
             if (need.overlaps(minute)) {
                 (need.isInMinutes() && start == minute.start() ? byMinute : bySlice).put(need.view.id(), need.view);
             }
         }
         byMinute.keySet().removeAll(bySlice.keySet());
-        var parts = new TreeMap<Span, List<BoundView>>();
+        var parts = new TreeMap<Span, List<SiteSpecializedView>>();
         parts.put(minute, List.copyOf(byMinute.values()));
         for (long slice = start; slice < minute.end(); slice += Span.SLICE_MILLIS) {
-            parts.put(Grain.SLICE.around(slice), List.copyOf(bySlice.values()));
+            parts.put(PaneLength.SLICE.around(slice), List.copyOf(bySlice.values()));
         }
         parts.values().removeIf(List::isEmpty);
-        var entries = new ArrayList<BoundView>();
+        var entries = new ArrayList<SiteSpecializedView>();
         parts.forEach((span, views) -> views.forEach(view -> entries.add(entry(view, span))));
         files.panes().write(minute, entries, snapshot.sealedBefore(), writer -> {
             parts.forEach((span, views) -> scanner.chunks(
-                    new Scanner.Scan(span, snapshot.position()),
+                    new RecordScanner.Scan(span, snapshot.position()),
                     views,
                     (view, chunk) -> writer.add(entry(view, span), chunk)));
-            Scanner.requireWanted(() -> !viewsIn(minute, known).containsAll(viewsIn(minute, needs)));
+            RecordScanner.requireWanted(() -> !viewsIn(minute, known).containsAll(viewsIn(minute, needs)));
         });
     }
 
@@ -130,9 +130,9 @@ final class RetainedTotals {
                 .collect(Collectors.toSet());
     }
 
-    Cover.Shelf shelf(BoundView view, Snapshot snapshot) {
+    SpanReadPlan.Shelf shelf(SiteSpecializedView view, LiveTotalsSnapshot snapshot) {
         return span -> {
-            Span minute = Grain.MINUTE.around(span.start());
+            Span minute = PaneLength.MINUTE.around(span.start());
             return span.end() <= minute.end() && minute.end() <= snapshot.sealedBefore()
                     ? files.panes().find(entry(view, span), minute)
                     : Optional.empty();
@@ -140,17 +140,17 @@ final class RetainedTotals {
     }
 
     /** See {@link DurablePanes#copyLacking}. */
-    boolean copyLacking(Reader.Ask ask, Set<Span> copiedBefore) {
-        Horizon horizon = records.get().horizon();
+    boolean copyLacking(ViewReader.Ask ask, Set<Span> copiedBefore) {
+        RetentionHorizon horizon = records.get().horizon();
         long end = Math.min(ask.span().end(), horizon.recordsFrom());
         return files.copyLacking(minutes(horizon, ask.span().start(), end), ask, copiedBefore);
     }
 
-    private static BoundView entry(BoundView view, Span span) {
-        return Grain.of(span) == Grain.MINUTE
+    private static SiteSpecializedView entry(SiteSpecializedView view, Span span) {
+        return PaneLength.of(span) == PaneLength.MINUTE
                 ? view
-                : new BoundView(
-                        view.id() + 1 + Math.floorMod(span.start(), Grain.MINUTE.millis) / Span.SLICE_MILLIS,
+                : new SiteSpecializedView(
+                        view.id() + 1 + Math.floorMod(span.start(), PaneLength.MINUTE.millis) / Span.SLICE_MILLIS,
                         view.view());
     }
 }

@@ -8,12 +8,12 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Span;
-import skycube.site.Horizon;
-import skycube.site.Records;
+import skycube.site.CommittedRecords;
+import skycube.site.RetentionHorizon;
 import skycube.site.views.DurablePanes.Copy;
 
 /**
- * Brings this node's {@link RetainedTotals} into line with the log's {@link Horizon}. Only a leader that knows all queries
+ * Brings this node's {@link RetainedTotals} into line with the log's {@link RetentionHorizon}. Only a leader that knows all queries
  * makes a file, and the other nodes copy it, so no file lacks a view that was needed when its records were due to expire.
  * One thread at a time calls {@link #tend}; any may call the other methods.
  */
@@ -23,7 +23,7 @@ final class RetainedTotalsKeeper {
     private final RetainedTotals totals;
     private final DurablePanes files;
     private final RollUpScrubber scrubber;
-    private final Supplier<Records> records;
+    private final Supplier<CommittedRecords> records;
     private final BooleanSupplier knowsAllQueries;
 
     /** This node has the minutes before this time, apart from those that no node has. */
@@ -33,7 +33,7 @@ final class RetainedTotalsKeeper {
     private long askedAgainAt;
     private boolean hasFailed;
 
-    RetainedTotalsKeeper(RetainedTotals totals, Supplier<Records> records, BooleanSupplier knowsAllQueries) {
+    RetainedTotalsKeeper(RetainedTotals totals, Supplier<CommittedRecords> records, BooleanSupplier knowsAllQueries) {
         this.totals = totals;
         this.files = totals.files();
         this.scrubber = new RollUpScrubber(files);
@@ -52,7 +52,7 @@ final class RetainedTotalsKeeper {
 
     /** Says why the site could not yet rely on this node's copy, if it could not. */
     Optional<String> obstacle() {
-        Horizon horizon = records.get().horizon();
+        RetentionHorizon horizon = records.get().horizon();
         boolean isUnchecked = Math.max(heldBefore, horizon.retainedFrom()) < horizon.recordsFrom();
         return isUnchecked || isMissingFiles
                 ? Optional.of(
@@ -61,8 +61,8 @@ final class RetainedTotalsKeeper {
                 : Optional.empty();
     }
 
-    void tend(Snapshot snapshot) {
-        Horizon horizon = records.get().horizon();
+    void tend(LiveTotalsSnapshot snapshot) {
+        RetentionHorizon horizon = records.get().horizon();
         files.panes()
                 .deleteIf(
                         Long.MIN_VALUE,
@@ -81,7 +81,7 @@ final class RetainedTotalsKeeper {
         }
     }
 
-    private void getLacking(Horizon horizon, Snapshot snapshot) {
+    private void getLacking(RetentionHorizon horizon, LiveTotalsSnapshot snapshot) {
         boolean asksAgain = snapshot.sealedBefore() - askedAgainAt >= RollUpKeeper.ASK_AGAIN_MILLIS;
         askedAgainAt = asksAgain ? snapshot.sealedBefore() : askedAgainAt;
         boolean isMissing = false;
@@ -105,7 +105,7 @@ final class RetainedTotalsKeeper {
         heldBefore = held;
     }
 
-    private boolean copyOrMake(Span minute, Snapshot snapshot) {
+    private boolean copyOrMake(Span minute, LiveTotalsSnapshot snapshot) {
         if (files.copy(minute) == Copy.HERE) {
             return true;
         }

@@ -8,14 +8,14 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Column.Field;
-import skycube.cube.Place;
 import skycube.cube.RollUpDimensions;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.cube.aggregate.Derivation;
-import skycube.site.Horizon;
-import skycube.site.Records;
-import skycube.site.RollUpSource;
+import skycube.cube.aggregate.ViewDerivation;
+import skycube.site.CommittedRecords;
+import skycube.site.RetentionHorizon;
+import skycube.site.RollUpCopySource;
 
 /**
  * This node's files of the long-term roll-up, and the ways to get one: from another node, from the records, or from the
@@ -26,20 +26,20 @@ final class RollUpFiles {
 
     private final Schema first;
     private final Supplier<Schema> schema;
-    private final Place place;
+    private final SiteLocation place;
     private final Supplier<RollUpDimensions> kept;
-    private final Panes panes;
-    private final Scanner scanner;
-    private final Supplier<Records> records;
+    private final PaneFileSet panes;
+    private final RecordScanner scanner;
+    private final Supplier<CommittedRecords> records;
     private final DurablePanes durable;
     private final long scratchBytes;
 
-    RollUpFiles(SiteCube.Parts parts, Supplier<Schema> schema, Supplier<RollUpDimensions> kept, Scanner scanner) {
+    RollUpFiles(SiteCube.Parts parts, Supplier<Schema> schema, Supplier<RollUpDimensions> kept, RecordScanner scanner) {
         this.first = parts.schema();
         this.schema = schema;
         this.place = parts.place();
         this.kept = kept;
-        this.durable = new DurablePanes(parts, RollUpSource.Family.STANDING, file -> all().mayRead(file));
+        this.durable = new DurablePanes(parts, RollUpCopySource.Family.STANDING, file -> all().mayRead(file));
         this.panes = durable.panes();
         this.scanner = scanner;
         this.records = parts.records();
@@ -47,12 +47,12 @@ final class RollUpFiles {
     }
 
     /** The minutes and hours within a span that every node should hold, by their end: an hour follows its minutes. */
-    static List<Span> expected(Horizon horizon, Span within) {
+    static List<Span> expected(RetentionHorizon horizon, Span within) {
         long from = Math.max(within.start(), horizon.rollUpFrom());
         long end = Math.min(within.end(), horizon.rollUpBefore());
         return Stream.concat(
-                        spans(Grain.MINUTE, Math.max(from, horizon.minutesFrom()), end),
-                        spans(Grain.HOUR, Math.max(from, horizon.hoursFrom()), end))
+                        spans(PaneLength.MINUTE, Math.max(from, horizon.minutesFrom()), end),
+                        spans(PaneLength.HOUR, Math.max(from, horizon.hoursFrom()), end))
                 .sorted(Comparator.comparingLong(Span::end))
                 .toList();
     }
@@ -86,31 +86,32 @@ final class RollUpFiles {
     }
 
     /** The span's totals of that view, if it has a file from which they can be derived. */
-    Optional<ChunkSource> find(BoundView wanted, Span span) {
+    Optional<ChunkSource> find(SiteSpecializedView wanted, Span span) {
         return panes.filesOf(span).stream()
                 .flatMap(pane -> derive(wanted, pane).stream())
                 .findFirst();
     }
 
     /** Returns the work that makes the file, if this node has what it is made from. */
-    Optional<Runnable> maker(Span span, Snapshot snapshot) {
-        if (Grain.of(span) == Grain.HOUR) {
+    Optional<Runnable> maker(Span span, LiveTotalsSnapshot snapshot) {
+        if (PaneLength.of(span) == PaneLength.HOUR) {
             RollUpLayout common = commonLayoutOfMinutesIn(span);
-            BoundView view = common.view();
-            return Cover.whole(Cover.Extent.of(span, snapshot, records.get()), minute -> find(view, minute))
+            SiteSpecializedView view = common.view();
+            return SpanReadPlan.whole(
+                            SpanReadPlan.Extent.of(span, snapshot, records.get()), minute -> find(view, minute))
                     .map(minutes -> () -> writeMerged(span, common, minutes, snapshot.sealedBefore()));
         }
         if (span.start() < records.get().keptFrom()) {
             return Optional.empty();
         }
         RollUpLayout layout = layout();
-        var scan = new Scanner.Scan(span, snapshot.position());
+        var scan = new RecordScanner.Scan(span, snapshot.position());
         Consumer<PaneWriter> filling = writer -> scanner.chunks(scan, List.of(layout.view()), writer::add);
         return Optional.of(() -> panes.write(span, layout.directoryEntries(), snapshot.sealedBefore(), filling));
     }
 
     /** If the file holds a dimension that is to be erased, a file without it takes its place. */
-    void eraseDimensions(Panes.Pane pane, long sealedBefore) {
+    void eraseDimensions(PaneFileSet.Pane pane, long sealedBefore) {
         // While a node replays its log, the setting may be older than a file that the horizon does not reach yet.
         if (pane.span().end() > records.get().horizon().rollUpBefore()
                 || !panes.filesOf(pane.span()).contains(pane)) {
@@ -139,19 +140,19 @@ final class RollUpFiles {
                 writer -> writer.addMerged(layout.view(), sources, scratchBytes));
     }
 
-    private Optional<ChunkSource> derive(BoundView wanted, Panes.Pane pane) {
+    private Optional<ChunkSource> derive(SiteSpecializedView wanted, PaneFileSet.Pane pane) {
         return layoutOf(pane).flatMap(layout -> {
-            BoundView held = layout.view();
+            SiteSpecializedView held = layout.view();
             Optional<ChunkSource> totals = panes.find(held, pane);
             return held.id() == wanted.id()
                     ? totals
-                    : Derivation.of(held.view(), wanted.view(), layout.laterFields())
-                            .flatMap(derivation -> totals.map(source -> (_, reader) ->
-                                    source.read(Part.TOTALS, chunk -> reader.accept(derivation.apply(chunk)))));
+                    : ViewDerivation.of(held.view(), wanted.view(), layout.laterFields())
+                            .flatMap(derivation -> totals.map(source -> (_, reader) -> source.read(
+                                    ChunkPartSelector.TOTALS, chunk -> reader.accept(derivation.apply(chunk)))));
         });
     }
 
-    private Optional<RollUpLayout> layoutOf(Panes.Pane pane) {
+    private Optional<RollUpLayout> layoutOf(PaneFileSet.Pane pane) {
         return panes.directory(pane).flatMap(this::layoutOf);
     }
 
@@ -159,7 +160,7 @@ final class RollUpFiles {
         return all().asIn(file);
     }
 
-    private static Stream<Span> spans(Grain grain, long from, long end) {
+    private static Stream<Span> spans(PaneLength grain, long from, long end) {
         return LongStream.range(Math.ceilDiv(from, grain.millis), Math.floorDiv(end, grain.millis))
                 .mapToObj(number -> grain.around(number * grain.millis));
     }

@@ -3,7 +3,7 @@ package skycube.site.views;
 import java.util.List;
 import java.util.Set;
 import skycube.cube.Span;
-import skycube.site.Horizon;
+import skycube.site.RetentionHorizon;
 
 /**
  * Tells which files of the roll-up have expired and which are lacking. A node keeps some 20,000 of them and asks at every
@@ -11,33 +11,33 @@ import skycube.site.Horizon;
  * has been lost. One thread at a time calls it.
  */
 final class RollUpInventory {
-    private final Panes panes;
+    private final PaneFileSet panes;
     private final Set<Span> givenUp;
-    private Horizon last = Horizon.NONE;
+    private RetentionHorizon last = RetentionHorizon.NONE;
     /** Every file that is expected and ends by this time is here, or has been given up. */
     private long completeThrough;
 
     private long knownRemovals;
 
-    RollUpInventory(Panes panes, Set<Span> givenUp) {
+    RollUpInventory(PaneFileSet panes, Set<Span> givenUp) {
         this.panes = panes;
         this.givenUp = givenUp;
     }
 
-    static boolean hasExpired(Span span, Horizon horizon) {
-        return span.start() < (Grain.of(span) == Grain.HOUR ? horizon.hoursFrom() : horizon.minutesFrom());
+    static boolean hasExpired(Span span, RetentionHorizon horizon) {
+        return span.start() < (PaneLength.of(span) == PaneLength.HOUR ? horizon.hoursFrom() : horizon.minutesFrom());
     }
 
     /** Deletes the files that have expired. */
-    void advanceTo(Horizon horizon) {
+    void advanceTo(RetentionHorizon horizon) {
         if (!continuesLast(horizon)) {
-            last = Horizon.NONE;
+            last = RetentionHorizon.NONE;
             startOver();
         }
         panes.deleteIf(Long.MIN_VALUE, horizon.hoursFrom(), pane -> hasExpired(pane.span(), horizon));
         // A reader may have copied a minute from another node just as it expired, hence the overlap.
         panes.deleteIf(
-                last.minutesFrom() - Grain.HOUR.millis,
+                last.minutesFrom() - PaneLength.HOUR.millis,
                 horizon.minutesFrom(),
                 pane -> hasExpired(pane.span(), horizon));
         givenUp.removeIf(span -> hasExpired(span, horizon));
@@ -56,7 +56,7 @@ final class RollUpInventory {
             knownRemovals = removals;
             startOver();
         }
-        var unchecked = new Span(Grain.HOUR.around(completeThrough).start(), sealedBefore);
+        var unchecked = new Span(PaneLength.HOUR.around(completeThrough).start(), sealedBefore);
         List<Span> lacking = RollUpFiles.expected(last, unchecked).stream()
                 .filter(span -> !panes.hasFile(span))
                 .toList();
@@ -71,7 +71,7 @@ final class RollUpInventory {
     }
 
     /** The horizon moves back or jumps only when the log starts again from a checkpoint. */
-    private boolean continuesLast(Horizon horizon) {
+    private boolean continuesLast(RetentionHorizon horizon) {
         return horizon.begunAt() == last.begunAt()
                 && horizon.minutesFrom() >= last.minutesFrom()
                 && horizon.hoursFrom() >= last.hoursFrom()

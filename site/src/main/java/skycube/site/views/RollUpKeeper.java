@@ -10,12 +10,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Column;
 import skycube.cube.Span;
-import skycube.site.Horizon;
+import skycube.site.CommittedRecords;
 import skycube.site.LostRecordsException;
-import skycube.site.Records;
+import skycube.site.RetentionHorizon;
 
 /**
- * Brings this node's roll-up files into line with the log's {@link Horizon}. It deletes those that have expired, finds
+ * Brings this node's roll-up files into line with the log's {@link RetentionHorizon}. It deletes those that have expired, finds
  * those that are damaged, erases dimensions from them, and gets the files that are lacking.
  * The leader makes each new file and the followers copy it.
  * One thread at a time calls {@link #tend}; any may call the other methods.
@@ -40,17 +40,17 @@ final class RollUpKeeper {
     private final RollUpFiles files;
     private final RollUpScrubber scrubber;
     private final RollUpInventory inventory;
-    private final Supplier<Records> records;
+    private final Supplier<CommittedRecords> records;
     private final BooleanSupplier isFollower;
     private volatile Holdings holdings = new Holdings(0, 0);
     private volatile boolean isBehind;
-    private volatile Horizon tended = Horizon.NONE;
+    private volatile RetentionHorizon tended = RetentionHorizon.NONE;
     private long waitingSince = NOT_WAITING;
     private List<Column.Field> scrubbedDimensions = List.of();
     private long askedAgainAt;
     private boolean hasFailed;
 
-    RollUpKeeper(RollUpFiles files, Supplier<Records> records, BooleanSupplier isFollower) {
+    RollUpKeeper(RollUpFiles files, Supplier<CommittedRecords> records, BooleanSupplier isFollower) {
         this.files = files;
         this.scrubber = new RollUpScrubber(files.durable());
         this.inventory =
@@ -71,13 +71,14 @@ final class RollUpKeeper {
 
     /** Whether the log has moved the horizon since the last round, which it does without a seal while disks are full. */
     boolean hasHorizonMoved() {
-        return !tended.equals(Horizon.NONE) && !tended.equals(records.get().horizon());
+        return !tended.equals(RetentionHorizon.NONE)
+                && !tended.equals(records.get().horizon());
     }
 
     /** Says why the site could not yet rely on this node's copy, if it could not. */
     Optional<String> obstacle() {
         Holdings now = holdings;
-        Horizon horizon = records.get().horizon();
+        RetentionHorizon horizon = records.get().horizon();
         if (Math.max(now.heldBefore, horizon.rollUpFrom()) < horizon.recordsFrom()) {
             return Optional.of("checking the long-term roll-up, and copying it from the other nodes if need be");
         }
@@ -87,8 +88,8 @@ final class RollUpKeeper {
                         + " of its files, and waits for a node that is out of reach and may have them");
     }
 
-    void tend(Snapshot snapshot) {
-        Horizon horizon = records.get().horizon();
+    void tend(LiveTotalsSnapshot snapshot) {
+        RetentionHorizon horizon = records.get().horizon();
         tended = horizon;
         inventory.advanceTo(horizon);
         try {
@@ -113,7 +114,7 @@ final class RollUpKeeper {
         scrubber.step(sealedBefore, pane -> files.eraseDimensions(pane, sealedBefore));
     }
 
-    private void getLacking(Horizon horizon, Snapshot snapshot) {
+    private void getLacking(RetentionHorizon horizon, LiveTotalsSnapshot snapshot) {
         boolean asksAgain = snapshot.sealedBefore() - askedAgainAt >= ASK_AGAIN_MILLIS;
         askedAgainAt = asksAgain ? snapshot.sealedBefore() : askedAgainAt;
         if (asksAgain && !files.durable().givenUp().isEmpty()) {
@@ -128,7 +129,7 @@ final class RollUpKeeper {
                     askAgainIf(asksAgain, span, snapshot);
                     continue;
                 }
-                holdings = new Holdings(span.end() - Grain.MINUTE.millis, missing);
+                holdings = new Holdings(span.end() - PaneLength.MINUTE.millis, missing);
                 DurablePanes.Copy outcome = get(span, snapshot);
                 if (outcome == DurablePanes.Copy.NOWHERE) {
                     lost.add(span);
@@ -144,7 +145,7 @@ final class RollUpKeeper {
         }
         long due = Math.min(
                 horizon.rollUpBefore(),
-                Grain.MINUTE.around(snapshot.sealedBefore()).start());
+                PaneLength.MINUTE.around(snapshot.sealedBefore()).start());
         holdings = new Holdings(Math.max(due, horizon.rollUpFrom()), missing);
         isBehind = missing > 0;
         if (!isBehind) {
@@ -153,14 +154,14 @@ final class RollUpKeeper {
         waitingSince = NOT_WAITING;
     }
 
-    private void askAgainIf(boolean isTime, Span span, Snapshot snapshot) {
+    private void askAgainIf(boolean isTime, Span span, LiveTotalsSnapshot snapshot) {
         if (isTime && get(span, snapshot) == DurablePanes.Copy.HERE) {
             files.durable().givenUp().remove(span);
         }
     }
 
     /** Copies the file or makes it. The outcome is also {@code UNKNOWN} while this node waits for the leader to make it. */
-    private DurablePanes.Copy get(Span span, Snapshot snapshot) {
+    private DurablePanes.Copy get(Span span, LiveTotalsSnapshot snapshot) {
         DurablePanes.Copy copy = files.durable().copy(span);
         if (copy == DurablePanes.Copy.HERE) {
             waitingSince = NOT_WAITING;

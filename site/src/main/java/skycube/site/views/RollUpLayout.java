@@ -12,10 +12,10 @@ import skycube.cube.Column.Field;
 import skycube.cube.Digest;
 import skycube.cube.Filter;
 import skycube.cube.Fold;
-import skycube.cube.Place;
 import skycube.cube.RollUpDimensions;
 import skycube.cube.Schema;
 import skycube.cube.SchemaGrowth;
+import skycube.cube.SiteLocation;
 import skycube.cube.View;
 import skycube.cube.View.Measure;
 
@@ -27,10 +27,10 @@ import skycube.cube.View.Measure;
  * @param first the schema with which the site's log began
  * @param width how many of the schema's fields there were when the file was made. The later ones are null in all its records.
  */
-record RollUpLayout(Schema first, Schema schema, Place place, int width, List<Field> dimensions) {
+record RollUpLayout(Schema first, Schema schema, SiteLocation place, int width, List<Field> dimensions) {
     private static final long GAINED_FIELDS = Digest.of("the schema has gained fields");
 
-    static RollUpLayout ofAll(Schema first, Schema schema, Place place) {
+    static RollUpLayout ofAll(Schema first, Schema schema, SiteLocation place) {
         return new RollUpLayout(first, schema, place, schema.fields().size(), RollUpDimensions.ALL.keptIn(schema));
     }
 
@@ -76,7 +76,7 @@ record RollUpLayout(Schema first, Schema schema, Place place, int width, List<Fi
         return Stream.concat(dimensions.stream(), laterFields().stream()).toList();
     }
 
-    BoundView view() {
+    SiteSpecializedView view() {
         var measures = new ArrayList<>(List.of(Measure.RECORDS));
         schema.fields().stream()
                 .limit(width)
@@ -84,17 +84,18 @@ record RollUpLayout(Schema first, Schema schema, Place place, int width, List<Fi
                 .forEach(field -> Stream.of(Fold.SUM, Fold.MIN, Fold.MAX)
                         .forEach(fold -> measures.add(new Measure(fold, field, Filter.ALL))));
         List<Column> keys = dimensions.stream().map(this::keyFor).toList();
-        return BoundView.of(new View(Filter.ALL, keys, List.copyOf(measures), List.of()).withNullCounts(), place);
+        return SiteSpecializedView.of(
+                new View(Filter.ALL, keys, List.copyOf(measures), List.of()).withNullCounts(), place);
     }
 
     /** The view, and the rows that name its dimensions and its width. */
-    List<BoundView> directoryEntries() {
-        BoundView view = view();
+    List<SiteSpecializedView> directoryEntries() {
+        SiteSpecializedView view = view();
         int gained = width - first.fields().size();
         Stream<Long> notes = Stream.concat(
                 dimensions.stream().map(RollUpLayout::rowIdOf),
                 gained == 0 ? Stream.empty() : Stream.of(GAINED_FIELDS + gained));
-        return Stream.concat(Stream.of(view), notes.map(id -> new BoundView(id, view.view())))
+        return Stream.concat(Stream.of(view), notes.map(id -> new SiteSpecializedView(id, view.view())))
                 .toList();
     }
 

@@ -13,10 +13,10 @@ final class RollUpScrubber {
     /** With a seal every 5 s this reads 13 MB/s, so 110 GB take under three hours. */
     private static final long BYTES_PER_SEAL = 64 << 20;
 
-    private static final long INTERVAL_MILLIS = 24 * Grain.HOUR.millis;
+    private static final long INTERVAL_MILLIS = 24 * PaneLength.HOUR.millis;
 
     private final DurablePanes files;
-    private final Deque<Panes.Pane> toRead = new ArrayDeque<>();
+    private final Deque<PaneFileSet.Pane> toRead = new ArrayDeque<>();
     private long steppedAt;
     private long nextRoundAt;
 
@@ -35,12 +35,12 @@ final class RollUpScrubber {
     }
 
     /** @param afterReading is given each file that has had its turn in the round */
-    void step(long sealedBefore, Consumer<Panes.Pane> afterReading) {
+    void step(long sealedBefore, Consumer<PaneFileSet.Pane> afterReading) {
         if (sealedBefore == steppedAt) {
             return;
         }
         files.panes().endingIn(steppedAt, sealedBefore).forEach(files::checkDirectory);
-        if (!Grain.MINUTE.around(steppedAt).contains(sealedBefore)) {
+        if (!PaneLength.MINUTE.around(steppedAt).contains(sealedBefore)) {
             files.panes().dropVanished();
         }
         steppedAt = sealedBefore;
@@ -49,7 +49,7 @@ final class RollUpScrubber {
             nextRoundAt = sealedBefore + INTERVAL_MILLIS;
         }
         for (long bytes = 0; bytes < BYTES_PER_SEAL && !toRead.isEmpty(); ) {
-            Panes.Pane pane = toRead.removeLast();
+            PaneFileSet.Pane pane = toRead.removeLast();
             files.checkWhole(pane);
             afterReading.accept(pane);
             bytes += pane.bytes();

@@ -14,23 +14,23 @@ import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import skycube.cube.Booked;
-import skycube.cube.Demand;
-import skycube.cube.Partial;
-import skycube.cube.Place;
-import skycube.cube.Range;
+import skycube.cube.DistributionValueRange;
+import skycube.cube.PartialTotals;
+import skycube.cube.PositionedBatch;
+import skycube.cube.RangeSplit;
 import skycube.cube.RollUpDimensions;
-import skycube.cube.Scalar;
+import skycube.cube.ScalarExpression;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.cube.Split;
 import skycube.cube.View;
+import skycube.cube.ViewDemand;
 import skycube.cube.aggregate.Aggregator;
+import skycube.site.CommittedRecords;
 import skycube.site.Cube;
-import skycube.site.PaneSource;
-import skycube.site.Records;
-import skycube.site.RollUpSource;
-import skycube.site.Silence;
+import skycube.site.PaneCopySource;
+import skycube.site.RollUpCopySource;
+import skycube.site.SilentProducers;
 import skycube.site.SiteLog;
 
 /**
@@ -38,7 +38,7 @@ import skycube.site.SiteLog;
  * can take over in seconds. {@link #keep}, {@link #keepFor}, {@link #follow}, {@link #look}, the methods about the roll-up and
  * {@link #stats} are safe for any thread.
  */
-public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollUpSource {
+public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, RollUpCopySource {
     /**
      * @param records asked for only after the first {@link #onReset}, so that the log can be made after its listener
      * @param peers the site's other nodes, whether they can be reached or not
@@ -47,9 +47,9 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
      */
     public record Parts(
             Schema schema,
-            Place place,
-            Supplier<Records> records,
-            Supplier<List<RollUpSource>> peers,
+            SiteLocation place,
+            Supplier<CommittedRecords> records,
+            Supplier<List<RollUpCopySource>> peers,
             PaneStore panes,
             Executor executor,
             CubeSettings settings,
@@ -57,9 +57,9 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         /** For a cube whose time stands still, so that it never reports a backlog. */
         public Parts(
                 Schema schema,
-                Place place,
-                Supplier<Records> records,
-                Supplier<List<RollUpSource>> peers,
+                SiteLocation place,
+                Supplier<CommittedRecords> records,
+                Supplier<List<RollUpCopySource>> peers,
                 PaneStore panes,
                 Executor executor,
                 CubeSettings settings) {
@@ -94,78 +94,80 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private static final long SHORT_WINDOW_MILLIS = 300_000;
 
     private final Parts parts;
-    private final Scanner scanner;
-    private final ViewPanes panes;
+    private final RecordScanner scanner;
+    private final ViewPaneManager panes;
     private final DurablePanes rollUp;
     private final RetainedTotals retained;
     private final RetainedTotalsKeeper retainer;
     private final RollUpKeeper keeper;
     private final CubeBackgroundTasks backgroundTasks;
-    private final Inbox inbox;
-    private final Loads loads;
-    private final SpanReader.Desk desk;
+    private final LiveEventQueue inbox;
+    private final WindowLoadRunner loads;
+    private final SpanSnapshotReader.Desk desk;
     private final AtomicLong feedSerials = new AtomicLong();
     private volatile BooleanSupplier knowsAllQueries = () -> false;
     private volatile Supplier<RollUpDimensions> rollUpDimensions = () -> RollUpDimensions.ALL;
     private volatile Supplier<Schema> schema;
-    private volatile Scalar.Evaluator evaluator = Scalar.Evaluator.NONE;
+    private volatile ScalarExpression.Evaluator evaluator = ScalarExpression.Evaluator.NONE;
     private volatile LongFunction<CompletableFuture<?>> timer = CompletableFuture::completedFuture;
     private volatile Runnable onLoaded = () -> {};
     private volatile long logPosition;
     private volatile long memoryBytes;
-    private volatile Silence silence = Silence.NONE;
-    private volatile KeptViews kept = KeptViews.NONE;
-    private volatile Optional<PaneSource> leader = Optional.empty();
+    private volatile SilentProducers silence = SilentProducers.NONE;
+    private volatile StandingQueryViews kept = StandingQueryViews.NONE;
+    private volatile Optional<PaneCopySource> leader = Optional.empty();
 
     /** That of the last batch's first record. Only the log's thread touches it. */
     private long latestSlice;
 
     // Only the inbox's turn touches these two.
-    private final Increments increments;
+    private final TotalsSinceCut increments;
     private LiveTotals live;
 
     // Only the uplink's thread changes these three.
-    private final ProjectedCuts projectedCuts;
-    private volatile Snapshot latestCut = Snapshot.NOTHING;
+    private final ExpressionViewCuts projectedCuts;
+    private volatile LiveTotalsSnapshot latestCut = LiveTotalsSnapshot.NOTHING;
     private boolean isCutting;
 
     public SiteCube(Parts parts) {
         this.parts = parts;
-        scanner = new Scanner(parts.records, parts.settings, parts.executor);
-        Scalar.Evaluator present =
+        scanner = new RecordScanner(parts.records, parts.settings, parts.executor);
+        ScalarExpression.Evaluator present =
                 (scalar, use, rows, isAbandoned) -> evaluator.evaluate(scalar, use, rows, isAbandoned);
-        var scalars = new ScalarCache(present, parts.settings.scalarBytes(), parts.elapsedMillis);
-        projectedCuts = new ProjectedCuts(scalars, parts.executor, parts.settings.tallyBytes(), parts.elapsedMillis);
+        var scalars = new ExpressionResultCache(present, parts.settings.scalarBytes(), parts.elapsedMillis);
+        projectedCuts =
+                new ExpressionViewCuts(scalars, parts.executor, parts.settings.tallyBytes(), parts.elapsedMillis);
         var lister = new RecordLister(scanner, present, parts.settings.lookBytes());
-        panes = new ViewPanes(parts, scanner, () -> kept, () -> leader);
+        panes = new ViewPaneManager(parts, scanner, () -> kept, () -> leader);
         schema = parts::schema;
-        var standing = new StandingRollUp(parts, () -> schema.get(), () -> rollUpDimensions.get(), scanner);
+        var standing = new RollUpReader(parts, () -> schema.get(), () -> rollUpDimensions.get(), scanner);
         rollUp = standing.files().durable();
         keeper = new RollUpKeeper(standing.files(), parts.records, () -> leader.isPresent());
         retained = new RetainedTotals(parts, scanner);
         retainer = new RetainedTotalsKeeper(retained, parts.records, () -> knowsAllQueries.getAsBoolean());
         backgroundTasks = new CubeBackgroundTasks(parts, scanner, panes, keeper, retainer);
         inbox = backgroundTasks.inbox();
-        var reader = new Reader(parts.records, panes, standing, retained, scanner, lister, scalars, _ -> 0);
+        var reader = new ViewReader(parts.records, panes, standing, retained, scanner, lister, scalars, _ -> 0);
         // A hub's window must not rest on records that are about to go, or the next leader could not load it again.
-        var lastingReader = new Reader(
+        var lastingReader = new ViewReader(
                 parts.records, panes, standing, retained, scanner, lister, scalars, retained::replacedBefore);
-        loads = new Loads(lastingReader, panes, parts.executor, parts.settings.threads());
-        desk = new SpanReader.Desk(reader, parts.records, new TaskLane(parts.executor, 1), parts.settings.lookBytes());
-        increments = new Increments(parts.settings.incrementBytes());
+        loads = new WindowLoadRunner(lastingReader, panes, parts.executor, parts.settings.threads());
+        desk = new SpanSnapshotReader.Desk(
+                reader, parts.records, new BoundedTaskExecutor(parts.executor, 1), parts.settings.lookBytes());
+        increments = new TotalsSinceCut(parts.settings.incrementBytes());
         live = new LiveTotals(
-                Snapshot.NOTHING, parts.settings, backgroundTasks, increments, feedSerials::getAndIncrement);
+                LiveTotalsSnapshot.NOTHING, parts.settings, backgroundTasks, increments, feedSerials::getAndIncrement);
     }
 
     @Override
     public void onReset(long position, long sealedBefore) {
         logPosition = position;
         panes.noteReturn(sealedBefore);
-        var open = new TreeMap<Long, HeldSlice>();
+        var open = new TreeMap<Long, InMemorySlice>();
         for (long slice : parts.records.get().slices(new Span(sealedBefore, Aggregator.ALL_TIME.end()))) {
-            open.put(slice, HeldSlice.EMPTY);
+            open.put(slice, InMemorySlice.EMPTY);
         }
-        var start = new Snapshot(position, sealedBefore, Map.of(), open);
+        var start = new LiveTotalsSnapshot(position, sealedBefore, Map.of(), open);
         inbox.post(() -> {
             live.abandon();
             live = new LiveTotals(start, parts.settings, backgroundTasks, increments, feedSerials::getAndIncrement);
@@ -183,7 +185,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     @Override
-    public void onBatch(Booked batch) {
+    public void onBatch(PositionedBatch batch) {
         logPosition = batch.position();
         long slice = batch.batch().size() == 0 ? latestSlice : Span.sliceOf(batch.time(0));
         // Nobody waits for a follower's totals, but each new slice may end its rest.
@@ -198,12 +200,12 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     @Override
-    public void onSilence(Silence news) {
+    public void onSilence(SilentProducers news) {
         silence = news;
     }
 
     @Override
-    public Silence silence() {
+    public SilentProducers silence() {
         return silence;
     }
 
@@ -224,20 +226,20 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     /** Keeps the views of these demands, but for those that list records. Only those with long windows are rolled up to minutes and hours. */
-    public void keepFor(List<Demand> wanted) {
-        List<Demand> demands =
+    public void keepFor(List<ViewDemand> wanted) {
+        List<ViewDemand> demands =
                 wanted.stream().filter(demand -> !demand.view().listsRecords()).toList();
         keep(
-                demands.stream().map(Demand::view).collect(Collectors.toSet()),
+                demands.stream().map(ViewDemand::view).collect(Collectors.toSet()),
                 demands.stream()
                         .filter(demand -> demand.windows().length() > SHORT_WINDOW_MILLIS)
-                        .map(Demand::view)
+                        .map(ViewDemand::view)
                         .collect(Collectors.toSet()));
         retained.demand(demands, this::bind);
     }
 
     /** Lets this node serve views with expressions that are written in DuckDB's SQL. */
-    public void evaluateWith(Scalar.Evaluator evaluator) {
+    public void evaluateWith(ScalarExpression.Evaluator evaluator) {
         this.evaluator = evaluator;
     }
 
@@ -279,7 +281,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
      * Tells the cube which other node leads, if any. Call it several times a second, since that is also when a pane that
      * the leader had not yet written is asked for again.
      */
-    public synchronized void follow(Optional<PaneSource> present) {
+    public synchronized void follow(Optional<PaneCopySource> present) {
         boolean isChange = leader.isPresent() != present.isPresent();
         leader = present;
         if (isChange || panes.hasMissed()) {
@@ -289,7 +291,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
 
     @Override
     public byte[] readPane(long slice, int file, long offset) throws IOException {
-        return panes.files().readChunk(Grain.SLICE.around(slice), file, offset);
+        return panes.files().readChunk(PaneLength.SLICE.around(slice), file, offset);
     }
 
     @Override
@@ -304,7 +306,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
             inbox.catchUp();
             isCutting = true;
         }
-        KeptViews views = kept;
+        StandingQueryViews views = kept;
         var cut = inbox.inTurn(() -> {
             latestCut = live.drain();
             return increments.cut(views.readyIn(latestCut));
@@ -330,22 +332,22 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     @Override
-    public CompletableFuture<Partial> load(View view, Span span) {
-        return load(view, span, BoundedTotals.Refusal.NEVER);
+    public CompletableFuture<PartialTotals> load(View view, Span span) {
+        return load(view, span, SpillingTotalsMerger.Refusal.NEVER);
     }
 
     @Override
-    public CompletableFuture<Partial> load(View view, Span span, Overflow overflow) {
+    public CompletableFuture<PartialTotals> load(View view, Span span, Overflow overflow) {
         return announced(loads.load(bind(view), span, latestCut, overflow));
     }
 
     @Override
-    public CompletableFuture<Partial> loadValues(View view, Span span) {
+    public CompletableFuture<PartialTotals> loadValues(View view, Span span) {
         return announced(loads.loadValues(bind(view), span, latestCut));
     }
 
     @Override
-    public CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges) {
+    public CompletableFuture<List<RangeSplit>> split(View view, Span span, List<DistributionValueRange> ranges) {
         return announced(loads.split(bind(view), span, latestCut, List.copyOf(ranges)));
     }
 
@@ -367,10 +369,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     /** Any view over any span, as of all that the log has told so far. It works at followers too, after a reset. */
-    public SpanReader look(View view, Span span) {
+    public SpanSnapshotReader look(View view, Span span) {
         inbox.catchUp();
-        Snapshot outline = inbox.inTurn(() -> live.outline());
-        return new SpanReader(bind(view), span, outline, silence, desk);
+        LiveTotalsSnapshot outline = inbox.inTurn(() -> live.outline());
+        return new SpanSnapshotReader(bind(view), span, outline, silence, desk);
     }
 
     /** The records before this time are in this node's files of the long-term roll-up. */
@@ -424,7 +426,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     private synchronized void keep(Set<View> views, Set<View> withLongWindows) {
-        List<BoundView> before = kept.distinct();
+        List<SiteSpecializedView> before = kept.distinct();
         kept = kept.replacedBy(views, withLongWindows, parts.place);
         if (!before.equals(kept.distinct())) {
             inbox.post(() -> live.keep(kept.distinct()));
@@ -438,8 +440,8 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         return load;
     }
 
-    private BoundView bind(View view) {
-        KeptViews.Kept known = kept.byView().get(view);
-        return known != null ? known.bound() : BoundView.of(view, parts.place);
+    private SiteSpecializedView bind(View view) {
+        StandingQueryViews.Kept known = kept.byView().get(view);
+        return known != null ? known.bound() : SiteSpecializedView.of(view, parts.place);
     }
 }

@@ -6,10 +6,10 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
-import skycube.cube.aggregate.Chunk;
+import skycube.cube.aggregate.EncodedTotals;
 
 /**
- * The chunks of one {@link Layer}, off the heap. They do not outlive the process, so they need no version or checksum.
+ * The chunks of one {@link SliceLayer}, off the heap. They do not outlive the process, so they need no version or checksum.
  *
  * <pre>
  * (serial:8 totalsAt:8 valuesAt:8 end:8)* (totals values)*     by rising serial of their feeds
@@ -19,11 +19,11 @@ record SpilledChunks(MemorySegment bytes, int count) {
     private static final int FIELDS = 4;
 
     /** @param room of at least {@link #bytesOf} those chunks */
-    static SpilledChunks write(Long2ObjectMap<Chunk> bySerial, MemorySegment room) {
+    static SpilledChunks write(Long2ObjectMap<EncodedTotals> bySerial, MemorySegment room) {
         long field = 0;
         long at = (long) FIELDS * Long.BYTES * bySerial.size();
         for (long serial : bySerial.keySet().longStream().sorted().toArray()) {
-            Chunk chunk = bySerial.get(serial);
+            EncodedTotals chunk = bySerial.get(serial);
             room.setAtIndex(JAVA_LONG_UNALIGNED, field++, serial);
             for (byte[] part : new byte[][] {chunk.totals(), chunk.values()}) {
                 room.setAtIndex(JAVA_LONG_UNALIGNED, field++, at);
@@ -35,17 +35,17 @@ record SpilledChunks(MemorySegment bytes, int count) {
         return new SpilledChunks(room, bySerial.size());
     }
 
-    static long bytesOf(Long2ObjectMap<Chunk> bySerial) {
+    static long bytesOf(Long2ObjectMap<EncodedTotals> bySerial) {
         return bySerial.values().stream()
                 .mapToLong(chunk -> (long) FIELDS * Long.BYTES + chunk.size())
                 .sum();
     }
 
-    Optional<Chunk> find(long serial) {
+    Optional<EncodedTotals> find(long serial) {
         for (int low = 0, high = count - 1; low <= high; ) {
             int row = (low + high) >>> 1;
             if (field(row, 0) == serial) {
-                return Optional.of(new Chunk(part(row, 1), part(row, 2)));
+                return Optional.of(new EncodedTotals(part(row, 1), part(row, 2)));
             } else if (field(row, 0) < serial) {
                 low = row + 1;
             } else {

@@ -27,7 +27,7 @@ class BinaryBodyTest {
 
     private final List<SiteLog.Submission> submitted = new ArrayList<>();
     private final BinaryBodyMaker maker = new BinaryBodyMaker(BinaryBodyMaker.offerOf(Schema.CDN));
-    private final Intake intake = new Intake(
+    private final IngestService intake = new IngestService(
             Schema.CDN,
             () -> SiteTime.exactly(NOW),
             submission -> {
@@ -84,8 +84,12 @@ class BinaryBodyTest {
     }
 
     private void take(Format format, byte[] body) throws BodyException {
-        intake.take(new Intake.Request(
-                new ByteArrayInputStream(body), format, Encoding.IDENTITY, new Intake.Sequence("edge", 1), ""));
+        intake.take(new IngestService.Request(
+                new ByteArrayInputStream(body),
+                format,
+                BodyCompression.IDENTITY,
+                new IngestService.Sequence("edge", 1),
+                ""));
     }
 
     private static byte[] with(int field, Batch.Values values) {

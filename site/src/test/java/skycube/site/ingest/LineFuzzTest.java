@@ -36,8 +36,8 @@ class LineFuzzTest {
             "{\"x\":[1.5e-3,-0.0,true,false,null,{\"y\":{},\"\\ud800\\udc00\":[[]]},\"\\udc00\"],\"ts\":\"2027-01-03t18:14:60z\",\"domain\":\"\",\"path\":\"\",\"status\":1,\"bytes\":2,\"latency_us\":3,\"latency_usec\":4}");
     private static final byte[] TELLING_BYTES = "{}[]\",:\\ \t\r0189.-+eEuUdDtfnZ/\0\177".getBytes(UTF_8);
 
-    private final FastLine fast = new FastLine(Schema.CDN);
-    private final JacksonLine careful = new JacksonLine(Schema.CDN, false);
+    private final FastLineParser fast = new FastLineParser(Schema.CDN);
+    private final ReferenceLineParser careful = new ReferenceLineParser(Schema.CDN, false);
     private final BatchBuilder records = new BatchBuilder(Schema.CDN);
 
     // The search finds new lines on which the readers differ. It is off because its agent slows later tests. Turn it on

@@ -64,7 +64,7 @@ class NdjsonReaderTest {
     @ParameterizedTest(name = "{2}")
     @MethodSource("flaws")
     void aBadLineIsExplainedAndItsNeighboursAreSaved(String part, String flawed, String error) throws IOException {
-        Parsed parsed =
+        ParsedBody parsed =
                 read(String.join("\n", GOOD, GOOD.replace(part, flawed), GOOD).getBytes(ISO_8859_1));
 
         assertThat(parsed.batch().size()).isEqualTo(2);
@@ -86,23 +86,23 @@ class NdjsonReaderTest {
                 GOOD.replace("7}", "7,\"x\":" + "[".repeat(127) + "]".repeat(127) + "}"),
                 GOOD.replace("7}", "7,\"x\":\"" + "y".repeat(3 << 20) + "\"}"));
 
-        Parsed parsed = read(("bad\n".repeat(150) + String.join("\n", lines)).getBytes(UTF_8));
+        ParsedBody parsed = read(("bad\n".repeat(150) + String.join("\n", lines)).getBytes(UTF_8));
 
         assertThat(parsed.batch().size()).isEqualTo(lines.size());
         assertThat(parsed.badLineCount()).isEqualTo(150);
         assertThat(parsed.badLines())
                 .hasSize(100)
                 .last()
-                .extracting(Parsed.BadLine::line)
+                .extracting(ParsedBody.BadLine::line)
                 .isEqualTo(100);
     }
 
     @Test
     void aByteOrderMarkCarriageReturnsAndBlankLinesDoNoHarm() throws IOException {
-        Parsed parsed = read(("\ufeff" + GOOD + "\r\n\r\n \n" + GOOD + "\r\n?\r\n").getBytes(UTF_8));
+        ParsedBody parsed = read(("\ufeff" + GOOD + "\r\n\r\n \n" + GOOD + "\r\n?\r\n").getBytes(UTF_8));
 
         assertThat(parsed.batch().size()).isEqualTo(2);
-        assertThat(parsed.badLines()).extracting(Parsed.BadLine::line).containsExactly(5);
+        assertThat(parsed.badLines()).extracting(ParsedBody.BadLine::line).containsExactly(5);
     }
 
     @Test
@@ -136,7 +136,7 @@ class NdjsonReaderTest {
         assertThat(batch.texts(country).text(0)).isEqualTo("pt");
     }
 
-    private Parsed read(byte[] body) throws IOException {
+    private ParsedBody read(byte[] body) throws IOException {
         return reader.read(new ByteArrayInputStream(body), NOW);
     }
 }

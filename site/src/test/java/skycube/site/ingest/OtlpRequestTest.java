@@ -24,7 +24,7 @@ class OtlpRequestTest {
     private static final String RECORD = "{\"timeUnixNano\": \"" + NOW + "000000\"}";
 
     private long heldAtTheLog;
-    private final Intake intake = new Intake(
+    private final IngestService intake = new IngestService(
             Schema.CDN,
             () -> SiteTime.exactly(NOW),
             batch -> {
@@ -118,7 +118,8 @@ class OtlpRequestTest {
     }
 
     private Receipt take(InputStream body) throws IOException {
-        return (Receipt) intake.take(new Intake.Request(body, Format.OTLP_JSON, Encoding.IDENTITY, null, "peer"));
+        return (Receipt)
+                intake.take(new IngestService.Request(body, Format.OTLP_JSON, BodyCompression.IDENTITY, null, "peer"));
     }
 
     private static InputStream bytesOf(String body) {

@@ -20,14 +20,15 @@ class RejectedLinesTest {
         var lines = new RejectedLines();
 
         lines.add(
-                new Parsed(
+                new ParsedBody(
                         new BatchBuilder(Schema.CDN).build(),
-                        List.of(new Parsed.BadLine(1, "why", text)),
+                        List.of(new ParsedBody.BadLine(1, "why", text)),
                         1,
                         List.of()),
                 producer,
                 0);
 
-        assertThat(lines.newestFirst().getFirst().line()).isEqualTo(new Parsed.BadLine(1, "why", isShown ? text : ""));
+        assertThat(lines.newestFirst().getFirst().line())
+                .isEqualTo(new ParsedBody.BadLine(1, "why", isShown ? text : ""));
     }
 }

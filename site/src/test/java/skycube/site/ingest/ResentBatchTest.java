@@ -26,12 +26,12 @@ import skycube.site.SiteLog.Submission;
 import skycube.site.SiteSchema;
 import skycube.site.SiteTime;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.Commands;
+import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
-import skycube.site.log.state.Outcomes;
+import skycube.site.log.state.OutcomeCodec;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
-import skycube.wire.Layout;
 import skycube.wire.SignedEntry;
 
 /** An intake over the log's state, with bytes between them as between nodes. The oracle is the first receipt. */
@@ -41,7 +41,7 @@ class ResentBatchTest {
 
     private LogState state = new LogState(new MemoryRecords());
     private long clock = NOW;
-    private final Intake intake = new Intake(
+    private final IngestService intake = new IngestService(
             new SiteSchema(Schema.CDN, () -> state.catalog()), () -> SiteTime.exactly(clock), this::append, 0);
 
     @BeforeEach
@@ -88,7 +88,7 @@ class ResentBatchTest {
         fields.add(new Column.Field("origin_us", Column.Type.INTEGER, 5, true));
         Schema grown = SchemaGrowth.grown(Schema.CDN, new Schema("requests", fields, Schema.CDN.levels()), _ -> false);
         state.apply(new Command.Remember(
-                SignedEntry.unsigned(List.of(Fleet.draft(new Layout(grown, List.of(), List.of()), 1)))));
+                SignedEntry.unsigned(List.of(Fleet.draft(new ClusterLayout(grown, List.of(), List.of()), 1)))));
 
         assertThat(send("edge", 1, body, Format.NDJSON)).isEqualTo(first);
         assertThat(send("edge", 2, body, Format.NDJSON).rejectedCount()).isEqualTo(151);
@@ -154,19 +154,19 @@ class ResentBatchTest {
     }
 
     private Receipt send(String producer, long sequence, String body, Format format) throws IOException {
-        Outcome outcome = intake.take(new Intake.Request(
+        Outcome outcome = intake.take(new IngestService.Request(
                 new ByteArrayInputStream(body.getBytes(UTF_8)),
                 format,
-                Encoding.IDENTITY,
-                new Intake.Sequence(producer, sequence),
+                BodyCompression.IDENTITY,
+                new IngestService.Sequence(producer, sequence),
                 "test"));
         assertThat(outcome).as(producer).isInstanceOf(Receipt.class);
         return (Receipt) outcome;
     }
 
     private CompletableFuture<Outcome> append(Submission submission) {
-        byte[] command = Commands.encode(new Command.Save(submission, BatchCodec.encode(submission.batch())));
-        Outcome outcome = state.apply(Commands.decode(Schema.CDN, command)).orElseThrow();
-        return CompletableFuture.completedFuture(Outcomes.decode(Outcomes.encode(outcome)));
+        byte[] command = CommandCodec.encode(new Command.Save(submission, BatchCodec.encode(submission.batch())));
+        Outcome outcome = state.apply(CommandCodec.decode(Schema.CDN, command)).orElseThrow();
+        return CompletableFuture.completedFuture(OutcomeCodec.decode(OutcomeCodec.encode(outcome)));
     }
 }

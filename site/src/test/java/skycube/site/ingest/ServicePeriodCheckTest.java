@@ -15,8 +15,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.cube.BatchCodec;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.ParseContext;
 import skycube.site.SiteLog.Receipt;
@@ -32,7 +32,7 @@ import skycube.wire.FleetSite;
 class ServicePeriodCheckTest {
     private final LogState log = new LogState(new MemoryRecords());
     private FleetSite site =
-            new FleetSite(new Place("fra", "europe"), List.of(), 0, Long.MAX_VALUE, Optional.empty(), List.of());
+            new FleetSite(new SiteLocation("fra", "europe"), List.of(), 0, Long.MAX_VALUE, Optional.empty(), List.of());
     private final ServicePeriodCheck check = new ServicePeriodCheck(
             Schema.CDN,
             () -> site,
@@ -100,7 +100,7 @@ class ServicePeriodCheckTest {
         String lines = LongStream.of(times)
                 .mapToObj(time -> GOOD.replaceFirst("\"ts\":\\d+", "\"ts\":" + time))
                 .collect(Collectors.joining("\n"));
-        Parsed parsed = new NdjsonReader(Schema.CDN).read(new ByteArrayInputStream(lines.getBytes(UTF_8)), clock);
+        ParsedBody parsed = new NdjsonReader(Schema.CDN).read(new ByteArrayInputStream(lines.getBytes(UTF_8)), clock);
         var sender = new Sender("edge", sequence, lines.hashCode());
         return check.append(new Submission(sender, parsed.batch(), List.of(), 0, new ParseContext(clock, 0)))
                 .join();

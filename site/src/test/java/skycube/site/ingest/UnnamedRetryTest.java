@@ -33,21 +33,22 @@ import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteTime;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.Commands;
+import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
-import skycube.site.log.state.Outcomes;
+import skycube.site.log.state.OutcomeCodec;
 
 /** Three nodes over one log take the same body again and again from producers without a name. */
 class UnnamedRetryTest {
     private static final List<String> NODES = List.of("a", "b", "c");
 
     private final MemoryRecords records = new MemoryRecords();
-    private final Map<String, Attempts> attempts = new HashMap<>();
+    private final Map<String, UnsequencedRequestOutcomes> attempts = new HashMap<>();
     private final Set<String> unreachable = new HashSet<>();
     private LogState log = new LogState(records);
     private long clock = NOW;
-    private final Intake intake = new Intake(Schema.CDN, () -> SiteTime.exactly(clock), this::append, Long.MAX_VALUE);
+    private final IngestService intake =
+            new IngestService(Schema.CDN, () -> SiteTime.exactly(clock), this::append, Long.MAX_VALUE);
 
     @BeforeEach
     void begin() {
@@ -111,7 +112,7 @@ class UnnamedRetryTest {
     @Test
     void aRequestThatComesAfterItsOwnRetryAndHasNoClientIsNotSaved() {
         send("b", "edge", true);
-        try (var stale = new UnnamedRequest(attempts.get("a"), "edge", () -> true)) {
+        try (var stale = new UnsequencedRequest(attempts.get("a"), "edge", () -> true)) {
             assertThat(take(stale)).isInstanceOf(Refusal.class);
         }
         assertThat(savedBatches()).isEqualTo(1);
@@ -128,7 +129,10 @@ class UnnamedRetryTest {
             }
             return attempts.get("a").hasFailedHere(id);
         };
-        attempts.put("b", new Attempts("b", Map.of("a", askAndBeOvertaken, "c", askAndBeOvertaken), () -> clock));
+        attempts.put(
+                "b",
+                new UnsequencedRequestOutcomes(
+                        "b", Map.of("a", askAndBeOvertaken, "c", askAndBeOvertaken), () -> clock));
 
         assertThat(send("b", "edge", true)).isEqualTo(first);
         assertThat(savedBatches()).isEqualTo(1);
@@ -136,13 +140,13 @@ class UnnamedRetryTest {
 
     @Test
     void aRetryWaitsForTheEndOfTheRequestThatItMayRepeat() {
-        var first = new UnnamedRequest(attempts.get("a"), "edge", () -> false);
+        var first = new UnsequencedRequest(attempts.get("a"), "edge", () -> false);
         Outcome receipt = take(first);
         var asked = new CompletableFuture<Void>();
-        Attempts a = attempts.get("a");
+        UnsequencedRequestOutcomes a = attempts.get("a");
         attempts.put(
                 "b",
-                new Attempts(
+                new UnsequencedRequestOutcomes(
                         "b",
                         Map.of(
                                 "a",
@@ -184,11 +188,11 @@ class UnnamedRetryTest {
                         other -> id -> unreachable.contains(other)
                                 ? CompletableFuture.failedFuture(new IOException("no way"))
                                 : attempts.get(other).hasFailedHere(id)));
-        attempts.put(node, new Attempts(node, peers, () -> clock));
+        attempts.put(node, new UnsequencedRequestOutcomes(node, peers, () -> clock));
     }
 
     private Outcome send(String node, String source, boolean isAnswered) {
-        try (var request = new UnnamedRequest(attempts.get(node), source, () -> false)) {
+        try (var request = new UnsequencedRequest(attempts.get(node), source, () -> false)) {
             Outcome outcome = take(request);
             if (isAnswered) {
                 request.onAnswered();
@@ -197,20 +201,20 @@ class UnnamedRetryTest {
         }
     }
 
-    private Outcome take(UnnamedRequest request) {
+    private Outcome take(UnsequencedRequest request) {
         try {
             var body = new ByteArrayInputStream(GOOD.getBytes(UTF_8));
-            return intake.take(new Intake.Request(
-                    body, Format.NDJSON, LineSyntax.STRICT, Encoding.IDENTITY, null, "peer", request));
+            return intake.take(new IngestService.Request(
+                    body, Format.NDJSON, LineSyntax.STRICT, BodyCompression.IDENTITY, null, "peer", request));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     private synchronized CompletableFuture<Outcome> append(Submission submission) {
-        byte[] command = Commands.encode(new Command.Save(submission, BatchCodec.encode(submission.batch())));
-        Outcome outcome = log.apply(Commands.decode(Schema.CDN, command)).orElseThrow();
-        return CompletableFuture.completedFuture(Outcomes.decode(Outcomes.encode(outcome)));
+        byte[] command = CommandCodec.encode(new Command.Save(submission, BatchCodec.encode(submission.batch())));
+        Outcome outcome = log.apply(CommandCodec.decode(Schema.CDN, command)).orElseThrow();
+        return CompletableFuture.completedFuture(OutcomeCodec.decode(OutcomeCodec.encode(outcome)));
     }
 
     private long savedBatches() {

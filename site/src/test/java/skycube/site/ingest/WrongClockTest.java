@@ -23,7 +23,7 @@ class WrongClockTest {
 
     private final SiteClock clock = new SiteClock();
     private Now own = new Now(0, NOW);
-    private final Intake intake = new Intake(
+    private final IngestService intake = new IngestService(
             Schema.CDN,
             () -> clock.time(own),
             batch -> CompletableFuture.completedFuture(
@@ -34,7 +34,7 @@ class WrongClockTest {
     void withASlowClockAndANodeDownAPunctualLineWaitsForTheThirdClock() throws IOException {
         clock.onReading("slow", NOW - HOUR, own);
         assertMustBeSentAgain(GOOD);
-        assertMustBeSentAgain("bad\n".repeat(2 * Parsed.MAX_LISTED) + GOOD);
+        assertMustBeSentAgain("bad\n".repeat(2 * ParsedBody.MAX_LISTED) + GOOD);
 
         clock.onReading("third", NOW, own);
 
@@ -87,6 +87,7 @@ class WrongClockTest {
 
     private Receipt take(String lines) throws IOException {
         var body = new ByteArrayInputStream(lines.getBytes(UTF_8));
-        return (Receipt) intake.take(new Intake.Request(body, Format.NDJSON, Encoding.IDENTITY, null, "peer"));
+        return (Receipt)
+                intake.take(new IngestService.Request(body, Format.NDJSON, BodyCompression.IDENTITY, null, "peer"));
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /** Real processes are killed, and some of them start again on rebooted machines, or on copies of their folders there. */
 class CopiedFoldersTest {
@@ -35,14 +35,14 @@ class CopiedFoldersTest {
     /** A copy can be put back on a machine that still has its hint, so a reboot is not the only sign. */
     @Test
     void aCopyIsToldFromTheOriginalWithoutAReboot(@TempDir Path copy) throws Exception {
-        new CopyDetector(folder).onCaughtUp();
+        new RestoredFolderDetector(folder).onCaughtUp();
         Thread.sleep(50); // The kernel stamps files by a coarse clock.
-        for (Path file : Disk.list(folder)) {
+        for (Path file : FileOperations.list(folder)) {
             Files.copy(file, copy.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
         }
 
-        assertThat(new CopyDetector(folder).isCopy()).isFalse();
-        assertThat(new CopyDetector(copy).isCopy()).isTrue();
+        assertThat(new RestoredFolderDetector(folder).isCopy()).isFalse();
+        assertThat(new RestoredFolderDetector(copy).isCopy()).isTrue();
     }
 
     @Test
@@ -89,6 +89,6 @@ class CopiedFoldersTest {
     }
 
     private static boolean isNoted(NodeProcess node) {
-        return Files.exists(node.folder.resolve("original.ctime")) && !new CopyDetector(node.folder).isCopy();
+        return Files.exists(node.folder.resolve("original.ctime")) && !new RestoredFolderDetector(node.folder).isCopy();
     }
 }

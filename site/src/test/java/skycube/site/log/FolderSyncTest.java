@@ -11,7 +11,7 @@ import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /**
  * Power cannot be cut in a test, so the flight recorder watches which files and folders a real node syncs, and when.
@@ -36,7 +36,7 @@ class FolderSyncTest {
             site.await("the node to end", () -> !node.isAlive());
         }
 
-        List<String> syncs = syncsByName(Disk.list(recordings).stream()
+        List<String> syncs = syncsByName(FileOperations.list(recordings).stream()
                 .max(Comparator.comparing(file -> file.toFile().length()))
                 .orElseThrow());
         List<String> logFiles = syncs.stream()

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /** The disks of real processes fill up under load. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -154,7 +154,7 @@ class FullDiskTest {
 
             site.await(
                     "the file to go",
-                    () -> Disk.list(leader.folder.resolve("records")).isEmpty());
+                    () -> FileOperations.list(leader.folder.resolve("records")).isEmpty());
             assertThat(Long.parseLong(leader.ask("sealed"))).isLessThan(refusedAt);
         }
     }
@@ -173,7 +173,7 @@ class FullDiskTest {
             site.nodes.forEach(node -> node.ask("need " + Long.MAX_VALUE));
             site.await(
                     "a file to go",
-                    () -> Disk.list(full.folder.resolve("records")).size() == 1);
+                    () -> FileOperations.list(full.folder.resolve("records")).size() == 1);
             full.setDiskFull(false);
             site.awaitAllServing();
         }

@@ -6,20 +6,20 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.site.log.raft.EntryId;
-import skycube.site.log.raft.Raft;
+import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.Commands;
+import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.store.Checkpoint;
 import skycube.wire.CatalogMessage;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
-import skycube.wire.Layout;
 import skycube.wire.LogHistory;
-import skycube.wire.Messages;
+import skycube.wire.MessageCodec;
 import skycube.wire.SettingHistory;
 import skycube.wire.SignedEntry;
 
@@ -43,20 +43,20 @@ class LargestFleetTest {
     @Test
     void itFitsInAMessage() {
         var message = new CatalogMessage.Definitions(SignedEntry.unsigned(List.of(fleet)), true);
-        byte[] bytes = Messages.encode(message);
+        byte[] bytes = MessageCodec.encode(message);
 
         assertThat(fleet.regionChanges()).isEqualTo(Fleet.MAX_REGION_CHANGES);
         assertThat(Math.max(bytes.length, fleet.bytes())).isLessThan(MAX_BYTES);
-        assertThat(Messages.decode(bytes)).isEqualTo(message);
+        assertThat(MessageCodec.decode(bytes)).isEqualTo(message);
     }
 
     @Test
     void itFitsInASitesLog() {
         var replica = new Replica(Schema.CDN, (_, _) -> {}, _ -> {});
         replica.reset(Checkpoint.origin(new MemoryRecords()));
-        byte[] command = Commands.encode(new Command.Remember(SignedEntry.unsigned(List.of(fleet))));
+        byte[] command = CommandCodec.encode(new Command.Remember(SignedEntry.unsigned(List.of(fleet))));
         List<byte[]> entries =
-                RaftEntries.pack(1, List.of(Commands.encode(new Command.BeginEpoch(1, 7, START)), command));
+                RaftEntries.pack(1, List.of(CommandCodec.encode(new Command.BeginEpoch(1, 7, START)), command));
 
         for (int index = 0; index < entries.size(); index++) {
             replica.apply(new EntryId(1, index), entries.get(index));
@@ -64,12 +64,13 @@ class LargestFleetTest {
 
         assertThat(command.length).isLessThan(MAX_BYTES);
         assertThat(ForwardedCommands.refusal(Schema.CDN, command)).isEmpty();
-        assertThat(entries).allMatch(entry -> entry.length <= Raft.MAX_ENTRY_BYTES);
+        assertThat(entries).allMatch(entry -> entry.length <= RunningRatisServer.MAX_ENTRY_BYTES);
         assertThat(replica.summary().catalog().fleet()).contains(fleet);
     }
 
     private static FleetSite site(int number) {
-        FleetSite site = FleetSite.of(new Layout.Site(new Place(longName(number), longName(number)), longName(0)))
+        FleetSite site = FleetSite.of(
+                        new ClusterLayout.Site(new SiteLocation(longName(number), longName(number)), longName(0)))
                 .with(new FleetSite.WriteOff(START, START));
         for (int loss = 0; loss <= FleetSite.MAX_LOSSES; loss++) {
             var epoch = new LogHistory.Epoch(31L * number + loss + 1, 1L << 50, START, START, true);

@@ -17,19 +17,19 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.cube.Span;
-import skycube.site.log.port.CallChannel;
+import skycube.site.log.port.ConnectionPurpose;
 import skycube.site.log.port.NodeMessage;
 import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
 import skycube.site.log.port.PeerSocket;
-import skycube.site.log.port.Purpose;
+import skycube.site.log.port.RpcClient;
 
 /** Real processes run out of disk, memory and patience, and meet strangers. */
 @Execution(ExecutionMode.CONCURRENT)
 class LimitsTest {
-    private static final byte[] STATUS_REQUEST = new StatusRequest("n1", 0, LogTip.NONE).encode();
+    private static final byte[] STATUS_REQUEST = new StatusRequest("n1", 0, AppliedLogEnd.NONE).encode();
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
@@ -164,7 +164,7 @@ class LimitsTest {
             site.nodes.forEach(each -> each.ask("need " + Long.MAX_VALUE));
             site.await(
                     "the file to go",
-                    () -> Disk.list(node.folder.resolve("records")).isEmpty());
+                    () -> FileOperations.list(node.folder.resolve("records")).isEmpty());
         }
     }
 
@@ -231,7 +231,7 @@ class LimitsTest {
             site.awaitAllServing();
             var proven = new PeerSocket();
             new PeerDialer(friend, "n0", "127.0.0.1", site.ports[0])
-                    .connect(proven, Purpose.CALLS, Duration.ofSeconds(10));
+                    .connect(proven, ConnectionPurpose.CALLS, Duration.ofSeconds(10));
             for (int i = 0; i < 300; i++) {
                 strangers.add(new Socket("127.0.0.1", site.ports[0]));
             }
@@ -271,7 +271,7 @@ class LimitsTest {
     }
 
     private static boolean answers(NodeTls tls, TestSite site) {
-        try (var channel = new CallChannel(new PeerDialer(tls, "n0", "127.0.0.1", site.ports[0]))) {
+        try (var channel = new RpcClient(new PeerDialer(tls, "n0", "127.0.0.1", site.ports[0]))) {
             return channel.call(PeerCall.STATUS.ordinal(), STATUS_REQUEST)
                     .handle((_, failure) -> failure == null)
                     .join();

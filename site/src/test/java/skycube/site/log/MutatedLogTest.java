@@ -16,29 +16,29 @@ import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
-import skycube.cube.Place;
+import skycube.cube.FileOperations;
 import skycube.cube.Schema;
-import skycube.cube.Series;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
+import skycube.cube.WindowSeries;
 import skycube.site.Retention;
 import skycube.site.SiteLog.Rejection;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 import skycube.site.log.raft.EntryId;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.Commands;
+import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.CheckpointFile;
 import skycube.site.log.store.SegmentFolder;
 import skycube.site.log.store.SegmentStore;
-import skycube.wire.Definition;
+import skycube.wire.ClusterLayout;
 import skycube.wire.DeletedIds;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
-import skycube.wire.Layout;
 import skycube.wire.LogHistory;
+import skycube.wire.QueryDefinition;
 import skycube.wire.SettingHistory;
 import skycube.wire.SignedEntry;
 
@@ -73,7 +73,7 @@ class MutatedLogTest {
     void aPeerCannotSealTimeOrBeginAnEpoch() {
         assertThat(List.of(
                         new Command.Seal(START, 0), new Command.Expire(START, 0), new Command.BeginEpoch(9, 9, START)))
-                .allMatch(command -> ForwardedCommands.refusal(Schema.CDN, Commands.encode(command))
+                .allMatch(command -> ForwardedCommands.refusal(Schema.CDN, CommandCodec.encode(command))
                         .isPresent());
     }
 
@@ -86,7 +86,8 @@ class MutatedLogTest {
 
         for (Fleet fleet : List.of(lossWithoutEpoch, hubsWithoutList)) {
             assertThat(ForwardedCommands.refusal(
-                            Schema.CDN, Commands.encode(new Command.Remember(SignedEntry.unsigned(List.of(fleet))))))
+                            Schema.CDN,
+                            CommandCodec.encode(new Command.Remember(SignedEntry.unsigned(List.of(fleet))))))
                     .isPresent();
         }
     }
@@ -130,13 +131,14 @@ class MutatedLogTest {
     }
 
     private static Fleet fleet() {
-        var layout = new Layout(Schema.CDN, List.of("h"), List.of(new Layout.Site(new Place("s", "eu"), "h")));
+        var layout = new ClusterLayout(
+                Schema.CDN, List.of("h"), List.of(new ClusterLayout.Site(new SiteLocation("s", "eu"), "h")));
         return Fleet.draft(layout, DAY).founded(START);
     }
 
     private static List<Command> validCommands() {
-        var query =
-                new Definition(1, "q", "SELECT 1", new Series(5_000, 5_000, START), 1_000, false, "o", START, false);
+        var query = new QueryDefinition(
+                1, "q", "SELECT 1", new WindowSeries(5_000, 5_000, START), 1_000, false, "o", START, false);
         return List.of(
                 save(new Sender("p", 1, 99), START - 1, START, START + 6_000),
                 save(new Sender(Sender.MARK_PREFIX + "file", 1, 0)),
@@ -160,11 +162,12 @@ class MutatedLogTest {
     private static byte[] mutatedCommand(SplittableRandom random) {
         if (random.nextBoolean()) {
             Command.Save save = save(new Sender("p", 2, 99), START - 1, START + 5_000, START + 11_000);
-            return Commands.encode(new Command.Save(save.submission(), withChecksum(mutated(save.encoded(), random))));
+            return CommandCodec.encode(
+                    new Command.Save(save.submission(), withChecksum(mutated(save.encoded(), random))));
         }
         var commands = new ArrayList<>(validCommands());
         commands.add(save(new Sender("other", 1, 99), START + 5_000));
-        return mutated(Commands.encode(commands.get(random.nextInt(commands.size()))), random);
+        return mutated(CommandCodec.encode(commands.get(random.nextInt(commands.size()))), random);
     }
 
     private static byte[] mutated(byte[] bytes, SplittableRandom random) {
@@ -181,7 +184,9 @@ class MutatedLogTest {
 
     private static byte[] withChecksum(byte[] bytes) {
         int end = bytes.length - Integer.BYTES;
-        return ByteBuffer.wrap(bytes).putInt(end, Disk.checksum(bytes, 0, end)).array();
+        return ByteBuffer.wrap(bytes)
+                .putInt(end, FileOperations.checksum(bytes, 0, end))
+                .array();
     }
 
     /** The real replica and files of one node, without Raft. */
@@ -220,7 +225,7 @@ class MutatedLogTest {
         }
 
         void apply(Command command) {
-            apply(Commands.encode(command));
+            apply(CommandCodec.encode(command));
         }
 
         void apply(byte[] command) {

@@ -26,24 +26,24 @@ import java.util.stream.IntStream;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
-import skycube.cube.Booked;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Schema;
-import skycube.cube.Series;
 import skycube.cube.Span;
+import skycube.cube.WindowSeries;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.log.port.Tunnel;
-import skycube.site.log.state.CopyCheck;
-import skycube.site.log.state.FleetNews;
+import skycube.site.log.state.FactsFromHubs;
+import skycube.site.log.state.RestoredLogVerdict;
 import skycube.site.log.state.SiteSettings;
-import skycube.wire.Definition;
+import skycube.wire.QueryDefinition;
 import skycube.wire.SignedEntry;
 import skycube.wire.TopologyRefusedException;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.vote.LogMark;
+import skycube.wire.vote.SealDigest;
 
 /**
  * A process that runs the log and nothing else. It answers numbered lines on its standard input, and ends with it.
@@ -85,7 +85,7 @@ final class NodeMain implements SiteLog.Listener {
         Path fullSign = site.resolve("full" + number);
         log = ReplicatedLog.open(
                 config,
-                new Surroundings(
+                new LogEnvironment(
                         () -> System.currentTimeMillis() + skewMillis,
                         () -> Files.exists(fullSign),
                         site.resolve("hints" + number),
@@ -98,7 +98,7 @@ final class NodeMain implements SiteLog.Listener {
 
     /** These sites have no hubs, so this stands in for one that finds no fault with a log on copied folders. */
     private void passCopyCheck() {
-        log.note(new FleetNews(0, Optional.empty(), 0, CopyCheck.passed(log.history())));
+        log.note(new FactsFromHubs(0, Optional.empty(), 0, RestoredLogVerdict.passed(log.history())));
     }
 
     public static void main(String[] arguments) throws Throwable {
@@ -143,7 +143,7 @@ final class NodeMain implements SiteLog.Listener {
     }
 
     @Override
-    public void onBatch(Booked batch) {
+    public void onBatch(PositionedBatch batch) {
         while (isListenerStuck) {
             LockSupport.parkNanos(10_000_000);
         }
@@ -251,15 +251,15 @@ final class NodeMain implements SiteLog.Listener {
 
     /** Has the log commit a request for its own newest mark. */
     private String vote() {
-        LogMark mark = log.newestMark();
+        SealDigest mark = log.newestMark();
         VoteReply reply = log.vote(new VoteRequest.ReadLog(1, List.of(mark.sealedBefore())))
                 .join();
         return String.valueOf(((VoteReply.LogRead) reply).found().contains(mark));
     }
 
     private String remember(long id) {
-        var definition =
-                new Definition(id, "q" + id, "SELECT 1", new Series(5_000, 5_000, 0), 5_000, false, "", 0, false);
+        var definition = new QueryDefinition(
+                id, "q" + id, "SELECT 1", new WindowSeries(5_000, 5_000, 0), 5_000, false, "", 0, false);
         boolean isKnown = log.catalog().has(definition);
         log.remember(SignedEntry.unsigned(List.of(definition)));
         return String.valueOf(isKnown);

@@ -105,7 +105,7 @@ class PowerCutTest {
         saveWithoutOneFollowerAndCutPower(site, dead);
         NodeProcess rolledBack = site.others(dead).getFirst();
         rolledBack.restoreSnapshot();
-        assertThat(new CopyDetector(rolledBack.folder).isCopy()).isFalse();
+        assertThat(new RestoredFolderDetector(rolledBack.folder).isCopy()).isFalse();
         startAllBut(site, dead);
     }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import skycube.site.log.raft.Raft;
+import skycube.site.log.raft.RunningRatisServer;
 
 class RaftEntriesTest {
     private final RaftEntries entries = new RaftEntries();
@@ -15,7 +15,7 @@ class RaftEntriesTest {
         byte[] large = noise(3 * RaftEntries.PIECE_BYTES);
         List<byte[]> pieces = RaftEntries.pack(1, List.of(new byte[] {7}, large));
 
-        assertThat(pieces).hasSize(4).allMatch(piece -> piece.length <= Raft.MAX_ENTRY_BYTES);
+        assertThat(pieces).hasSize(4).allMatch(piece -> piece.length <= RunningRatisServer.MAX_ENTRY_BYTES);
         pieces.subList(0, 3).forEach(piece -> assertThat(entries.add(piece)).isEmpty());
         assertThat(entries.isBetweenParcels()).isFalse();
         assertThat(entries.add(pieces.getLast())).containsExactly(new byte[] {7}, large);

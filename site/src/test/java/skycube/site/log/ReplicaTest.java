@@ -13,7 +13,7 @@ import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 import skycube.site.log.raft.EntryId;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.Commands;
+import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.store.Checkpoint;
 import skycube.wire.LogHistory;
@@ -69,7 +69,7 @@ class ReplicaTest {
 
     private void apply(Command command) {
         byte[] entry =
-                RaftEntries.pack(++index, List.of(Commands.encode(command))).getFirst();
+                RaftEntries.pack(++index, List.of(CommandCodec.encode(command))).getFirst();
         replica.apply(new EntryId(term, index), entry);
     }
 }

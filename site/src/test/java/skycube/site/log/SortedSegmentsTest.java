@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /** Real nodes sort their record files while they fail. */
 class SortedSegmentsTest {
@@ -41,7 +41,7 @@ class SortedSegmentsTest {
     private static int sortedAmong(List<NodeProcess> nodes) throws IOException {
         int count = 0;
         for (NodeProcess node : nodes) {
-            count += Disk.read(node.files(".*\\.records").getFirst(), VERSION_OFFSET, 1)[0] == SORTED ? 1 : 0;
+            count += FileOperations.read(node.files(".*\\.records").getFirst(), VERSION_OFFSET, 1)[0] == SORTED ? 1 : 0;
         }
         return count;
     }

@@ -18,10 +18,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.site.log.port.ConnectionPurpose;
 import skycube.site.log.port.LogPort;
 import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
-import skycube.site.log.port.Purpose;
 import skycube.site.log.port.Tunnel;
 
 @Timeout(60)
@@ -35,7 +35,7 @@ class TunnelTest {
         TestKeys keys = TestKeys.load(TestKeys.make(folder.resolve("keys.p12")));
         var tls = new NodeTls(keys.keys(), keys.trust());
         server = new LogPort(tls, "far");
-        server.offer(Purpose.TUNNEL, Tunnel.service(served::add));
+        server.offer(ConnectionPurpose.TUNNEL, Tunnel.service(served::add));
         dialer = new PeerDialer(tls, "far", "127.0.0.1", server.open("127.0.0.1", 0));
     }
 

@@ -6,19 +6,19 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import skycube.cube.Place;
 import skycube.cube.Schema;
-import skycube.site.ControlLog;
+import skycube.cube.SiteLocation;
+import skycube.site.CatalogAndVoteLog;
 import skycube.site.Cube;
 import skycube.wire.Catalog;
+import skycube.wire.ClusterLayout;
 import skycube.wire.FrameCodec;
-import skycube.wire.Layout;
-import skycube.wire.LinkBudget;
+import skycube.wire.LinkCongestionController;
 import skycube.wire.LogHistory;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.vote.LogMark;
+import skycube.wire.vote.SealDigest;
 
 /** The parts of an uplink that a {@link FrameScheduler} uses. */
 final class FeedParts {
@@ -35,9 +35,9 @@ final class FeedParts {
             OutboxBudget budget,
             LongSupplier clock,
             Uplink.LeadDoubt doubt) {
-        var site = new Layout.Site(new Place("fra", "europe"), "east");
+        var site = new ClusterLayout.Site(new SiteLocation("fra", "europe"), "east");
         return new Uplink.Parts(
-                new Layout(Schema.CDN, List.of("east"), List.of(site)),
+                new ClusterLayout(Schema.CDN, List.of("east"), List.of(site)),
                 site,
                 cube,
                 new NoCatalog(),
@@ -49,7 +49,7 @@ final class FeedParts {
                 },
                 new TreeMap<>(),
                 codec,
-                new LinkBudget(),
+                new LinkCongestionController(),
                 new SplittableRandom(1),
                 memoryBytes,
                 budget,
@@ -57,7 +57,7 @@ final class FeedParts {
                 doubt);
     }
 
-    private record NoCatalog() implements ControlLog {
+    private record NoCatalog() implements CatalogAndVoteLog {
         @Override
         public Catalog catalog() {
             return Catalog.EMPTY;
@@ -74,8 +74,8 @@ final class FeedParts {
         }
 
         @Override
-        public LogMark newestMark() {
-            return LogMark.NONE;
+        public SealDigest newestMark() {
+            return SealDigest.NONE;
         }
 
         @Override

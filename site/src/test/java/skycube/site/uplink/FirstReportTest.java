@@ -13,17 +13,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Demand;
 import skycube.cube.Filter;
-import skycube.cube.Key;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
-import skycube.cube.Partial;
+import skycube.cube.PartialTotals;
 import skycube.cube.Schema;
-import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
 import skycube.site.Cube;
-import skycube.wire.Chain;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Orders;
@@ -80,7 +80,7 @@ final class FirstReportTest {
 
     private void askForTheEndedWindow(Now now) {
         var ask = new Ask(SMALL_VIEW, ENDED, true, List.of(), List.of(), List.of());
-        feed.onOrders(new Orders(Chain.NONE, frames, List.of(), List.of(ask)), now);
+        feed.onOrders(new Orders(FrameChainId.NONE, frames, List.of(), List.of(ask)), now);
         feed.poll(_ -> {}, now);
         feed.poll(_ -> {}, now);
     }
@@ -92,22 +92,23 @@ final class FirstReportTest {
     }
 
     /** The views before the small one have windows of five minutes. */
-    private static SortedMap<Long, List<Demand>> demands() {
-        var demands = new TreeMap<Long, List<Demand>>();
+    private static SortedMap<Long, List<ViewDemand>> demands() {
+        var demands = new TreeMap<Long, List<ViewDemand>>();
         for (long id = 1; id <= SMALL_VIEW; id++) {
             long length = id == SMALL_VIEW ? ENDED.length() : 300_000;
             demands.put(
                     id,
-                    List.of(new Demand(
-                            id, VIEW, new Series(length, length, 0), Long.MAX_VALUE, 5_000, false, 10, false)));
+                    List.of(new ViewDemand(
+                            id, VIEW, new WindowSeries(length, length, 0), Long.MAX_VALUE, 5_000, false, 10, false)));
         }
         return demands;
     }
 
-    private static Partial names(int count) {
-        Partial totals = Partial.empty(VIEW.shape());
+    private static PartialTotals names(int count) {
+        PartialTotals totals = PartialTotals.empty(VIEW.shape());
         IntStream.range(0, count)
-                .forEach(name -> totals.groups().set(totals.groups().row(new Key().text("n" + name)), 0, 1));
+                .forEach(name ->
+                        totals.groups().set(totals.groups().row(new GroupKeyBuilder().text("n" + name)), 0, 1));
         return totals;
     }
 
@@ -117,7 +118,7 @@ final class FirstReportTest {
         }
 
         @Override
-        public CompletableFuture<Partial> load(View view, Span span, Cube.Overflow overflow) {
+        public CompletableFuture<PartialTotals> load(View view, Span span, Cube.Overflow overflow) {
             return CompletableFuture.completedFuture(names(span.equals(ENDED) ? 3 : 70_000));
         }
 

@@ -7,16 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Demand;
 import skycube.cube.Filter;
-import skycube.cube.Key;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
-import skycube.cube.Partial;
+import skycube.cube.PartialTotals;
 import skycube.cube.Schema;
-import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.wire.Chain;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.Message;
 import skycube.wire.OrderMessage.Ask;
@@ -41,7 +41,8 @@ class FloodedWindowTest {
         assertThat(report.blocks().getFirst().totals().size()).isEqualTo(1);
         Report.Withheld withheld = report.statuses().getFirst().withheld();
         assertThat(withheld.caps()).containsExactly(1);
-        assertThat(Key.textAt(withheld.coarse().cells().keys().get(0), 0)).isEqualTo("victim.example");
+        assertThat(GroupKeyBuilder.textAt(withheld.coarse().cells().keys().get(0), 0))
+                .isEqualTo("victim.example");
     }
 
     @Test
@@ -52,20 +53,20 @@ class FloodedWindowTest {
     }
 
     private Report reportOfWindowWithNamesOf(int records) {
-        Partial totals = Partial.empty(VIEW.shape());
-        totals.groups().set(totals.groups().row(new Key().text("www.shop.example")), 0, 500);
+        PartialTotals totals = PartialTotals.empty(VIEW.shape());
+        totals.groups().set(totals.groups().row(new GroupKeyBuilder().text("www.shop.example")), 0, 500);
         for (int name = 0; name < 80_000; name++) {
-            totals.groups().set(totals.groups().row(new Key().text(name + ".victim.example")), 0, records);
+            totals.groups().set(totals.groups().row(new GroupKeyBuilder().text(name + ".victim.example")), 0, records);
         }
         var cube = new SealedCube(Map.of(WINDOW, totals));
         var feed = new FrameScheduler(
                 FeedParts.of(
                         cube, FrameCodec.STANDARD, Long.MAX_VALUE, OutboxBudget.UNLIMITED, Uplink.WORK_TAKES_NO_TIME),
                 NOW);
-        var demand = new Demand(VIEW, new Series(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
+        var demand = new ViewDemand(VIEW, new WindowSeries(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
         feed.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
         var ask = new Ask(VIEW.id(), WINDOW, true, List.of(SendThreshold.OPEN), List.of(), List.of());
-        feed.onOrders(new Orders(Chain.NONE, 0, List.of(), List.of(ask)), NOW);
+        feed.onOrders(new Orders(FrameChainId.NONE, 0, List.of(), List.of(ask)), NOW);
         feed.poll(notices::add, NOW);
         feed.poll(notices::add, NOW);
         byte[] frame = feed.build(0, 250_000, Long.MAX_VALUE, NOW).orElseThrow().frame();

@@ -14,19 +14,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import skycube.cube.Demand;
 import skycube.cube.Filter;
-import skycube.cube.Key;
-import skycube.cube.Name;
+import skycube.cube.GroupKey;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
-import skycube.cube.Partial;
+import skycube.cube.PartialTotals;
 import skycube.cube.Schema;
-import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.wire.Chain;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
 import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.FlowMessage.Full;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Orders;
@@ -64,12 +64,12 @@ final class FrameSchedulerTest {
     @Test
     void whatIsUrgentGoesOnMeanwhileInSmallFrames() {
         steer(true);
-        List<Name> names = new SplittableRandom(2)
+        List<GroupKey> names = new SplittableRandom(2)
                 .longs(20_000)
-                .mapToObj(noise -> new Name(keyOf(noise).toArray()))
+                .mapToObj(noise -> new GroupKey(keyOf(noise).toArray()))
                 .toList();
         var ask = new Ask(VIEW.id(), WINDOW, false, List.of(), names, List.of());
-        feed.onOrders(new Orders(Chain.NONE, frames, List.of(), List.of(ask)), NOW);
+        feed.onOrders(new Orders(FrameChainId.NONE, frames, List.of(), List.of(ask)), NOW);
 
         assertThat(nextFrameBytes()).isBetween(10_000, 50_000);
     }
@@ -133,7 +133,7 @@ final class FrameSchedulerTest {
         var head = new Ask(VIEW.id(), WINDOW, true, List.of(), List.of(), List.of());
         var fullWindow =
                 new FlowControl(false, 0, false, Long.MAX_VALUE, Long.MAX_VALUE, List.of(new Full(VIEW.id(), WINDOW)));
-        crowded.onOrders(new Orders(Chain.NONE, 0, List.of(), List.of(head)), NOW);
+        crowded.onOrders(new Orders(FrameChainId.NONE, 0, List.of(), List.of(head)), NOW);
         crowded.poll(_ -> {}, NOW);
         crowded.poll(_ -> {}, NOW);
         crowded.heed(List.of(fullWindow), NOW);
@@ -156,7 +156,7 @@ final class FrameSchedulerTest {
 
     private void steer(boolean awaited) {
         var steer = new Steer(VIEW.id(), WINDOW.length(), List.of(), false, List.of(), List.of(), List.of(), awaited);
-        feed.onOrders(new Orders(Chain.NONE, frames, List.of(steer), List.of()), NOW);
+        feed.onOrders(new Orders(FrameChainId.NONE, frames, List.of(steer), List.of()), NOW);
     }
 
     private int nextFrameBytes() {
@@ -178,7 +178,7 @@ final class FrameSchedulerTest {
 
     private static FrameScheduler feedOf(List<Span> windows, OutboxBudget budget, long memoryBytes) {
         var random = new SplittableRandom(1);
-        Partial flood = Partial.empty(VIEW.shape());
+        PartialTotals flood = PartialTotals.empty(VIEW.shape());
         for (int name = 0; name < 100_000; name++) {
             // With one record each they would cross in a tail, and not in frames.
             flood.groups().set(flood.groups().row(keyOf(random.nextLong())), 0, 2);
@@ -186,7 +186,7 @@ final class FrameSchedulerTest {
         var cube = new SealedCube(windows.stream().collect(Collectors.toMap(window -> window, _ -> flood)));
         var feed = new FrameScheduler(
                 FeedParts.of(cube, FrameCodec.STANDARD, memoryBytes, budget, Uplink.WORK_TAKES_NO_TIME), NOW);
-        var demand = new Demand(VIEW, new Series(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
+        var demand = new ViewDemand(VIEW, new WindowSeries(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
         feed.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
         return feed;
     }
@@ -195,12 +195,12 @@ final class FrameSchedulerTest {
         List<Ask> asks = windows.stream()
                 .map(window -> new Ask(VIEW.id(), window, restart, List.of(SendThreshold.OPEN), List.of(), List.of()))
                 .toList();
-        feed.onOrders(new Orders(Chain.NONE, 0, List.of(), asks), NOW);
+        feed.onOrders(new Orders(FrameChainId.NONE, 0, List.of(), asks), NOW);
         feed.poll(_ -> {}, NOW); // Begins to load it.
         feed.poll(_ -> {}, NOW);
     }
 
-    private static Key keyOf(long noise) {
-        return new Key().text("%016x".formatted(noise));
+    private static GroupKeyBuilder keyOf(long noise) {
+        return new GroupKeyBuilder().text("%016x".formatted(noise));
     }
 }

@@ -11,11 +11,11 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
 import skycube.wire.CatalogMessage;
-import skycube.wire.Chain;
 import skycube.wire.Connection;
 import skycube.wire.FlowMessage;
+import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
-import skycube.wire.LinkBudget;
+import skycube.wire.LinkCongestionController;
 import skycube.wire.LogHistory;
 import skycube.wire.Message;
 import skycube.wire.Session;
@@ -24,9 +24,9 @@ import skycube.wire.SessionMessage;
 final class HubConnectionTest implements Connection {
     private static final FrameMessage.Origin ORIGIN =
             new FrameMessage.Origin(0, LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)), 0);
-    private static final Chain CHAIN = new Chain(1, 0);
+    private static final FrameChainId CHAIN = new FrameChainId(1, 0);
 
-    private final LinkBudget budget = new LinkBudget();
+    private final LinkCongestionController budget = new LinkCongestionController();
     private final long firstRate = budget.bytesPerSecond();
     private final HubConnection line = new HubConnection("fra", "east", _ -> this, new TreeMap<>(), budget);
     private long time;

@@ -4,33 +4,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import skycube.cube.Partial;
-import skycube.cube.Range;
+import skycube.cube.DistributionValueRange;
+import skycube.cube.PartialTotals;
+import skycube.cube.RangeSplit;
 import skycube.cube.Span;
-import skycube.cube.Split;
 import skycube.cube.View;
 import skycube.site.Cube;
 
 /** Has only past windows. */
 class SealedCube implements Cube {
-    private final Map<Span, Partial> windows;
+    private final Map<Span, PartialTotals> windows;
 
-    SealedCube(Map<Span, Partial> windows) {
+    SealedCube(Map<Span, PartialTotals> windows) {
         this.windows = windows;
     }
 
     @Override
-    public CompletableFuture<Partial> load(View view, Span span) {
+    public CompletableFuture<PartialTotals> load(View view, Span span) {
         return CompletableFuture.completedFuture(windows.get(span));
     }
 
     @Override
-    public CompletableFuture<Partial> load(View view, Span span, Overflow overflow) {
+    public CompletableFuture<PartialTotals> load(View view, Span span, Overflow overflow) {
         if (windows.get(span).memoryBytes() <= overflow.maxBytes()) {
             return load(view, span);
         }
         overflow.take(windows.get(span));
-        return CompletableFuture.completedFuture(Partial.empty(view.shape()));
+        return CompletableFuture.completedFuture(PartialTotals.empty(view.shape()));
     }
 
     @Override
@@ -59,12 +59,12 @@ class SealedCube implements Cube {
     }
 
     @Override
-    public CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges) {
+    public CompletableFuture<List<RangeSplit>> split(View view, Span span, List<DistributionValueRange> ranges) {
         throw new AssertionError("the view has no percentile");
     }
 
     @Override
-    public CompletableFuture<Partial> loadValues(View view, Span span) {
+    public CompletableFuture<PartialTotals> loadValues(View view, Span span) {
         throw new AssertionError("the view has no percentile");
     }
 

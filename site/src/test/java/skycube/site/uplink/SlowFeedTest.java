@@ -12,15 +12,15 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Demand;
 import skycube.cube.Filter;
-import skycube.cube.Key;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
-import skycube.cube.Partial;
+import skycube.cube.PartialTotals;
 import skycube.cube.Schema;
-import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
 import skycube.testing.KnownBug;
 import skycube.wire.FrameCodec;
 import skycube.wire.Report;
@@ -43,9 +43,11 @@ final class SlowFeedTest {
 
     @Test
     void everyViewStaysFreshEnoughToLeaveTheLinkAndTheHubsTheirTime() {
-        var demands = new TreeMap<Long, List<Demand>>();
+        var demands = new TreeMap<Long, List<ViewDemand>>();
         for (View view : List.of(CHEAP, FLOODED.getFirst(), FLOODED.getLast())) {
-            demands.put(view.id(), List.of(new Demand(view, new Series(60_000, 60_000, 0), 5_000, true, 0, true)));
+            demands.put(
+                    view.id(),
+                    List.of(new ViewDemand(view, new WindowSeries(60_000, 60_000, 0), 5_000, true, 0, true)));
         }
 
         report(demands);
@@ -60,10 +62,10 @@ final class SlowFeedTest {
     @KnownBug(value = "a slow round of reports does not slow the receipts", failsWith = "the stalest view")
     void fourHundredViewsStayFreshAtALeaderThatIsStarvedOfCpu() {
         millisPerReport = 20;
-        var demands = new TreeMap<Long, List<Demand>>();
+        var demands = new TreeMap<Long, List<ViewDemand>>();
         for (long id = 1; id <= 400; id++) {
-            var windows = new Series(60_000, 60_000, 0);
-            demands.put(id, List.of(new Demand(id, CHEAP, windows, Long.MAX_VALUE, 5_000, true, 0, true)));
+            var windows = new WindowSeries(60_000, 60_000, 0);
+            demands.put(id, List.of(new ViewDemand(id, CHEAP, windows, Long.MAX_VALUE, 5_000, true, 0, true)));
         }
 
         report(demands);
@@ -73,7 +75,7 @@ final class SlowFeedTest {
                 .isLessThan(15_000);
     }
 
-    private void report(SortedMap<Long, List<Demand>> demands) {
+    private void report(SortedMap<Long, List<ViewDemand>> demands) {
         var feed = new FrameScheduler(
                 FeedParts.of(new FloodedCube(), new SlowCodec(), Long.MAX_VALUE, OutboxBudget.UNLIMITED, () -> time),
                 now());
@@ -120,7 +122,7 @@ final class SlowFeedTest {
 
         @Override
         public Cut cut() {
-            var increments = new HashMap<Long, SortedMap<Long, Partial>>();
+            var increments = new HashMap<Long, SortedMap<Long, PartialTotals>>();
             increments.put(CHEAP.id(), newKeys(CHEAP, 1));
             FLOODED.forEach(view ->
                     increments.put(view.id(), newKeys(view, KEYS_PER_MILLISECOND * (int) (time - cutAt))));
@@ -129,15 +131,18 @@ final class SlowFeedTest {
         }
 
         @Override
-        public CompletableFuture<Partial> load(View view, Span span) {
-            return CompletableFuture.completedFuture(Partial.empty(view.shape()));
+        public CompletableFuture<PartialTotals> load(View view, Span span) {
+            return CompletableFuture.completedFuture(PartialTotals.empty(view.shape()));
         }
 
-        private SortedMap<Long, Partial> newKeys(View view, int count) {
-            Partial keys = Partial.empty(view.shape());
+        private SortedMap<Long, PartialTotals> newKeys(View view, int count) {
+            PartialTotals keys = PartialTotals.empty(view.shape());
             IntStream.range(0, count)
                     .forEach(_ -> keys.groups()
-                            .set(keys.groups().row(new Key().text(Long.toHexString(random.nextLong()))), 0, 1));
+                            .set(
+                                    keys.groups().row(new GroupKeyBuilder().text(Long.toHexString(random.nextLong()))),
+                                    0,
+                                    1));
             return new TreeMap<>(Map.of(0L, keys));
         }
     }

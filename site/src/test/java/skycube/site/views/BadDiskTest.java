@@ -12,13 +12,13 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.BatchBuilder;
+import skycube.cube.DistributionValueRange;
 import skycube.cube.Filter;
-import skycube.cube.Key;
-import skycube.cube.Name;
-import skycube.cube.Range;
+import skycube.cube.GroupKey;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.RangeSplit;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.cube.Split;
 import skycube.cube.View;
 
 class BadDiskTest {
@@ -132,8 +132,9 @@ class BadDiskTest {
 
     private static void assertAnswers(Rig rig) {
         rig.assertLoads(VIEW, SLICE);
-        var range = new Range(0, new Name(new Key().integer(2).toArray()), 8_000, 8_200);
+        var range = new DistributionValueRange(
+                0, new GroupKey(new GroupKeyBuilder().integer(2).toArray()), 8_000, 8_200);
         assertThat(rig.await(rig.cube.split(VIEW, SLICE, List.of(range))))
-                .containsExactly(new Split(range, List.of(new Split.Piece(8_100, 8_100, 1))));
+                .containsExactly(new RangeSplit(range, List.of(new RangeSplit.Piece(8_100, 8_100, 1))));
     }
 }

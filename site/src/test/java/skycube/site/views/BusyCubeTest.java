@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
-import skycube.cube.Partial;
+import skycube.cube.PartialTotals;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.Cube;
@@ -30,7 +30,7 @@ class BusyCubeTest {
 
     @Test
     void itsFiguresDoNotWaitForALongEvent() throws Exception {
-        var inbox = new Inbox(Thread::startVirtualThread, 1, () -> 0, () -> {});
+        var inbox = new LiveEventQueue(Thread::startVirtualThread, 1, () -> 0, () -> {});
         var hasBegun = new CompletableFuture<Void>();
         var mayEnd = new CompletableFuture<Void>();
         var readings = new AtomicInteger();
@@ -118,19 +118,19 @@ class BusyCubeTest {
         rig.assertTotals(chunks.taken.getFirst(), view, window, through);
     }
 
-    private record LargeChunks(List<Partial> taken) implements Cube.Overflow {
+    private record LargeChunks(List<PartialTotals> taken) implements Cube.Overflow {
         @Override
         public long maxBytes() {
             return Long.MAX_VALUE;
         }
 
         @Override
-        public void take(Partial totals) {
+        public void take(PartialTotals totals) {
             throw new AssertionError("it has no limit");
         }
 
         @Override
-        public boolean takeLargeChunk(Supplier<Partial> totals) {
+        public boolean takeLargeChunk(Supplier<PartialTotals> totals) {
             return taken.add(totals.get());
         }
 

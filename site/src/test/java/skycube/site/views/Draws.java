@@ -8,12 +8,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
-import skycube.cube.Buckets;
 import skycube.cube.Column;
+import skycube.cube.DistributionValueRange;
 import skycube.cube.Filter;
 import skycube.cube.Fold;
-import skycube.cube.Name;
-import skycube.cube.Range;
+import skycube.cube.GroupKey;
+import skycube.cube.HistogramBuckets;
 import skycube.cube.Schema;
 import skycube.cube.View;
 import skycube.cube.View.Measure;
@@ -83,11 +83,12 @@ final class Draws {
     }
 
     /** Around a value that is likely to occur: its bucket, part of that, or far more. */
-    Range range(View view, List<Name> groups) {
-        int bucket = Buckets.of(measure());
-        long low = Buckets.low(bucket);
-        long high = pick(List.of(Buckets.high(bucket), low + (Buckets.high(bucket) - low) / 3, 2 * low + 70));
-        return new Range(random.nextInt(view.distributions().size()), pick(groups), low, high);
+    DistributionValueRange range(View view, List<GroupKey> groups) {
+        int bucket = HistogramBuckets.of(measure());
+        long low = HistogramBuckets.low(bucket);
+        long high = pick(
+                List.of(HistogramBuckets.high(bucket), low + (HistogramBuckets.high(bucket) - low) / 3, 2 * low + 70));
+        return new DistributionValueRange(random.nextInt(view.distributions().size()), pick(groups), low, high);
     }
 
     <T> T pick(List<T> choices) {

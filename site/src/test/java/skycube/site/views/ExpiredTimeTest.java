@@ -8,11 +8,11 @@ import static skycube.site.views.ThreeCubes.MINUTE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Demand;
 import skycube.cube.Filter;
-import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
 import skycube.site.Retention;
 import skycube.site.views.ThreeCubes.Node;
 
@@ -55,7 +55,7 @@ class ExpiredTimeTest {
         var window = new Span(START + 5 * MINUTE + 10_000, START + 15 * MINUTE + 10_000);
         site.neededFrom = START;
         site.live(2 * MINUTE);
-        site.demand(demandOf(BY_PATH, new Series(window.length(), 10_000, window.start())));
+        site.demand(demandOf(BY_PATH, new WindowSeries(window.length(), 10_000, window.start())));
         site.live(20 * MINUTE);
 
         assertThat(site.records.keptFrom()).isGreaterThan(window.end());
@@ -72,7 +72,7 @@ class ExpiredTimeTest {
 
     @Test
     void thePaneOfAMinutesFirstSliceDoesNotHideTheRollUpOfThatMinute() {
-        site.demand(demandOf(BY_DOMAIN, new Series(MINUTE, MINUTE, START)));
+        site.demand(demandOf(BY_DOMAIN, new WindowSeries(MINUTE, MINUTE, START)));
         site.live(10 * MINUTE);
 
         site.assertAnswers(leader, BY_DOMAIN, SECOND_MINUTE);
@@ -96,7 +96,7 @@ class ExpiredTimeTest {
         site.duringNextScan = () -> site.live(5 * MINUTE);
     }
 
-    private static Demand demandOf(View view, Series windows) {
-        return new Demand(view, windows, 5_000, true, 0, true);
+    private static ViewDemand demandOf(View view, WindowSeries windows) {
+        return new ViewDemand(view, windows, 5_000, true, 0, true);
     }
 }

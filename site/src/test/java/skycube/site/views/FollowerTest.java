@@ -15,7 +15,7 @@ import skycube.cube.Filter;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.site.PaneSource;
+import skycube.site.PaneCopySource;
 
 /** What a follower leaves to the leader, and how little is left to do when it takes over. */
 class FollowerTest {
@@ -106,7 +106,7 @@ class FollowerTest {
         takeOver();
 
         rig.assertLoads(BY_DOMAIN, FIRST_MINUTE);
-        assertThat(rig.cube.stats().paneBytes()).isGreaterThan(PaneSource.CHUNK_BYTES);
+        assertThat(rig.cube.stats().paneBytes()).isGreaterThan(PaneCopySource.CHUNK_BYTES);
         assertThat(rig.scannedSlices()).isZero();
     }
 
@@ -149,7 +149,7 @@ class FollowerTest {
     }
 
     /** The follower hears of each seal before the leader has written its pane. */
-    private void fillSlices(int count, PaneSource source) {
+    private void fillSlices(int count, PaneCopySource source) {
         for (int slice = 0; slice < count; slice++) {
             rig.cube.follow(Optional.of(source));
             rig.fillSlices(1, draws);

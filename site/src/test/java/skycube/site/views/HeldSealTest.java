@@ -77,7 +77,7 @@ class HeldSealTest {
         hold();
         restartUntilReady();
         long through = rig.cube.cut().position();
-        assertThat(rig.scannedSlices()).isEqualTo(Snapshot.PRESENT_SLICES);
+        assertThat(rig.scannedSlices()).isEqualTo(LiveTotalsSnapshot.PRESENT_SLICES);
 
         var loads = VIEWS.stream().map(view -> rig.cube.load(view, HOLD)).toList();
         rig.add(draws.flood(100, START));

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.cube.aggregate.SliceTally;
+import skycube.cube.aggregate.SliceAccumulator;
 
 /** Whatever the traffic and whoever fails to listen, the cube holds no more than it was given, and stays right. */
 class MemoryTest {
@@ -73,18 +73,20 @@ class MemoryTest {
     }
 
     private void assertHandedOverInParts(List<View> views) {
-        var scanner = new Scanner(() -> rig.records, Rig.plain().withLimits(MEMORY_BYTES, 2), Runnable::run);
+        var scanner = new RecordScanner(() -> rig.records, Rig.plain().withLimits(MEMORY_BYTES, 2), Runnable::run);
         var slice = new Span(START, START + 5_000);
         rig.cube.keep(Set.copyOf(views));
         rig.runTasks();
         rig.add(draws.flood(1_000, START));
 
         scanner.tallies(
-                new Scanner.Scan(slice, rig.position),
-                views.stream().map(view -> BoundView.of(view, Oracle.PLACE)).toList(),
+                new RecordScanner.Scan(slice, rig.position),
+                views.stream()
+                        .map(view -> SiteSpecializedView.of(view, Oracle.PLACE))
+                        .toList(),
                 tallies -> assertThat(Stream.of(tallies.byView())
                                 .filter(Objects::nonNull)
-                                .mapToLong(SliceTally::memoryBytes)
+                                .mapToLong(SliceAccumulator::memoryBytes)
                                 .sum())
                         .isLessThan(MEMORY_BYTES / 2));
 

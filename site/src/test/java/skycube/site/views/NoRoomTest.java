@@ -12,10 +12,10 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
-import skycube.cube.Partial;
+import skycube.cube.PartialTotals;
 import skycube.cube.SlabPlacement;
 import skycube.cube.Span;
-import skycube.cube.Spill;
+import skycube.cube.SpillFiles;
 import skycube.cube.View;
 
 /** One history of a cube is run over and over, and each time another table finds no room to grow. */
@@ -33,7 +33,7 @@ class NoRoomTest {
     void whicheverTableFindsNoRoomTheCubeGoesOnAndGivesOnlyExactTotals() {
         var placement = new SlabPlacement(bytes -> {
             if (bytes > EMPTY_BYTES && slabsBeforeRefusal-- == 0) {
-                throw new Spill.NoRoomException(bytes, new IOException("the disk is full"));
+                throw new SpillFiles.NoRoomException(bytes, new IOException("the disk is full"));
             }
             return null;
         });
@@ -73,18 +73,18 @@ class NoRoomTest {
         rig.runTasks();
         try {
             rig.cube.cut();
-        } catch (Spill.NoRoomException _) {
+        } catch (SpillFiles.NoRoomException _) {
             rig.cube.stopCutting();
             rig.cube.cut();
         }
     }
 
-    private void assertExactUnlessRefused(Supplier<CompletableFuture<Partial>> load) {
+    private void assertExactUnlessRefused(Supplier<CompletableFuture<PartialTotals>> load) {
         try {
             rig.assertTotals(rig.await(load.get()), FIRST, MINUTE, rig.position);
         } catch (CompletionException e) {
-            assertThat(e).hasCauseInstanceOf(Spill.NoRoomException.class);
-        } catch (Spill.NoRoomException _) {
+            assertThat(e).hasCauseInstanceOf(SpillFiles.NoRoomException.class);
+        } catch (SpillFiles.NoRoomException _) {
             // The request fails, and the node goes on.
         }
     }

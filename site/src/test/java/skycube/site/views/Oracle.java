@@ -12,23 +12,23 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Batch;
-import skycube.cube.Booked;
-import skycube.cube.Buckets;
 import skycube.cube.Column;
+import skycube.cube.DistributionValueRange;
 import skycube.cube.Filter;
-import skycube.cube.Key;
-import skycube.cube.Name;
-import skycube.cube.Partial;
-import skycube.cube.Place;
-import skycube.cube.Range;
+import skycube.cube.GroupKey;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.HistogramBuckets;
+import skycube.cube.PartialTotals;
+import skycube.cube.PositionedBatch;
+import skycube.cube.RangeSplit;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.cube.Split;
 import skycube.cube.View;
 
 /** What a view means, worked out record by record with strings and sorted maps. It shares no logic with the cube. */
 final class Oracle {
-    static final Place PLACE = new Place("fra", "europe");
+    static final SiteLocation PLACE = new SiteLocation("fra", "europe");
 
     record Saved(
             long position, long time, long ownTime, String domain, String path, long status, long bytes, long latency) {
@@ -69,7 +69,7 @@ final class Oracle {
                 .collect(Collectors.joining());
     }
 
-    void add(Booked booked) {
+    void add(PositionedBatch booked) {
         Batch batch = booked.batch();
         var fields = Schema.CDN.fields();
         for (int i = 0; i < batch.size(); i++) {
@@ -93,8 +93,8 @@ final class Oracle {
     }
 
     /** The groups, then each histogram, in the form of {@link #tables(Partial)}. */
-    static List<Map<Name, List<Long>>> tables(View view, List<Saved> records) {
-        var tables = new ArrayList<Map<Name, List<Long>>>(List.of(new TreeMap<>()));
+    static List<Map<GroupKey, List<Long>>> tables(View view, List<Saved> records) {
+        var tables = new ArrayList<Map<GroupKey, List<Long>>>(List.of(new TreeMap<>()));
         groups(view, records)
                 .forEach((group, members) -> tables.getFirst()
                         .put(
@@ -103,13 +103,13 @@ final class Oracle {
                                         .map(measure -> total(measure, members))
                                         .toList()));
         for (View.Distribution distribution : view.distributions()) {
-            var histogram = new TreeMap<Name, List<Long>>();
+            var histogram = new TreeMap<GroupKey, List<Long>>();
             groups(view, records)
                     .forEach((group, members) -> values(distribution, members)
                             .forEach(value -> histogram.merge(
-                                    new Name(new Key()
+                                    new GroupKey(new GroupKeyBuilder()
                                             .encoded(group.bytes(), 0, group.bytes().length)
-                                            .integer(Buckets.of(value))
+                                            .integer(HistogramBuckets.of(value))
                                             .toArray()),
                                     List.of(1L),
                                     (count, _) -> List.of(count.getFirst() + 1))));
@@ -118,13 +118,13 @@ final class Oracle {
         return tables;
     }
 
-    static List<Map<Name, List<Long>>> tables(Partial partial) {
+    static List<Map<GroupKey, List<Long>>> tables(PartialTotals partial) {
         return Stream.concat(Stream.of(partial.groups()), partial.histograms().stream())
                 .map(cells -> {
-                    Map<Name, List<Long>> table = new TreeMap<>();
+                    Map<GroupKey, List<Long>> table = new TreeMap<>();
                     IntStream.range(0, cells.size())
                             .forEach(row -> table.put(
-                                    new Name(cells.keys().get(row)),
+                                    new GroupKey(cells.keys().get(row)),
                                     IntStream.range(0, cells.width())
                                             .mapToObj(measure -> cells.get(row, measure))
                                             .toList()));
@@ -133,28 +133,28 @@ final class Oracle {
                 .toList();
     }
 
-    static Split split(View view, List<Saved> records, Range range) {
+    static RangeSplit split(View view, List<Saved> records, DistributionValueRange range) {
         var counts = new TreeMap<Long, Long>();
         values(
                         view.distributions().get(range.distribution()),
                         groups(view, records).getOrDefault(range.group(), List.of()))
                 .filter(value -> range.low() <= value && value <= range.high())
                 .forEach(value -> counts.merge(value, 1L, Long::sum));
-        return Split.of(range, counts);
+        return RangeSplit.of(range, counts);
     }
 
-    static SortedMap<Name, List<Saved>> groups(View view, List<Saved> records) {
+    static SortedMap<GroupKey, List<Saved>> groups(View view, List<Saved> records) {
         return records.stream()
                 .filter(record -> passes(view.filter(), record))
                 .collect(Collectors.groupingBy(record -> name(view, record), TreeMap::new, Collectors.toList()));
     }
 
-    private static Name name(View view, Saved record) {
-        var key = new Key();
+    private static GroupKey name(View view, Saved record) {
+        var key = new GroupKeyBuilder();
         for (Column column : view.keys()) {
             key = record.get(column) instanceof String text ? key.text(text) : key.integer((Long) record.get(column));
         }
-        return new Name(key.toArray());
+        return new GroupKey(key.toArray());
     }
 
     private static LongStream values(View.Distribution distribution, List<Saved> records) {

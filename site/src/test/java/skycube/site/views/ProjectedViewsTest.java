@@ -14,11 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.Column;
+import skycube.cube.DistributionValueRange;
 import skycube.cube.Filter;
-import skycube.cube.Name;
-import skycube.cube.Partial;
-import skycube.cube.Range;
-import skycube.cube.Scalar;
+import skycube.cube.GroupKey;
+import skycube.cube.PartialTotals;
+import skycube.cube.ScalarExpression;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.Cube;
@@ -50,9 +50,9 @@ class ProjectedViewsTest {
             rig.cube.keep(Set.of());
             rig.assertLoads(view, MINUTE);
             List<Oracle.Saved> records = rig.oracle.records(MINUTE, 0, rig.position);
-            List<Name> groups = List.copyOf(Oracle.groups(view, records).keySet());
+            List<GroupKey> groups = List.copyOf(Oracle.groups(view, records).keySet());
             if (!groups.isEmpty() && !view.distributions().isEmpty()) {
-                Range range = draws.range(view, groups);
+                DistributionValueRange range = draws.range(view, groups);
                 assertThat(rig.await(rig.cube.split(view, MINUTE, List.of(range))))
                         .containsExactly(Oracle.split(view, records, range));
             }
@@ -63,7 +63,7 @@ class ProjectedViewsTest {
     void aSlowViewIsBehindWithoutHoldingUpAnotherAndThenLacksNothing() {
         keep(PLAIN, PREFIXES);
         assertThat(rig.cube.cut().increments()).containsOnlyKeys(PLAIN.id(), PREFIXES.id());
-        Partial sum = Partial.empty(PREFIXES.shape());
+        PartialTotals sum = PartialTotals.empty(PREFIXES.shape());
         for (int round = 0; round < 4; round++) {
             addBatch();
             Cube.Cut cut = rig.cube.cut(); // No task runs during it.
@@ -149,7 +149,7 @@ class ProjectedViewsTest {
     }
 
     private static Column computed(String expression, String... columns) {
-        return new Column.Computed(
-                new Scalar(expression, Stream.of(columns).map(Draws::column).toList()));
+        return new Column.Computed(new ScalarExpression(
+                expression, Stream.of(columns).map(Draws::column).toList()));
     }
 }

@@ -28,11 +28,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Batch;
-import skycube.cube.Name;
-import skycube.cube.Partial;
-import skycube.cube.Range;
+import skycube.cube.DistributionValueRange;
+import skycube.cube.GroupKey;
+import skycube.cube.PartialTotals;
+import skycube.cube.RangeSplit;
 import skycube.cube.Span;
-import skycube.cube.Split;
 import skycube.cube.View;
 import skycube.cube.aggregate.Aggregator;
 import skycube.site.Cube;
@@ -255,7 +255,7 @@ class RandomHistoryTest {
 
         private void look(View view) {
             Span span = span();
-            SpanReader look = rig.cube.look(view, span);
+            SpanSnapshotReader look = rig.cube.look(view, span);
             assertThat(look.isComplete()).isEqualTo(span.end() <= rig.sealedBefore);
             assertThat(look.through())
                     .isEqualTo(look.isComplete() ? rig.records.sealPosition(span.end()) : rig.position);
@@ -267,16 +267,19 @@ class RandomHistoryTest {
             }
         }
 
-        private void expect(CompletableFuture<Partial> load, View view, Span span, long through) {
+        private void expect(CompletableFuture<PartialTotals> load, View view, Span span, long through) {
             checks.add(() -> rig.assertTotals(rig.await(load), view, span, through));
         }
 
         private void expectSplits(
-                Function<List<Range>, CompletableFuture<List<Split>>> split, View view, Span span, long through) {
+                Function<List<DistributionValueRange>, CompletableFuture<List<RangeSplit>>> split,
+                View view,
+                Span span,
+                long through) {
             List<Oracle.Saved> records = rig.oracle.records(span, 0, through);
-            List<Name> groups = List.copyOf(Oracle.groups(view, records).keySet());
+            List<GroupKey> groups = List.copyOf(Oracle.groups(view, records).keySet());
             if (!groups.isEmpty() && !view.distributions().isEmpty()) {
-                List<Range> ranges = Stream.generate(() -> draws.range(view, groups))
+                List<DistributionValueRange> ranges = Stream.generate(() -> draws.range(view, groups))
                         .limit(4)
                         .toList();
                 var splits = split.apply(ranges);

@@ -16,8 +16,8 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.Retention;
 import skycube.site.views.ThreeCubes.Node;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
-import skycube.wire.Layout;
 
 /** An operator keeps changing the records' retention and restarting the nodes in turn, while disks fill up or are lost. */
 class RandomRetentionTest {
@@ -45,7 +45,8 @@ class RandomRetentionTest {
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
     void soItDoesAfterALevelIsRenamedOnAllNodesAtOnce(int seed) {
         var random = new SplittableRandom(seed);
-        var file = new Layout(Schema.CDN, List.of("east"), List.of(new Layout.Site(Oracle.PLACE, "east")));
+        var file =
+                new ClusterLayout(Schema.CDN, List.of("east"), List.of(new ClusterLayout.Site(Oracle.PLACE, "east")));
         Fleet fleet = Fleet.draft(file, 96 * HOUR).founded(START);
         site.retention = new Retention(20_000L << random.nextInt(5), 48 * HOUR, 96 * HOUR);
         for (int edit = 0; edit < 2; edit++) {

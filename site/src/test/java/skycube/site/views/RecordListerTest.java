@@ -12,16 +12,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
-import skycube.cube.Demand;
 import skycube.cube.Filter;
-import skycube.cube.FirstRecords;
-import skycube.cube.FirstRecords.ByColumn;
-import skycube.cube.Key;
-import skycube.cube.Partial;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.PartialTotals;
+import skycube.cube.RecordListingSpec;
+import skycube.cube.RecordListingSpec.ByColumn;
 import skycube.cube.Schema;
-import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
 
 /** What a search for log lines reads, and what it leaves alone. Each slice has 20 records, at its very start. */
 class RecordListerTest {
@@ -35,7 +35,7 @@ class RecordListerTest {
 
     @Test
     void theNewestLinesAreFoundWithoutReadingTheOlderSlices() {
-        Partial lines = load(lines(Filter.ALL, 30, new ByColumn(BOOKED, true)), SPAN);
+        PartialTotals lines = load(lines(Filter.ALL, 30, new ByColumn(BOOKED, true)), SPAN);
 
         assertThat(timesOf(lines)).hasSize(30).containsOnly(SPAN.end() - 5_000, SPAN.end() - 10_000);
         assertThat(rig.scannedSlices()).isEqualTo(2);
@@ -45,7 +45,7 @@ class RecordListerTest {
     void slicesThatALimitOnTheTimeRulesOutAreNotRead() {
         var twoSlices = new Filter.Between(BOOKED, START + 10_000, START + 19_999);
 
-        Partial lines = load(lines(twoSlices, 100, new ByColumn(Draws.column("path"), false)), SPAN);
+        PartialTotals lines = load(lines(twoSlices, 100, new ByColumn(Draws.column("path"), false)), SPAN);
 
         assertThat(timesOf(lines)).hasSize(40);
         assertThat(rig.scannedSlices()).isEqualTo(2);
@@ -54,7 +54,7 @@ class RecordListerTest {
     @Test
     void itsViewIsNeverTotalledAsRecordsComeAndLeavesNoPanes() {
         View view = lines(Filter.ALL, 5);
-        rig.cube.keepFor(List.of(new Demand(view, Series.once(SPAN), 1_000, true, 0, true)));
+        rig.cube.keepFor(List.of(new ViewDemand(view, WindowSeries.once(SPAN), 1_000, true, 0, true)));
 
         assertThat(timesOf(load(view, SPAN))).hasSize(5).containsOnly(START);
         assertThat(rig.cube.stats().views()).isZero();
@@ -81,26 +81,26 @@ class RecordListerTest {
         assertThatThrownBy(() -> load(lines(Filter.ALL, 5), SPAN)).hasCauseInstanceOf(ExpiredException.class);
     }
 
-    private Partial load(View view, Span span) {
+    private PartialTotals load(View view, Span span) {
         rig.runTasks();
         rig.cube.cut();
         return rig.await(rig.cube.load(view, span));
     }
 
-    private static View lines(Filter filter, int limit, FirstRecords.Sort... order) {
-        List<Column> keys = Stream.concat(FirstRecords.TIES.stream(), Stream.of(Draws.column("path")))
+    private static View lines(Filter filter, int limit, RecordListingSpec.Sort... order) {
+        List<Column> keys = Stream.concat(RecordListingSpec.TIES.stream(), Stream.of(Draws.column("path")))
                 .toList();
         return new View(
                 filter,
                 keys,
                 List.of(View.Measure.RECORDS),
                 List.of(),
-                new FirstRecords(limit, List.of(), List.of(order)));
+                new RecordListingSpec(limit, List.of(), List.of(order)));
     }
 
-    private static List<Long> timesOf(Partial lines) {
+    private static List<Long> timesOf(PartialTotals lines) {
         return IntStream.range(0, lines.groups().size())
-                .mapToObj(row -> Key.integerAt(lines.groups().keys().get(row), 0))
+                .mapToObj(row -> GroupKeyBuilder.integerAt(lines.groups().keys().get(row), 0))
                 .toList();
     }
 }

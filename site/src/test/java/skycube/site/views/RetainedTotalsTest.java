@@ -7,11 +7,11 @@ import static skycube.site.views.ThreeCubes.MINUTE;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Demand;
 import skycube.cube.Filter;
-import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
 import skycube.site.views.ThreeCubes.Node;
 
 /** The hubs stop making progress after ten minutes. The long-term roll-up cannot answer the view, which is by path. */
@@ -32,7 +32,7 @@ class RetainedTotalsTest {
     private final Node third = site.nodes.get(2);
 
     RetainedTotalsTest() {
-        site.demands = List.of(new Demand(BY_PATH, new Series(MINUTE, 20_000, START), 5_000, true, 0, true));
+        site.demands = List.of(new ViewDemand(BY_PATH, new WindowSeries(MINUTE, 20_000, START), 5_000, true, 0, true));
         site.nodes.forEach(Node::start);
         site.live(10 * MINUTE);
     }
@@ -96,8 +96,8 @@ class RetainedTotalsTest {
         site.neededFrom = STUCK_AT;
         site.live(3 * MINUTE + 20_000);
         assertThat(leader.cube.stats().retainedBytes()).isZero();
-        site.duringNextScan =
-                () -> site.demand(new Demand(BY_STATUS, new Series(MINUTE, 20_000, START), 5_000, true, 0, true));
+        site.duringNextScan = () ->
+                site.demand(new ViewDemand(BY_STATUS, new WindowSeries(MINUTE, 20_000, START), 5_000, true, 0, true));
         site.live(20 * MINUTE);
 
         replaceDisk(second);

@@ -12,13 +12,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Column;
 import skycube.cube.Filter;
-import skycube.cube.Partial;
+import skycube.cube.PartialTotals;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.View.Measure;
-import skycube.cube.aggregate.Binding;
-import skycube.cube.aggregate.Derivation;
+import skycube.cube.aggregate.ViewDerivation;
+import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.site.Allocations;
 import skycube.site.Retention;
 
@@ -64,7 +64,8 @@ class RetentionTest {
             var view = new View(
                     drawn.filter(), drawn.keys(), drawn.measures(), i % 9 == 0 ? drawn.distributions() : List.of());
             var span = new Span(START + random.nextInt(200) * MINUTE, START + random.nextInt(200, 370) * MINUTE);
-            if (Derivation.of(standing, Binding.bind(view, Oracle.PLACE)).isPresent()) {
+            if (ViewDerivation.of(standing, ViewLocationSpecializer.bind(view, Oracle.PLACE))
+                    .isPresent()) {
                 rig.assertTotals(load(view, span), view, span, rig.position);
                 answered++;
             } else {
@@ -140,7 +141,7 @@ class RetentionTest {
 
     /** They all fall in one minute, so none lists the folder. */
     private long bytesForSeals() {
-        rig.seal(Grain.MINUTE.around(rig.sealedBefore).end(), rig.cube.rolledUpBefore());
+        rig.seal(PaneLength.MINUTE.around(rig.sealedBefore).end(), rig.cube.rolledUpBefore());
         rig.runTasks();
         return Allocations.bytesOf(() -> {
             for (int seal = 0; seal < 10; seal++) {
@@ -162,7 +163,7 @@ class RetentionTest {
         }
     }
 
-    private Partial load(View view, Span span) {
+    private PartialTotals load(View view, Span span) {
         return rig.await(rig.cube.look(view, span).load());
     }
 

@@ -9,13 +9,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import skycube.cube.Batch;
-import skycube.cube.Booked;
-import skycube.cube.Partial;
+import skycube.cube.PartialTotals;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.site.Horizon;
 import skycube.site.Retention;
+import skycube.site.RetentionHorizon;
 import skycube.site.log.state.MemoryRecords;
 
 /** A cube with a log in memory and an oracle beside it. Its tasks wait until the test lets them run. */
@@ -43,7 +43,7 @@ final class Rig {
 
     Rig(CubeSettings settings) {
         this.settings = settings;
-        records.seal(position, sealedBefore, Horizon.NONE.afterSeal(sealedBefore, 0, retention));
+        records.seal(position, sealedBefore, RetentionHorizon.NONE.afterSeal(sealedBefore, 0, retention));
         restart();
     }
 
@@ -103,8 +103,8 @@ final class Rig {
         cube.onBatch(addUnheard(batch));
     }
 
-    Booked addUnheard(Batch batch) {
-        var booked = new Booked(++position, sealedBefore, batch);
+    PositionedBatch addUnheard(Batch batch) {
+        var booked = new PositionedBatch(++position, sealedBefore, batch);
         records.add(booked);
         oracle.add(booked);
         others.forEach(other -> other.onBatch(booked));
@@ -133,7 +133,7 @@ final class Rig {
         return future.orTimeout(1, TimeUnit.MINUTES).join();
     }
 
-    void assertTotals(Partial partial, View view, Span span, long through) {
+    void assertTotals(PartialTotals partial, View view, Span span, long through) {
         assertThat(Oracle.tables(partial))
                 .as("%s over %s through %d", view.canonical(), span, through)
                 .isEqualTo(Oracle.tables(view, oracle.records(span, 0, through)));

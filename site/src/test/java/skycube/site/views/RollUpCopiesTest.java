@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.site.PaneSource;
+import skycube.site.PaneCopySource;
 import skycube.site.Retention;
 import skycube.site.views.ThreeCubes.Node;
 
@@ -250,7 +250,7 @@ class RollUpCopiesTest {
         site.live(5 * MINUTE);
 
         var minute = new Span(START, START + MINUTE);
-        assertThat(third.disk.list().get(third.fileOf(minute))).isGreaterThan(PaneSource.CHUNK_BYTES);
+        assertThat(third.disk.list().get(third.fileOf(minute))).isGreaterThan(PaneCopySource.CHUNK_BYTES);
         assertThat(third.cube.stats().scannedMillis()).isZero();
         site.assertAnswers(third, minute);
     }

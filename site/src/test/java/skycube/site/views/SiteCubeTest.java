@@ -12,11 +12,11 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Column;
-import skycube.cube.Demand;
 import skycube.cube.Filter;
-import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
 
 /** What the random histories cannot see: that views do become ready, and what an answer costs. */
 class SiteCubeTest {
@@ -145,8 +145,8 @@ class SiteCubeTest {
     @Test
     void onlyViewsWithLongWindowsAreRolledUp() {
         rig.cube.keepFor(List.of(
-                new Demand(BY_DOMAIN, new Series(60_000, 60_000, START), 5_000, true, 0, true),
-                new Demand(BY_STATUS, new Series(3_600_000, 3_600_000, START), 5_000, true, 0, true)));
+                new ViewDemand(BY_DOMAIN, new WindowSeries(60_000, 60_000, START), 5_000, true, 0, true),
+                new ViewDemand(BY_STATUS, new WindowSeries(3_600_000, 3_600_000, START), 5_000, true, 0, true)));
         rig.fillSlices(12, draws);
         rig.panes.list().keySet().stream()
                 .filter(name -> name.contains("-5000-"))
@@ -181,7 +181,7 @@ class SiteCubeTest {
     @Test
     void aLookLeavesNoPanesBehind() {
         rig.fillSlices(12, draws);
-        SpanReader look = rig.cube.look(BY_DOMAIN, FIRST_MINUTE);
+        SpanSnapshotReader look = rig.cube.look(BY_DOMAIN, FIRST_MINUTE);
 
         rig.assertTotals(rig.await(look.load()), BY_DOMAIN, FIRST_MINUTE, look.through());
         assertThat(rig.panes.list()).isEmpty();
@@ -201,7 +201,7 @@ class SiteCubeTest {
     void looksBeyondTheQueueAreRefusedAndDelayNoLoad() {
         rig.cube.keep(Set.of(BY_DOMAIN));
         rig.fillSlices(1, draws);
-        SpanReader look = rig.cube.look(BY_STATUS, FIRST_MINUTE);
+        SpanSnapshotReader look = rig.cube.look(BY_STATUS, FIRST_MINUTE);
         rig.cube.cut();
         var looks = Stream.generate(look::load).limit(100).toList();
         var load = rig.cube.load(BY_DOMAIN, FIRST_MINUTE);

@@ -14,26 +14,26 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import skycube.cube.Batch;
-import skycube.cube.Booked;
-import skycube.cube.Demand;
 import skycube.cube.Filter;
+import skycube.cube.PositionedBatch;
 import skycube.cube.RollUpDimensions;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.site.Horizon;
+import skycube.cube.ViewDemand;
+import skycube.site.CommittedRecords;
 import skycube.site.LostRecordsException;
-import skycube.site.Records;
 import skycube.site.Retention;
-import skycube.site.RollUpSource;
-import skycube.site.log.state.Holdings;
+import skycube.site.RetentionHorizon;
+import skycube.site.RollUpCopySource;
 import skycube.site.log.state.MemoryRecords;
+import skycube.site.log.state.RollUpProgress;
 import skycube.site.log.state.RollUpQuorum;
 
 /** A site's three cubes over one log in memory, which expires records as the real one does. The first node leads. */
 final class ThreeCubes {
-    static final long MINUTE = Horizon.MINUTE_MILLIS;
-    static final long HOUR = Horizon.HOUR_MILLIS;
+    static final long MINUTE = RetentionHorizon.MINUTE_MILLIS;
+    static final long HOUR = RetentionHorizon.HOUR_MILLIS;
     static final View BY_DOMAIN =
             new View(Filter.ALL, List.of(Draws.column("domain")), List.of(View.Measure.RECORDS), List.of());
 
@@ -48,7 +48,7 @@ final class ThreeCubes {
     /** What the hubs say that they need, and the queries that the nodes are given when they start. */
     long neededFrom = Long.MAX_VALUE;
 
-    List<Demand> demands = List.of();
+    List<ViewDemand> demands = List.of();
     long sealedBefore;
 
     /** It runs once, when a node next scans the records. */
@@ -64,8 +64,10 @@ final class ThreeCubes {
     private final List<Runnable> tasks = new ArrayList<>();
     private long position = 1;
 
-    private final Records watchedRecords = (Records) Proxy.newProxyInstance(
-            Records.class.getClassLoader(), new Class<?>[] {Records.class}, (watched, method, arguments) -> {
+    private final CommittedRecords watchedRecords = (CommittedRecords) Proxy.newProxyInstance(
+            CommittedRecords.class.getClassLoader(),
+            new Class<?>[] {CommittedRecords.class},
+            (watched, method, arguments) -> {
                 if (method.getName().equals("pieces")) {
                     return InvocationHandler.invokeDefault(watched, method, arguments); // It calls scan.
                 }
@@ -80,7 +82,7 @@ final class ThreeCubes {
                 return method.invoke(records, arguments);
             });
 
-    final class Node implements RollUpSource {
+    final class Node implements RollUpCopySource {
         MemoryPaneStore disk = new MemoryPaneStore();
         SiteCube cube;
         boolean isUp;
@@ -90,7 +92,7 @@ final class ThreeCubes {
         }
 
         void startOn(PaneStore store) {
-            List<RollUpSource> peers =
+            List<RollUpCopySource> peers =
                     List.copyOf(nodes.stream().filter(node -> node != this).toList());
             cube = new SiteCube(new SiteCube.Parts(
                     schema, Oracle.PLACE, () -> watchedRecords, () -> peers, store, tasks::add, Rig.rollingUp()));
@@ -148,7 +150,7 @@ final class ThreeCubes {
             position++;
             seal(
                     sealedBefore + 20_000,
-                    new Holdings(heldBy(SiteCube::rolledUpBefore), heldBy(SiteCube::retainedBefore))
+                    new RollUpProgress(heldBy(SiteCube::rolledUpBefore), heldBy(SiteCube::retainedBefore))
                             .keepFrom(neededFrom));
             up().forEach(node -> node.cube.onSeal(position, sealedBefore));
             runTasks();
@@ -156,7 +158,7 @@ final class ThreeCubes {
     }
 
     void save(Batch batch, long late) {
-        var booked = new Booked(++position, sealedBefore, batch);
+        var booked = new PositionedBatch(++position, sealedBefore, batch);
         records.add(booked);
         oracle.add(booked);
         lateByTime.merge(sealedBefore, late, Long::sum);
@@ -175,7 +177,7 @@ final class ThreeCubes {
     }
 
     void assertAnswers(Node node, View view, Span span) {
-        SpanReader look = node.cube.look(view, span);
+        SpanSnapshotReader look = node.cube.look(view, span);
         var load = look.load();
         runTasks();
         assertThat(Oracle.tables(load.join())).isEqualTo(Oracle.tables(view, oracle.records(span, 0, position)));
@@ -188,7 +190,7 @@ final class ThreeCubes {
     }
 
     /** The node learns of that query, as when it is added to the catalog. */
-    void demand(Demand demand) {
+    void demand(ViewDemand demand) {
         demands = List.of(demand);
         up().forEach(node -> node.cube.keepFor(demands));
     }

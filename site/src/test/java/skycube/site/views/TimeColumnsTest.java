@@ -14,11 +14,11 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Column;
+import skycube.cube.DistributionValueRange;
 import skycube.cube.Filter;
 import skycube.cube.Fold;
-import skycube.cube.Name;
-import skycube.cube.Partial;
-import skycube.cube.Range;
+import skycube.cube.GroupKey;
+import skycube.cube.PartialTotals;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.View.Measure;
@@ -63,8 +63,8 @@ class TimeColumnsTest {
         long scannedBefore = rig.scannedSlices();
 
         rig.assertTotals(load(rig, chart, span), chart, span, rig.position);
-        for (Name group : Oracle.groups(chart, records).keySet()) {
-            var range = new Range(0, group, 8_000, 8_300);
+        for (GroupKey group : Oracle.groups(chart, records).keySet()) {
+            var range = new DistributionValueRange(0, group, 8_000, 8_300);
             assertThat(rig.await(rig.cube.look(chart, span).split(List.of(range))))
                     .containsExactly(Oracle.split(chart, records, range));
         }
@@ -140,7 +140,7 @@ class TimeColumnsTest {
         }
     }
 
-    private static Partial load(Rig rig, View view, Span span) {
+    private static PartialTotals load(Rig rig, View view, Span span) {
         return rig.await(rig.cube.look(view, span).load());
     }
 

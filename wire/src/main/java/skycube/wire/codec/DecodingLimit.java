@@ -12,5 +12,5 @@ import java.util.function.LongSupplier;
  */
 public record DecodingLimit(long maxWork, long maxMillis, LongSupplier millis, LongPredicate hasRoomAfter) {
     /** Only what the format itself allows. */
-    public static final DecodingLimit NONE = new DecodingLimit(Coder.MAX_WORK, Long.MAX_VALUE, () -> 0, _ -> true);
+    public static final DecodingLimit NONE = new DecodingLimit(RangeCoder.MAX_WORK, Long.MAX_VALUE, () -> 0, _ -> true);
 }

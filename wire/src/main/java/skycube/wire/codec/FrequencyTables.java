@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table of {@link Frequencies} for each numbered context that comes often. Most contexts are rare. They go by a table of the prior that all chains
+ * A table of {@link SymbolFrequencies} for each numbered context that comes often. Most contexts are rare. They go by a table of the prior that all chains
  * share and nobody changes, which spares a hub thousands of tables for each site.
  */
 final class FrequencyTables {
@@ -30,14 +30,14 @@ final class FrequencyTables {
         char[] table = tables[context];
         if (table == null) {
             onRare(context, prior);
-        } else if (Frequencies.count(table, symbol)) {
-            Frequencies.update(table, prior);
+        } else if (SymbolFrequencies.count(table, symbol)) {
+            SymbolFrequencies.update(table, prior);
         }
     }
 
     private void onRare(int context, float[] prior) {
         if (++uses[context] == OFTEN) {
-            tables[context] = Frequencies.table(prior);
+            tables[context] = SymbolFrequencies.table(prior);
         }
         if (++rareSymbols % PERIOD == 0) {
             Arrays.fill(uses, (byte) 0);

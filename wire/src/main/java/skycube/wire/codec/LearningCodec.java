@@ -21,7 +21,7 @@ import skycube.wire.Report;
  * version all show before anything is decoded. The digest then guards against the two ends having learned differently.
  */
 public final class LearningCodec implements FrameCodec {
-    /** Keys and names, as {@link Memory} counts them: about 750,000 domains of a view with two measures. */
+    /** Keys and names, as {@link ModelMemory} counts them: about 750,000 domains of a view with two measures. */
     public static final long DEFAULT_MEMORY_BYTES = 36 << 20;
 
     /** "SKY" and the version, which must change with anything that the models do. */
@@ -47,7 +47,7 @@ public final class LearningCodec implements FrameCodec {
     @Override
     public Encoder encoder() {
         return new Encoder() {
-            private final ChainEnd chain = new ChainEnd(memoryBytes);
+            private final ChainCoder chain = new ChainCoder(memoryBytes);
             private RangeEncoder coder = new RangeEncoder();
             private int checksum = MAGIC;
 
@@ -76,12 +76,12 @@ public final class LearningCodec implements FrameCodec {
     @Override
     public Decoder decoder() {
         return new Decoder() {
-            private final ChainEnd chain = new ChainEnd(memoryBytes);
+            private final ChainCoder chain = new ChainCoder(memoryBytes);
             private int checksum = MAGIC;
 
             @Override
             public Frame decode(byte[] frame) {
-                Coder.require(frame.length > 4, "too few bytes");
+                RangeCoder.require(frame.length > 4, "too few bytes");
                 byte[] body = Arrays.copyOf(frame, frame.length - 4);
                 int expected = checksum(checksum, body);
                 int found = ByteBuffer.wrap(frame).getInt(body.length);

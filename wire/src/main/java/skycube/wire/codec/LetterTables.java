@@ -13,7 +13,7 @@ final class LetterTables {
 
     private static final int OTHER = COMMON.length;
     private static final byte[] SYMBOLS = new byte[256];
-    private static final float[] EVEN = new float[Frequencies.SYMBOLS];
+    private static final float[] EVEN = new float[SymbolFrequencies.SYMBOLS];
 
     static {
         Arrays.fill(SYMBOLS, (byte) OTHER);
@@ -23,11 +23,11 @@ final class LetterTables {
         Arrays.fill(EVEN, 1f / EVEN.length);
     }
 
-    private static final char[] EVEN_TABLE = Frequencies.table(EVEN);
+    private static final char[] EVEN_TABLE = SymbolFrequencies.table(EVEN);
 
     private final FrequencyTables tables = new FrequencyTables(TABLES);
 
-    int code(Coder coder, int context, int value) {
+    int code(RangeCoder coder, int context, int value) {
         char[] table = tables.get(context & (TABLES - 1), EVEN_TABLE);
         int symbol = coder.symbol(table, SYMBOLS[value]);
         tables.learn(context & (TABLES - 1), symbol, EVEN);
@@ -38,7 +38,7 @@ final class LetterTables {
     float learn(int context, int value) {
         char[] table = tables.get(context & (TABLES - 1), EVEN_TABLE);
         int symbol = SYMBOLS[value];
-        float chance = (float) (table[symbol + 1] - table[symbol]) / Coder.CERTAIN;
+        float chance = (float) (table[symbol + 1] - table[symbol]) / RangeCoder.CERTAIN;
         tables.learn(context & (TABLES - 1), symbol, EVEN);
         return symbol == OTHER ? chance / SYMBOLS.length : chance;
     }

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import skycube.cube.ByteReader;
 
 /** Follows a {@link RangeEncoder}, keeping the distance from the interval's low end to the point that it named. */
-final class RangeDecoder extends Coder {
+final class RangeDecoder extends RangeCoder {
     /** The clock and the heap are looked at after every so much work. */
     private static final long TIMED_WORK = 1 << 18;
 
@@ -76,7 +76,7 @@ final class RangeDecoder extends Coder {
     @Override
     int symbol(char[] table, int ignored) {
         long unit = range >>> 16;
-        int symbol = Frequencies.symbolAt(table, distance / unit);
+        int symbol = SymbolFrequencies.symbolAt(table, distance / unit);
         distance -= unit * table[symbol];
         range = unit * (table[symbol + 1] - table[symbol]);
         widen();

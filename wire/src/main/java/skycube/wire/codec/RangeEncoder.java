@@ -4,7 +4,7 @@ import java.util.Arrays;
 import skycube.cube.ByteWriter;
 
 /** Narrows an interval for each value, and writes the leading bytes of its low end as they settle. */
-final class RangeEncoder extends Coder {
+final class RangeEncoder extends RangeCoder {
     private byte[] bytes = new byte[256];
     private int size;
     private long low;

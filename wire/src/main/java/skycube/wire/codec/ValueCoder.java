@@ -4,36 +4,38 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Codes the values of one measure in one lane. Views repeat one another: they count the same records of the same key. So a larger value
- * first says whether it is the one that this key last had in any lane at this position. If not, a {@link Forecast} codes it.
+ * first says whether it is the one that this key last had in any lane at this position. If not, a {@link ForecastCoder} codes it.
  * An amount may also repeat that of as many records at an earlier position, as the bytes of a static file do.
  */
 final class ValueCoder {
     static final int ECHO_CONTEXTS = 16;
 
     /** Smaller values cost little anyway, and repeat by chance. */
-    private static final int LEAST_ECHO = Forecast.grade(1);
+    private static final int LEAST_ECHO = ForecastCoder.grade(1);
 
     /** In large lanes, histograms and lanes of one key, looking for every value would take more time than it saves bytes. */
-    private static final int LEAST_RARE_ECHO = Forecast.grade(32);
+    private static final int LEAST_RARE_ECHO = ForecastCoder.grade(32);
 
-    private final Memory memory;
-    private final Roster roster;
-    private final Kind kind;
+    private final ModelMemory memory;
+    private final KnownKeys roster;
+    private final ForecastValueKind kind;
 
     private int leastEcho;
     private int tableCue;
     /** A set bit, and then one for each of the last three echoes that is set if it was right. */
     private int history = 1;
 
-    ValueCoder(Memory memory, Roster roster, Kind kind) {
+    ValueCoder(ModelMemory memory, KnownKeys roster, ForecastValueKind kind) {
         this.memory = memory;
         this.roster = roster;
         this.kind = kind;
     }
 
-    void beginTable(Occasion occasion) {
-        leastEcho = kind == Kind.BUCKET || roster.size() == 1 || roster.isLarge() ? LEAST_RARE_ECHO : LEAST_ECHO;
-        tableCue = Odds.of(kind.echoes().ordinal(), kind.isAmount() ? 0 : occasion.position());
+    void beginTable(TableContext occasion) {
+        leastEcho = kind == ForecastValueKind.BUCKET || roster.size() == 1 || roster.isLarge()
+                ? LEAST_RARE_ECHO
+                : LEAST_ECHO;
+        tableCue = HashedBitModel.of(kind.echoes().ordinal(), kind.isAmount() ? 0 : occasion.position());
     }
 
     /**
@@ -41,8 +43,8 @@ final class ValueCoder {
      *
      * @param records those of their cells, from {@code firstCell} on; null if the values are the counts of records themselves
      */
-    void code(Coder coder, int size, long @Nullable [] records, int firstCell) {
-        Forecast forecast = memory.forecast(kind, roster);
+    void code(RangeCoder coder, int size, long @Nullable [] records, int firstCell) {
+        ForecastCoder forecast = memory.forecast(kind, roster);
         ValueBatch batch = memory.batch;
         int loud = findLoud(batch, size, records, firstCell);
         boolean usesEchoes = coder instanceof RangeEncoder && areMostlyEchoes(batch, loud);
@@ -68,12 +70,12 @@ final class ValueCoder {
         int loud = 0;
         for (int at = 0; at < size; at++) {
             batch.loud[loud] = at;
-            loud += (leastEcho - 1 - Forecast.grade(batch.means[at])) >>> 31;
+            loud += (leastEcho - 1 - ForecastCoder.grade(batch.means[at])) >>> 31;
         }
         for (int index = 0; index < loud; index++) {
             int at = batch.loud[index];
-            batch.cues[index] =
-                    Odds.of(roster.hash(batch.slots[at], tableCue), records == null ? 0 : records[firstCell + at]);
+            batch.cues[index] = HashedBitModel.of(
+                    roster.hash(batch.slots[at], tableCue), records == null ? 0 : records[firstCell + at]);
         }
         return loud;
     }
@@ -90,7 +92,7 @@ final class ValueCoder {
         return lead > 0;
     }
 
-    private boolean isEcho(Coder coder, boolean wanted) {
+    private boolean isEcho(RangeCoder coder, boolean wanted) {
         boolean isEcho = memory.echoChances.bit(coder, kind.ordinal() * ECHO_CONTEXTS + history, wanted);
         int longer = history << 1 | (isEcho ? 1 : 0);
         history = longer < ECHO_CONTEXTS ? longer : 8 | (longer & 7);

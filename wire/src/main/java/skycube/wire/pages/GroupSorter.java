@@ -3,8 +3,8 @@ package skycube.wire.pages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import skycube.cube.Cells;
-import skycube.cube.Shape;
+import skycube.cube.KeyedTotals;
+import skycube.cube.ViewShape;
 
 /**
  * Sorts the groups of several tables into one run. It keeps the tables as {@link LooseRun}s, and packs them into pages when they
@@ -12,7 +12,7 @@ import skycube.cube.Shape;
  * memory it keeps only the first keys, and another sorter can go on from where this one's run ends.
  */
 public final class GroupSorter {
-    private final Shape shape;
+    private final ViewShape shape;
     private final long maxBytes;
     private final List<List<SortedPage>> runs = new ArrayList<>();
     private final List<LooseRun> loose = new ArrayList<>();
@@ -22,7 +22,7 @@ public final class GroupSorter {
     private long bytes;
 
     /** It packs each table at once. */
-    public GroupSorter(Shape shape) {
+    public GroupSorter(ViewShape shape) {
         this(shape, KeyRange.ALL.from(), Long.MAX_VALUE, 0);
     }
 
@@ -30,11 +30,11 @@ public final class GroupSorter {
      * @param from the groups before this key are left out
      * @param maxBytes about the most that the run may have. The sorter holds up to four times as much.
      */
-    public GroupSorter(Shape shape, byte[] from, long maxBytes) {
+    public GroupSorter(ViewShape shape, byte[] from, long maxBytes) {
         this(shape, from, maxBytes, maxBytes);
     }
 
-    private GroupSorter(Shape shape, byte[] from, long maxBytes, long maxLooseBytes) {
+    private GroupSorter(ViewShape shape, byte[] from, long maxBytes, long maxLooseBytes) {
         this.maxLooseBytes = maxLooseBytes;
         this.shape = shape;
         this.maxBytes = maxBytes;
@@ -42,7 +42,7 @@ public final class GroupSorter {
     }
 
     /** Groups without records are left out. */
-    public void add(Cells table) {
+    public void add(KeyedTotals table) {
         loose.add(new LooseRun(table, range));
         looseBytes += loose.getLast().bytes();
         if (looseBytes >= maxLooseBytes) {

@@ -3,7 +3,7 @@ package skycube.wire.pages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import skycube.cube.ByteWriter;
-import skycube.cube.Keys;
+import skycube.cube.NumberedKeySet;
 
 /** Writes the keys of one page into the streams of the {@link PageFormat}. */
 final class KeyEncoder {
@@ -15,11 +15,11 @@ final class KeyEncoder {
     /** A shorter word costs no more to spell than to number. */
     private static final int LEAST_NUMBERED_BYTES = 4;
 
-    private final PageWords words;
+    private final KeyWordFrequencies words;
     private final ByteWriter[] streams;
     private final int commonCount;
-    private final Keys templates = new Keys();
-    private final Keys numbered = new Keys();
+    private final NumberedKeySet templates = new NumberedKeySet();
+    private final NumberedKeySet numbered = new NumberedKeySet();
 
     /** By stream. */
     private final int[] lastNumbers;
@@ -31,7 +31,7 @@ final class KeyEncoder {
 
     private int nextWord;
 
-    KeyEncoder(PageWords words, ByteWriter[] streams) {
+    KeyEncoder(KeyWordFrequencies words, ByteWriter[] streams) {
         this.words = words;
         this.streams = streams;
         lastNumbers = new int[streams.length];

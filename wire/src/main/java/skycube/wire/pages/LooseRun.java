@@ -3,9 +3,9 @@ package skycube.wire.pages;
 import java.util.Arrays;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Cells;
-import skycube.cube.Key;
-import skycube.cube.KeyOrder;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.KeySorter;
+import skycube.cube.KeyedTotals;
 import skycube.cube.Totals;
 
 /**
@@ -25,7 +25,7 @@ final class LooseRun implements GroupCursor {
     private int keyLength;
 
     /** Groups without records, and those outside the range, are left out. */
-    LooseRun(Cells table, KeyRange range) {
+    LooseRun(KeyedTotals table, KeyRange range) {
         bytes = write(table, range);
         in = new ByteReader(bytes);
         totals = new Totals(table.folds());
@@ -67,11 +67,11 @@ final class LooseRun implements GroupCursor {
         return totals;
     }
 
-    private static byte[] write(Cells table, KeyRange range) {
+    private static byte[] write(KeyedTotals table, KeyRange range) {
         var out = new ByteWriter();
-        var key = new Key();
-        var last = new Key();
-        int[] rows = KeyOrder.of(table.keys());
+        var key = new GroupKeyBuilder();
+        var last = new GroupKeyBuilder();
+        int[] rows = KeySorter.of(table.keys());
         for (int place = 0; place < rows.length; place++) {
             if (place % FETCHED_ROWS == 0) {
                 table.fetchAhead(rows, place, Math.min(rows.length, place + FETCHED_ROWS));

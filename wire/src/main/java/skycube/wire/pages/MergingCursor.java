@@ -4,13 +4,13 @@ import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.Arrays;
 import java.util.List;
 import skycube.cube.Fold;
-import skycube.cube.Key;
+import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Totals;
 
 /** Merges cursors into one, and with that the totals of equal keys. */
 public final class MergingCursor implements GroupCursor {
     private final ObjectHeapPriorityQueue<GroupCursor> sources = new ObjectHeapPriorityQueue<>(MergingCursor::compare);
-    private final Key key = new Key();
+    private final GroupKeyBuilder key = new GroupKeyBuilder();
     private final Totals totals;
 
     /** This reads the first group of each. */

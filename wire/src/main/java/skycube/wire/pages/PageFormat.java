@@ -5,7 +5,7 @@ import com.github.luben.zstd.ZstdException;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
-import skycube.cube.Shape;
+import skycube.cube.ViewShape;
 
 /**
  * The bytes of a {@link SortedPage}. A key is a <em>template</em> with <em>holes</em>: the words that are rare in the page are
@@ -13,7 +13,7 @@ import skycube.cube.Shape;
  * Words that come up now and then are numbered. Each kind of byte has a stream of its own, and so its own alphabet.
  *
  * <pre>
- * page           its number of groups; then each stream's length and bytes: plain if few, else under zstd or {@link ByteEntropy}
+ * page           its number of groups; then each stream's length and bytes: plain if few, else under zstd or {@link ByteEntropyCoder}
  * TEMPLATE_IDS   for each key its template, numbered in the order of their first use
  * TEMPLATES      for each new template: text, a hole, text, and so on until a 0
  * SHARED         for each key how many bytes it shares with the one before
@@ -52,11 +52,11 @@ final class PageFormat {
 
     private PageFormat() {}
 
-    static int mostGroups(Shape shape) {
+    static int mostGroups(ViewShape shape) {
         return Math.min(MOST_GROUPS, MOST_TOTALS / shape.width());
     }
 
-    static int streams(Shape shape) {
+    static int streams(ViewShape shape) {
         return lowBitsOf(shape.width());
     }
 
@@ -85,13 +85,13 @@ final class PageFormat {
                 continue;
             }
             byte[] byMatches = Zstd.compress(plain, 1);
-            byte[] byFrequencies = ByteEntropy.encode(plain);
+            byte[] byFrequencies = ByteEntropyCoder.encode(plain);
             boolean hasMatches = byMatches.length <= byFrequencies.length;
             out.flag(hasMatches).bytes(hasMatches ? byMatches : byFrequencies);
         }
     }
 
-    static ByteReader[] unpack(ByteReader in, Shape shape) {
+    static ByteReader[] unpack(ByteReader in, ViewShape shape) {
         var streams = new ByteReader[streams(shape)];
         int room = MAX_PLAIN_BYTES;
         for (int stream = 0; stream < streams.length; stream++) {
@@ -106,7 +106,7 @@ final class PageFormat {
         try {
             return in.flag()
                     ? Zstd.decompress(in.bytes(), length)
-                    : ByteEntropy.decode(new ByteReader(in.bytes()), length);
+                    : ByteEntropyCoder.decode(new ByteReader(in.bytes()), length);
         } catch (ZstdException e) {
             throw new CorruptException("a page cannot be unpacked", e);
         }

@@ -5,17 +5,17 @@ import java.util.Iterator;
 import skycube.cube.ByteReader;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Shape;
-import skycube.cube.Sums;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.LargeSumConverter;
 import skycube.cube.Totals;
+import skycube.cube.ViewShape;
 
 /**
  * Reads the groups of a run that lie in a range, and holds one page at a time. A page may repeat groups of the one before it,
  * and those count once. It trusts no page: a group that no site could have is a {@link CorruptException}.
  */
 public final class RunCursor implements GroupCursor {
-    private final Shape shape;
+    private final ViewShape shape;
     private final Iterator<SortedPage> pages;
     private final Totals totals;
 
@@ -31,7 +31,7 @@ public final class RunCursor implements GroupCursor {
     private boolean isBroken;
 
     /** @param shape if it has no key columns, then any bytes pass for a key */
-    public RunCursor(Shape shape, Iterator<SortedPage> pages, KeyRange range) {
+    public RunCursor(ViewShape shape, Iterator<SortedPage> pages, KeyRange range) {
         this.shape = shape;
         this.pages = pages;
         rest = range;
@@ -98,7 +98,8 @@ public final class RunCursor implements GroupCursor {
 
     private void readGroup() {
         keys.next();
-        boolean isSound = shape.keys().isEmpty() || Key.checkedEnd(shape.keys(), key(), keyLength()) == keyLength();
+        boolean isSound =
+                shape.keys().isEmpty() || GroupKeyBuilder.checkedEnd(shape.keys(), key(), keyLength()) == keyLength();
         for (int measure = 0; measure < shape.width(); measure++) {
             isSound &= readTotal(measure)
                     >= (measure == 0
@@ -117,7 +118,7 @@ public final class RunCursor implements GroupCursor {
         long word = low < 0x80 ? low : high.varint() << 7 | (low & 0x7f);
         totals.set(0, measure, word);
         if (word == Fold.UNBOUNDED && totals.isLargeSum(0, measure)) {
-            totals.setSum(0, measure, Sums.read(high));
+            totals.setSum(0, measure, LargeSumConverter.read(high));
         }
         return word;
     }

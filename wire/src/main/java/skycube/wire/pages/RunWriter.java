@@ -6,27 +6,27 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteWriter;
-import skycube.cube.Shape;
-import skycube.cube.Sums;
+import skycube.cube.LargeSumConverter;
 import skycube.cube.Totals;
+import skycube.cube.ViewShape;
 
 /** Packs groups into pages. They must come in the order of their keys, and no key twice. */
 final class RunWriter {
     /** A page's distinct words and large totals have at most this many bytes, so that it crosses the thinnest link in a sixth of a second. */
     private static final int PAGE_BYTES = 48_000;
 
-    private final Shape shape;
+    private final ViewShape shape;
     private final int mostGroups;
-    private final PageWords words;
+    private final KeyWordFrequencies words;
     private final ByteWriter[] streams;
     private final List<SortedPage> pages = new ArrayList<>();
     private long bytes;
     private int highBytes;
 
-    RunWriter(Shape shape) {
+    RunWriter(ViewShape shape) {
         this.shape = shape;
         mostGroups = PageFormat.mostGroups(shape);
-        words = new PageWords(shape.keys());
+        words = new KeyWordFrequencies(shape.keys());
         streams = Stream.generate(ByteWriter::new)
                 .limit(PageFormat.streams(shape))
                 .toArray(ByteWriter[]::new);
@@ -46,7 +46,7 @@ final class RunWriter {
                 highBytes += Long.BYTES + 2 - Long.numberOfLeadingZeros(word) / Byte.SIZE;
                 ByteWriter high = streams[PageFormat.highBitsOf(measure)].varint(word >>> 7);
                 if (totals.isLargeSum(row, measure)) {
-                    Sums.write(totals.sum(row, measure), high);
+                    LargeSumConverter.write(totals.sum(row, measure), high);
                 }
             }
         }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.CorruptException;
-import skycube.cube.Key;
+import skycube.cube.GroupKeyBuilder;
 import skycube.wire.FrameCodec;
 
 final class DamageTest {
@@ -68,14 +68,14 @@ final class DamageTest {
     @Test
     void aTinyFrameCannotAskForMuchWork() {
         var padded = new RangeEncoder();
-        var chain = new ChainEnd(LearningCodec.DEFAULT_MEMORY_BYTES);
+        var chain = new ChainCoder(LearningCodec.DEFAULT_MEMORY_BYTES);
         chain.continues(padded, true);
-        chain.code(Tables.report(Tables.COUNTS, cells -> cells.row(new Key().text("a".repeat(2_000_000)))));
+        chain.code(Tables.report(Tables.COUNTS, cells -> cells.row(new GroupKeyBuilder().text("a".repeat(2_000_000)))));
         chain.continues(padded, false);
         byte[] body = Arrays.copyOf(padded.finish(), padded.size());
 
         var unpadded = new RangeDecoder(body);
-        var decoder = new ChainEnd(LearningCodec.DEFAULT_MEMORY_BYTES);
+        var decoder = new ChainCoder(LearningCodec.DEFAULT_MEMORY_BYTES);
         decoder.continues(unpadded, false);
         assertThatThrownBy(decoder::read).isInstanceOf(CorruptException.class).hasMessageContaining("its size allows");
     }
@@ -83,7 +83,8 @@ final class DamageTest {
     @Test
     void anEncoderPadsAFrameThatAsksForMuchWork() {
         new Link(codec)
-                .send(List.of(Tables.report(Tables.COUNTS, cells -> cells.row(new Key().text("a".repeat(2_000_000))))));
+                .send(List.of(Tables.report(
+                        Tables.COUNTS, cells -> cells.row(new GroupKeyBuilder().text("a".repeat(2_000_000))))));
     }
 
     private byte[] frame(int keys) {

@@ -35,7 +35,7 @@ final class DecoderFuzzTest {
     @MethodSource("seeds")
     @FuzzTest(maxDuration = "15m")
     void anyBytesAreDecodedOrRefusedAsCorrupt(byte[] input) {
-        var chain = new ChainEnd(MEMORY_BYTES);
+        var chain = new ChainCoder(MEMORY_BYTES);
         var in = new ByteReader(input);
         try {
             while (in.remaining() > 0) {

@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Cells;
-import skycube.cube.Series;
+import skycube.cube.KeyedTotals;
+import skycube.cube.WindowSeries;
 import skycube.wire.Report;
 
 /** Sizes are held against what the data's own randomness must cost. They do not depend on the machine. */
@@ -45,7 +45,7 @@ final class LearningTest {
 
     @Test
     void aSecondViewDoesNotSpellTheSameNamesAgain() {
-        Consumer<Cells> once = cells -> names.forEach(name -> Tables.add(cells, name, 1));
+        Consumer<KeyedTotals> once = cells -> names.forEach(name -> Tables.add(cells, name, 1));
         double first = bytes(link, Tables.report(Tables.COUNTS, once));
         assertThat(bytes(link, Tables.report(Tables.SUMS, once))).isLessThan(first / 100);
     }
@@ -64,24 +64,24 @@ final class LearningTest {
 
     @Test
     void memoryStaysWithinItsBudgetWhateverTheKeys() {
-        var memory = new Memory(200_000);
+        var memory = new ModelMemory(200_000);
         var coder = new RangeEncoder();
         for (int block = 0; block < 600; block++) {
-            var cells = new Cells(Tables.COUNTS.folds());
+            var cells = new KeyedTotals(Tables.COUNTS.folds());
             flood(cells, block % 50 == 0 ? 9_000 : 1);
             memory.lane(
                             coder,
-                            new Lane.Id(block, 0, Lane.WHOLE_KEYS, Lane.GROUPS),
+                            new TableCodingModel.Id(block, 0, TableCodingModel.WHOLE_KEYS, TableCodingModel.GROUPS),
                             Tables.COUNTS.keys(),
                             Tables.COUNTS.folds())
-                    .code(coder, cells, new Occasion(true, 0, block, new PeerExposure()));
+                    .code(coder, cells, new TableContext(true, 0, block, new SharedTrafficVolume()));
             assertThat(memory.bytes()).isLessThanOrEqualTo(200_000);
         }
     }
 
     @Test
     void reportsThatSayWhatTheyAlwaysSayCostUnderAByteEach() {
-        var series = List.of(new Series(60_000, 60_000, 0));
+        var series = List.of(new WindowSeries(60_000, 60_000, 0));
         double bytes = 0;
         for (int frame = 0; frame < 20; frame++) {
             long position = 400L * frame;
@@ -155,7 +155,7 @@ final class LearningTest {
         return nats / Math.log(2) / 8;
     }
 
-    private void flood(Cells cells, int count) {
+    private void flood(KeyedTotals cells, int count) {
         Stream.generate(this::randomName).limit(count).forEach(name -> Tables.add(cells, name, 1));
     }
 

@@ -7,9 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import skycube.cube.Cells;
-import skycube.cube.Name;
-import skycube.cube.Partial;
+import skycube.cube.GroupKey;
+import skycube.cube.KeyedTotals;
+import skycube.cube.PartialTotals;
 import skycube.wire.FrameCodec;
 import skycube.wire.Report;
 import skycube.wire.Report.Status;
@@ -61,17 +61,17 @@ final class Link {
                                 Arrays.toString(withheld.coarse().caps())));
     }
 
-    private static List<?> describe(Partial partial) {
+    private static List<?> describe(PartialTotals partial) {
         return List.of(
                 describe(partial.groups()),
                 partial.histograms().stream().map(Link::describe).toList());
     }
 
-    private static Map<Name, List<?>> describe(Cells cells) {
-        var byKey = new HashMap<Name, List<?>>();
+    private static Map<GroupKey, List<?>> describe(KeyedTotals cells) {
+        var byKey = new HashMap<GroupKey, List<?>>();
         IntStream.range(0, cells.size())
                 .forEach(row -> byKey.put(
-                        new Name(cells.keys().get(row)),
+                        new GroupKey(cells.keys().get(row)),
                         IntStream.range(0, cells.width())
                                 .mapToObj(measure -> cells.isLargeSum(row, measure)
                                         ? cells.sum(row, measure)

@@ -7,18 +7,18 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import skycube.cube.Buckets;
-import skycube.cube.Cells;
 import skycube.cube.Column;
+import skycube.cube.DistributionValueRange;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Name;
-import skycube.cube.Partial;
-import skycube.cube.Range;
-import skycube.cube.Series;
-import skycube.cube.Shape;
+import skycube.cube.GroupKey;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.HistogramBuckets;
+import skycube.cube.KeyedTotals;
+import skycube.cube.PartialTotals;
+import skycube.cube.RangeSplit;
 import skycube.cube.Span;
-import skycube.cube.Split;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Coarse;
@@ -32,8 +32,8 @@ final class RandomReports {
     private static final long TIME = 1_800_000_000_000L;
 
     private final RandomGenerator random;
-    private final List<Shape> shapes;
-    private List<Series> series = List.of();
+    private final List<ViewShape> shapes;
+    private List<WindowSeries> series = List.of();
     private long position;
     private boolean hasTimes;
 
@@ -50,8 +50,8 @@ final class RandomReports {
     private Report report() {
         hasTimes = random.nextInt(3) == 0;
         int view = random.nextInt(shapes.size());
-        Shape shape = rarely() ? shape() : shapes.get(view);
-        series = rarely() ? some(3, () -> new Series(time(), time(), time())) : series;
+        ViewShape shape = rarely() ? shape() : shapes.get(view);
+        series = rarely() ? some(3, () -> new WindowSeries(time(), time(), time())) : series;
         return new Report(
                 view * 0x9e3779b97f4a7c15L,
                 shape,
@@ -62,15 +62,15 @@ final class RandomReports {
                 some(2, () -> status(shape)));
     }
 
-    private Shape shape() {
-        return new Shape(
+    private ViewShape shape() {
+        return new ViewShape(
                 some(3, () -> Column.Type.values()[random.nextInt(2)]),
                 some(4, () -> Fold.values()[random.nextInt(4)]),
                 random.nextInt(3));
     }
 
-    private Status status(Shape shape) {
-        Coarse coarse = rarely() ? new Coarse(fill(new Cells(shape.folds()), shape.keys()), totals(shape)) : null;
+    private Status status(ViewShape shape) {
+        Coarse coarse = rarely() ? new Coarse(fill(new KeyedTotals(shape.folds()), shape.keys()), totals(shape)) : null;
         return new Status(
                 window(),
                 rarely(),
@@ -81,21 +81,21 @@ final class RandomReports {
                 some(2, () -> split(shape)));
     }
 
-    private Split split(Shape shape) {
-        var group = new Name(key(shape.keys()).toArray());
+    private RangeSplit split(ViewShape shape) {
+        var group = new GroupKey(key(shape.keys()).toArray());
         if (rarely()) {
-            var range = new Range(random.nextInt(), group, value(), value());
-            return new Split(range, some(5, () -> new Split.Piece(value(), value(), value())));
+            var range = new DistributionValueRange(random.nextInt(), group, value(), value());
+            return new RangeSplit(range, some(5, () -> new RangeSplit.Piece(value(), value(), value())));
         }
-        int bucket = random.nextInt(Buckets.COUNT);
-        var range = new Range(0, group, Buckets.low(bucket), Buckets.high(bucket));
+        int bucket = random.nextInt(HistogramBuckets.COUNT);
+        var range = new DistributionValueRange(0, group, HistogramBuckets.low(bucket), HistogramBuckets.high(bucket));
         var counts = new TreeMap<Long, Long>();
         some(80, () -> counts.merge(random.nextLong(range.low(), range.high() + 1), 1L + random.nextInt(9), Long::sum));
-        return Split.of(range, counts);
+        return RangeSplit.of(range, counts);
     }
 
-    private Partial partial(Shape shape) {
-        Partial partial = Partial.empty(shape);
+    private PartialTotals partial(ViewShape shape) {
+        PartialTotals partial = PartialTotals.empty(shape);
         fill(partial.groups(), shape.keys());
         var bucketed = new ArrayList<>(shape.keys());
         bucketed.add(Column.Type.INTEGER);
@@ -103,7 +103,7 @@ final class RandomReports {
         return partial;
     }
 
-    private Cells fill(Cells cells, List<Column.Type> types) {
+    private KeyedTotals fill(KeyedTotals cells, List<Column.Type> types) {
         for (int left = random.nextInt(rarely() ? 1500 : 12); left > 0; left--) {
             int row = cells.row(key(types));
             for (int measure = 0; measure < cells.width(); measure++) {
@@ -113,8 +113,8 @@ final class RandomReports {
         return cells;
     }
 
-    private Key key(List<Column.Type> types) {
-        var key = new Key();
+    private GroupKeyBuilder key(List<Column.Type> types) {
+        var key = new GroupKeyBuilder();
         if (rarely()) {
             byte[] noise = new byte[random.nextInt(12)];
             random.nextBytes(noise);
@@ -131,7 +131,7 @@ final class RandomReports {
         return key;
     }
 
-    private long[] totals(Shape shape) {
+    private long[] totals(ViewShape shape) {
         return LongStream.generate(this::value).limit(shape.width()).toArray();
     }
 

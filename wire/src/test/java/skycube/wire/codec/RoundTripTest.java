@@ -13,10 +13,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Shape;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.ViewShape;
 import skycube.wire.FrameCodec;
-import skycube.wire.PlainCodec;
+import skycube.wire.StatelessFrameCodec;
 
 final class RoundTripTest {
     static IntStream seeds() {
@@ -39,20 +39,22 @@ final class RoundTripTest {
     void valuesThatOverflowTheModelsStillArrive() {
         var link = new Link(new LearningCodec());
         var random = new SplittableRandom(1);
-        var shape = new Shape(List.of(), List.of(Fold.COUNT, Fold.COUNT, Fold.SUM, Fold.MIN, Fold.MAX), 0);
+        var shape = new ViewShape(List.of(), List.of(Fold.COUNT, Fold.COUNT, Fold.SUM, Fold.MIN, Fold.MAX), 0);
         for (int frame = 0; frame < 2_000; frame++) {
             link.send(List.of(Tables.report(
                     shape,
                     cells -> IntStream.range(0, shape.width())
                             .forEach(measure -> cells.set(
-                                    cells.row(new Key()), measure, random.nextInt(3) == 0 ? 1 : Long.MAX_VALUE)))));
+                                    cells.row(new GroupKeyBuilder()),
+                                    measure,
+                                    random.nextInt(3) == 0 ? 1 : Long.MAX_VALUE)))));
         }
     }
 
     @Test
     void largeSumsArriveInFull() {
         var random = new Random(1);
-        for (FrameCodec codec : List.of(new LearningCodec(), new PlainCodec())) {
+        for (FrameCodec codec : List.of(new LearningCodec(), new StatelessFrameCodec())) {
             var link = new Link(codec);
             for (int frame = 0; frame < 50; frame++) {
                 link.send(List.of(Tables.report(Tables.SUMS, cells -> {

@@ -10,47 +10,52 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import skycube.cube.Column;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Partial;
-import skycube.cube.Shape;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.PartialTotals;
+import skycube.cube.ViewShape;
 
 /** The kinds of keys that floods bring, and a calm listing's. */
 enum FloodNames {
-    ONE_VICTIM(random -> new Key().text(Long.toString(random.nextLong() >>> 4, 32) + ".victim.example")),
-    EIGHT_VICTIMS(random -> new Key().text(Long.toString(random.nextLong() >>> 4, 36) + victim(random))),
+    ONE_VICTIM(random -> new GroupKeyBuilder().text(Long.toString(random.nextLong() >>> 4, 32) + ".victim.example")),
+    EIGHT_VICTIMS(random -> new GroupKeyBuilder().text(Long.toString(random.nextLong() >>> 4, 36) + victim(random))),
     DOMAINS_AND_PATHS(random -> random.nextBoolean()
-            ? new Key()
+            ? new GroupKeyBuilder()
                     .text(Long.toString(random.nextLong() >>> 4, 36) + victim(random))
                     .text("/")
-            : new Key().text("www" + victim(random)).text("/search/" + Long.toString(random.nextLong() >>> 1, 36))),
-    BASE_64(random -> new Key().text(Base64.getUrlEncoder().encodeToString(noise(15, random)) + ".victim.example")),
-    UUIDS(random -> new Key().text("/api/orders/" + new UUID(random.nextLong(), random.nextLong()) + "/items")),
-    QUERY_STRINGS(random -> new Key()
+            : new GroupKeyBuilder()
+                    .text("www" + victim(random))
+                    .text("/search/" + Long.toString(random.nextLong() >>> 1, 36))),
+    BASE_64(random ->
+            new GroupKeyBuilder().text(Base64.getUrlEncoder().encodeToString(noise(15, random)) + ".victim.example")),
+    UUIDS(random ->
+            new GroupKeyBuilder().text("/api/orders/" + new UUID(random.nextLong(), random.nextLong()) + "/items")),
+    QUERY_STRINGS(random -> new GroupKeyBuilder()
             .text("/img/%d.jpg?width=%d&session=%x&cb=%d"
                     .formatted(
                             random.nextInt(5_000),
                             100 * random.nextInt(8),
                             random.nextInt(),
                             random.nextInt(1_000_000)))),
-    NUMBERS(random -> new Key().text("/user/" + random.nextInt(100_000_000) + "/profile")),
-    WORDS(random -> new Key().text(word(random) + "-" + word(random) + "." + word(random) + victim(random)));
+    NUMBERS(random -> new GroupKeyBuilder().text("/user/" + random.nextInt(100_000_000) + "/profile")),
+    WORDS(random ->
+            new GroupKeyBuilder().text(word(random) + "-" + word(random) + "." + word(random) + victim(random)));
 
-    private final Function<RandomGenerator, Key> keyOf;
+    private final Function<RandomGenerator, GroupKeyBuilder> keyOf;
 
-    FloodNames(Function<RandomGenerator, Key> keyOf) {
+    FloodNames(Function<RandomGenerator, GroupKeyBuilder> keyOf) {
         this.keyOf = keyOf;
     }
 
-    Shape shape() {
-        return new Shape(
+    ViewShape shape() {
+        return new ViewShape(
                 Collections.nCopies(this == DOMAINS_AND_PATHS ? 2 : 1, Column.Type.TEXT),
                 List.of(Fold.COUNT, Fold.COUNT),
                 0);
     }
 
     /** The totals of so many requests, of which a fifth fail. */
-    Partial totals(int requests, RandomGenerator random) {
-        Partial totals = Partial.empty(shape());
+    PartialTotals totals(int requests, RandomGenerator random) {
+        PartialTotals totals = PartialTotals.empty(shape());
         for (int request = 0; request < requests; request++) {
             int row = totals.groups().row(keyOf.apply(random));
             totals.groups().merge(row, 0, 1);

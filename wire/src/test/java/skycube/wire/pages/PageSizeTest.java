@@ -8,7 +8,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import skycube.cube.Partial;
+import skycube.cube.PartialTotals;
 import skycube.cube.Span;
 import skycube.wire.FrameCodec;
 import skycube.wire.Report;
@@ -27,7 +27,7 @@ class PageSizeTest {
         var sorter = new GroupSorter(names.shape());
         long inFrames = 0;
         for (int frame = 0; frame < FRAMES; frame++) {
-            Partial totals = names.totals(NAMES_IN_FRAME, random);
+            PartialTotals totals = names.totals(NAMES_IN_FRAME, random);
             sorter.add(totals.groups());
             var block = new Report.Block(List.of(new Span(0, 60_000)), totals);
             encoder.add(new Report(1, names.shape(), frame, List.of(), false, List.of(block), List.of()));

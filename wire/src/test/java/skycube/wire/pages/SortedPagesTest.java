@@ -14,23 +14,23 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.cube.Cells;
 import skycube.cube.Column;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
-import skycube.cube.Key;
-import skycube.cube.Shape;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.KeyedTotals;
 import skycube.cube.Totals;
+import skycube.cube.ViewShape;
 
 /** Sorts random groups into pages and reads them back, against a plain sorted map. */
 class SortedPagesTest {
-    private static final Shape SHAPE = new Shape(
+    private static final ViewShape SHAPE = new ViewShape(
             List.of(Column.Type.TEXT, Column.Type.INTEGER, Column.Type.TEXT),
             List.of(Fold.COUNT, Fold.SUM, Fold.MIN, Fold.MAX),
             0);
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final Cells truth = new Cells(SHAPE.folds());
+    private final KeyedTotals truth = new KeyedTotals(SHAPE.folds());
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 17, 4_095, 4_096, 4_097, 30_000})
@@ -52,7 +52,7 @@ class SortedPagesTest {
 
     @Test
     void aSorterWithLittleMemoryGivesTheFirstKeysAndTheNextGoesOnFromThere() {
-        List<Cells> tables = tables(6, 10_000);
+        List<KeyedTotals> tables = tables(6, 10_000);
         var run = new ArrayList<SortedPage>();
         int passes = 0;
         for (boolean isWhole = false; !isWhole; passes++) {
@@ -71,7 +71,7 @@ class SortedPagesTest {
     @Test
     void groupsThatAPageRepeatsOfTheOneBeforeCountOnce() {
         var sorter = new GroupSorter(SHAPE);
-        Cells table = tables(1, 10_000).getFirst();
+        KeyedTotals table = tables(1, 10_000).getFirst();
         sorter.add(table);
         var other = new GroupSorter(SHAPE, new byte[] {'.'}, Long.MAX_VALUE);
         other.add(table);
@@ -101,14 +101,14 @@ class SortedPagesTest {
         assertThat(refused).isGreaterThan(2_000);
     }
 
-    private List<Cells> tables(int count, int groups) {
+    private List<KeyedTotals> tables(int count, int groups) {
         return Stream.generate(() -> table(groups)).limit(count).toList();
     }
 
-    private Cells table(int groups) {
-        var table = new Cells(SHAPE.folds());
+    private KeyedTotals table(int groups) {
+        var table = new KeyedTotals(SHAPE.folds());
         while (table.size() < groups) {
-            int row = table.row(new Key()
+            int row = table.row(new GroupKeyBuilder()
                     .text(text())
                     .integer(random.nextLong() >>> random.nextInt(1, 64) >>> 30)
                     .text(text()));
@@ -144,7 +144,7 @@ class SortedPagesTest {
         var rows = new ArrayList<String>();
         for (GroupCursor cursor = new RunCursor(SHAPE, run.iterator(), range); cursor.advance(); ) {
             byte[] key = Arrays.copyOf(cursor.key(), cursor.keyLength());
-            assertThat(Key.skip(SHAPE.keys(), key)).isEqualTo(key.length);
+            assertThat(GroupKeyBuilder.skip(SHAPE.keys(), key)).isEqualTo(key.length);
             rows.add(describe(key, cursor.totals(), 0));
         }
         return rows;

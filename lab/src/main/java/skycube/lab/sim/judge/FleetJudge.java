@@ -20,11 +20,11 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.lab.sim.world.SimulatedHub;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
@@ -55,32 +55,33 @@ public final class FleetJudge {
     private record Key(long query, Span window) {}
 
     /** @param holders for each hub that has shown it, how many disks that hub had lost by then */
-    private record Final(Question question, Revision revision, Regions regions, Map<SimulatedHub, Integer> holders) {}
+    private record Final(
+            QueryModel question, FullyReadAnswer revision, WindowRegions regions, Map<SimulatedHub, Integer> holders) {}
 
     private record WriteOff(String site, long from, long agreedAt) {}
 
     private record Replaced(SimulatedHub hub, Fleet fleet, long at) {}
 
     private final World world;
-    private final List<History> histories;
-    private final Set<Setting> permitted;
-    private final Set<Setting> everAgreed = new HashSet<>();
+    private final List<SiteReceiptHistory> histories;
+    private final Set<TopologyValue> permitted;
+    private final Set<TopologyValue> everAgreed = new HashSet<>();
     private final List<WriteOff> writeOffs = new ArrayList<>();
     private final Map<Key, Final> finals = new LinkedHashMap<>();
     private final Map<SimulatedHub, Fleet> lastSeen = new HashMap<>();
     private final List<Replaced> replaced = new ArrayList<>();
-    private final HubDoubts doubts;
+    private final HubDataLossTracker doubts;
     private @Nullable Fleet newest;
     private long quorumMissingAt;
     /** When a write-off was last agreed for which the sites may have been no quorum. */
     private long overriddenAt;
 
     /** @param histories grows when a site is added */
-    public FleetJudge(World world, List<History> histories) {
+    public FleetJudge(World world, List<SiteReceiptHistory> histories) {
         this.world = world;
         this.histories = histories;
-        doubts = new HubDoubts(world);
-        permitted = Setting.allOf(world.layout());
+        doubts = new HubDataLossTracker(world);
+        permitted = TopologyValue.allOf(world.layout());
         world.timeline().every(LOOK_MILLIS, this::look);
     }
 
@@ -90,8 +91,8 @@ public final class FleetJudge {
         return Optional.ofNullable(newest);
     }
 
-    public boolean areInForce(Collection<Setting> settings) {
-        return newest().map(Setting::allOf)
+    public boolean areInForce(Collection<TopologyValue> settings) {
+        return newest().map(TopologyValue::allOf)
                 .filter(all -> all.containsAll(settings))
                 .isPresent();
     }
@@ -102,44 +103,44 @@ public final class FleetJudge {
                 .isPresent();
     }
 
-    public void onAsked(Collection<Setting> settings) {
+    public void onAsked(Collection<TopologyValue> settings) {
         permitted.addAll(settings);
     }
 
     /** A value that was once agreed stays permitted, since an outdated file may ask for it again. */
-    public void onRefused(Collection<Setting> settings, boolean wasNew) {
+    public void onRefused(Collection<TopologyValue> settings, boolean wasNew) {
         REFUSALS_CHANGE_NOTHING.require(!wasNew || !areInForce(settings), "%s was refused, but holds", settings);
         settings.stream().filter(setting -> !everAgreed.contains(setting)).forEach(permitted::remove);
     }
 
     /** Whether every version that this hub has gone by in the last 15 s counts the site in that window. */
-    public boolean hasBeenIn(Span window, History site, Question question, int hub) {
+    public boolean hasBeenIn(Span window, SiteReceiptHistory site, QueryModel question, int hub) {
         look();
         return versionsSince(world.timeline().now(), world.hubs().get(hub))
                 .allMatch(fleet -> fleet.site(site.name())
                         .filter(member -> isBetweenTimes(member, window) && !isWrittenOff(member, window))
                         .filter(_ -> question.where()
                                 .covers()
-                                .test(Regions.of(fleet, window, question).place(site.place())))
+                                .test(WindowRegions.of(fleet, window, question).place(site.place())))
                         .isPresent());
     }
 
     /** Each place that the site has in some window. */
-    Stream<Place> placesOf(History site) {
-        Stream<Place> later = Stream.ofNullable(newest)
+    Stream<SiteLocation> placesOf(SiteReceiptHistory site) {
+        Stream<SiteLocation> later = Stream.ofNullable(newest)
                 .flatMap(fleet -> fleet.site(site.name()).stream())
                 .flatMap(member -> member.regionChanges().stream())
-                .map(change -> new Place(site.name(), change.region()));
+                .map(change -> new SiteLocation(site.name(), change.region()));
         return Stream.concat(Stream.of(site.place()), later);
     }
 
     /** Every answer, final or not, must go by the regions of the newest version. */
-    Regions regionsIn(Span window, Question question) {
-        return newest().map(fleet -> Regions.of(fleet, window, question)).orElse(Regions.UNCHANGED);
+    WindowRegions regionsIn(Span window, QueryModel question) {
+        return newest().map(fleet -> WindowRegions.of(fleet, window, question)).orElse(WindowRegions.UNCHANGED);
     }
 
     /** The sites of the earlier answer whose records an operator's change has taken out of the later one. */
-    public Set<String> withdrawnSites(Revision earlier, Revision later) {
+    public Set<String> withdrawnSites(FullyReadAnswer earlier, FullyReadAnswer later) {
         List<Fleet> versions = versionsSince(earlier.readAt()).toList();
         return earlier.answer().sites().stream()
                 .map(Answer.Coverage::site)
@@ -155,7 +156,7 @@ public final class FleetJudge {
     }
 
     /** Whether the answer may count records that a site has lost by going back to an old log unnoticed. */
-    public boolean mayBeOfOtherHistory(Revision revision) {
+    public boolean mayBeOfOtherHistory(FullyReadAnswer revision) {
         return revision.answer().sites().stream().anyMatch(site -> mayHaveLostUnseen(site.site(), revision));
     }
 
@@ -165,7 +166,7 @@ public final class FleetJudge {
         return histories.stream().anyMatch(history -> history.name().equals(site) && history.presentLog() > losses);
     }
 
-    private boolean mayHaveLostUnseen(String site, Revision revision) {
+    private boolean mayHaveLostUnseen(String site, FullyReadAnswer revision) {
         return histories.stream()
                 .anyMatch(history -> history.name().equals(site)
                         && history.mayHaveLostUnseen(revision.answer().window(), revision.through(site)));
@@ -176,7 +177,8 @@ public final class FleetJudge {
         return finals.values().stream().anyMatch(known -> known.revision().through(site) > position);
     }
 
-    private static boolean isWithdrawn(String site, List<FleetSite> versions, Revision earlier, Revision later) {
+    private static boolean isWithdrawn(
+            String site, List<FleetSite> versions, FullyReadAnswer earlier, FullyReadAnswer later) {
         Span window = later.answer().window();
         if (later.answer().writtenOff().contains(site)) {
             return versions.stream().anyMatch(member -> isWrittenOff(member, window));
@@ -211,10 +213,10 @@ public final class FleetJudge {
         return site.writeOff().filter(off -> window.end() > off.from()).isPresent();
     }
 
-    public void onFinal(long query, Question question, Revision revision, int hub) {
+    public void onFinal(long query, QueryModel question, FullyReadAnswer revision, int hub) {
         Span window = revision.answer().window();
         NO_FINAL_IS_EARLY.require(
-                window.end() <= world.timeline().now(), "it ends at %s", Timeline.format(window.end()));
+                window.end() <= world.timeline().now(), "it ends at %s", VirtualTimeScheduler.format(window.end()));
         var shown = new Final(question, revision, regionsIn(window, question), new HashMap<>());
         Final first = finals.computeIfAbsent(new Key(query, window), _ -> shown);
         FINALS_ARE_EQUAL.require(
@@ -227,7 +229,7 @@ public final class FleetJudge {
      * Whether the window may be 410. No hub has kept a final of it, one of its sites could have been in such a final with records
      * that no longer count, and some hub that could have made one cannot be asked.
      */
-    public boolean mayBeForgotten(long query, Question question, Span window) {
+    public boolean mayBeForgotten(long query, QueryModel question, Span window) {
         Final known = finals.get(new Key(query, window));
         return (known == null || isOnNoDisk(known))
                 && doubts.wasAnyInDoubtSince(window.end() - CLOCK_SLACK_MILLIS)
@@ -299,7 +301,7 @@ public final class FleetJudge {
     }
 
     private void onVersion(Fleet fleet) {
-        Set<Setting> settings = Setting.allOf(fleet);
+        Set<TopologyValue> settings = TopologyValue.allOf(fleet);
         settings.forEach(setting -> REFUSALS_CHANGE_NOTHING.require(
                 permitted.contains(setting), "version %d has %s", fleet.version(), setting));
         everAgreed.addAll(settings);
@@ -307,8 +309,8 @@ public final class FleetJudge {
             return;
         }
         if (newest != null) {
-            List<String> names = settings.stream().map(Setting::name).toList();
-            Setting.allOf(newest)
+            List<String> names = settings.stream().map(TopologyValue::name).toList();
+            TopologyValue.allOf(newest)
                     .forEach(setting -> CHANGES_LAST.require(
                             names.contains(setting.name()), "version %d has dropped %s", fleet.version(), setting));
         }
@@ -328,16 +330,16 @@ public final class FleetJudge {
     private void requireSites(Final known, Fleet fleet) {
         Answer answer = known.revision().answer();
         Span window = answer.window();
-        Regions regions = Regions.of(fleet, window, known.question());
+        WindowRegions regions = WindowRegions.of(fleet, window, known.question());
         FINALS_HAVE_THE_FLEETS_SITES.require(
                 regions.equals(known.regions()),
                 "the final from %s went by %s, but version %d gives it %s",
-                Timeline.format(window.start()),
+                VirtualTimeScheduler.format(window.start()),
                 known.regions(),
                 fleet.version(),
                 regions);
         var expected = new TreeSet<String>();
-        for (History history : histories) {
+        for (SiteReceiptHistory history : histories) {
             if (known.question().where().covers().test(regions.place(history.place()))
                     && fleet.site(history.name()).orElse(null) instanceof FleetSite site
                     && isBetweenTimes(site, window)) {
@@ -351,7 +353,7 @@ public final class FleetJudge {
                         && answer.writtenOff().stream().allMatch(site -> isWrittenOff(site, window, Long.MAX_VALUE))
                         && answer.sites().stream().noneMatch(site -> isWrittenOff(site.site(), window, window.end())),
                 "the final from %s is %s, but version %d gives it %s",
-                Timeline.format(window.start()),
+                VirtualTimeScheduler.format(window.start()),
                 describe(known),
                 fleet.version(),
                 expected);

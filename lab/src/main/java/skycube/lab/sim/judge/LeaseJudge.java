@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /** Judges one site's entries in answers by what its only producer with a lease has logged, sent and been told. */
 public final class LeaseJudge {
@@ -19,7 +19,7 @@ public final class LeaseJudge {
     /** The lateness, a slice, and the coarseness of the site's measure of its wait. */
     private static final long SLACK_MILLIS = 10_000;
 
-    private final History history;
+    private final SiteReceiptHistory history;
     private final long waitMillis;
 
     /** The times of the records that are not booked at their own time, or not yet. */
@@ -31,7 +31,7 @@ public final class LeaseJudge {
     private final Map<Span, Integer> marks = new HashMap<>();
     private long sentThrough = Long.MAX_VALUE;
 
-    public LeaseJudge(History history, long waitMillis) {
+    public LeaseJudge(SiteReceiptHistory history, long waitMillis) {
         this.history = history;
         this.waitMillis = waitMillis;
     }
@@ -64,10 +64,11 @@ public final class LeaseJudge {
     public void checkWaitEnds(long now) {
         long due = now - waitMillis - SLACK_MILLIS;
         LEASES_HOLD_FINALS.require(
-                due < Timeline.EPOCH || history.site().log().sealPosition(due).isPresent(),
+                due < VirtualTimeScheduler.EPOCH
+                        || history.site().log().sealPosition(due).isPresent(),
                 "%s has not sealed %s, although its wait has run out",
                 history.name(),
-                Timeline.format(due));
+                VirtualTimeScheduler.format(due));
     }
 
     /** @param isHealthy whether nothing has lately been wrong with the site or a hub */
@@ -81,7 +82,7 @@ public final class LeaseJudge {
                         "%s in %s, but its producer has sent only through %s",
                         site,
                         answer.window(),
-                        Timeline.format(Math.min(now, sentThrough)));
+                        VirtualTimeScheduler.format(Math.min(now, sentThrough)));
             }
         }
     }

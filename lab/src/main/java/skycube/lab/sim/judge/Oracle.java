@@ -21,24 +21,24 @@ public final class Oracle {
     private static final int CACHED_GROUPS = 100_000;
 
     /** A window's covered records only ever grow at their ends, so their number at each site says which they are. */
-    private record Covered(Span window, List<Receipts> logs, List<Integer> counts, Regions regions) {}
+    private record Covered(Span window, List<AcknowledgedRecords> logs, List<Integer> counts, WindowRegions regions) {}
 
-    private record Truth(Map<List<Object>, Line> groups, List<Line> rows) {}
+    private record Truth(Map<List<Object>, BoundedRow> groups, List<BoundedRow> rows) {}
 
-    private final Question question;
-    private final List<History> histories;
+    private final QueryModel question;
+    private final List<SiteReceiptHistory> histories;
     private final FleetJudge judge;
     private final LinkedHashMap<Covered, Truth> truths = new LinkedHashMap<>();
 
     /** @param histories grows when a site is added */
-    public Oracle(Question question, List<History> histories, FleetJudge judge) {
+    public Oracle(QueryModel question, List<SiteReceiptHistory> histories, FleetJudge judge) {
         this.question = question;
         this.histories = histories;
         this.judge = judge;
     }
 
     /** The sites that the query concerns in some window. */
-    public List<History> sites() {
+    public List<SiteReceiptHistory> sites() {
         return histories.stream()
                 .filter(history ->
                         judge.placesOf(history).anyMatch(question.where().covers()))
@@ -46,17 +46,17 @@ public final class Oracle {
     }
 
     /** @param mustBeOfUse whether the contract's floors for degraded answers bind just now */
-    public Revision check(Answer answer, boolean mustBeOfUse, long now) {
-        var revision = new Revision(question, answer, now);
+    public FullyReadAnswer check(Answer answer, boolean mustBeOfUse, long now) {
+        var revision = new FullyReadAnswer(question, answer, now);
         revision.requireWellFormed();
-        List<History> sites = sites();
-        Regions regions = judge.regionsIn(answer.window(), question);
+        List<SiteReceiptHistory> sites = sites();
+        WindowRegions regions = judge.regionsIn(answer.window(), question);
         sites.stream()
                 .filter(site ->
                         !site.mayBeLeftOut() && question.where().covers().test(regions.place(site.place())))
                 .forEach(site -> revision.requireNamed(site.name()));
         var failures = new ArrayList<Violation>();
-        for (List<Receipts> logs : combinations(sites)) {
+        for (List<AcknowledgedRecords> logs : combinations(sites)) {
             try {
                 checkAgainst(logs, regions, revision, mustBeOfUse);
             } catch (Violation violation) {
@@ -66,7 +66,7 @@ public final class Oracle {
             logs.forEach(log -> requireLossReported(answer, log));
             return revision;
         }
-        throw failures.size() == 1 && sites.stream().noneMatch(History::hadOtherRules)
+        throw failures.size() == 1 && sites.stream().noneMatch(SiteReceiptHistory::hadOtherRules)
                 ? failures.getFirst()
                 : Promise.ANSWERS_MIX_NOTHING.broken(
                         "it fits no one log and rule for each site: %s",
@@ -74,9 +74,9 @@ public final class Oracle {
     }
 
     /** Each way to choose one log for each site, the oldest logs first. */
-    private static List<List<Receipts>> combinations(List<History> sites) {
-        List<List<Receipts>> chosen = List.of(List.of());
-        for (History site : sites) {
+    private static List<List<AcknowledgedRecords>> combinations(List<SiteReceiptHistory> sites) {
+        List<List<AcknowledgedRecords>> chosen = List.of(List.of());
+        for (SiteReceiptHistory site : sites) {
             chosen = chosen.stream()
                     .flatMap(some -> site.logs().stream()
                             .map(log ->
@@ -86,7 +86,7 @@ public final class Oracle {
         return chosen;
     }
 
-    private static void requireLossReported(Answer answer, Receipts log) {
+    private static void requireLossReported(Answer answer, AcknowledgedRecords log) {
         boolean isSilent = answer.sites().stream().anyMatch(site -> site.site().equals(log.site()) && !site.dataLoss());
         Promise.LOSSES_ARE_REPORTED.require(
                 !(answer.isFinal() && isSilent && log.hasLostRecordsOf(answer.window())),
@@ -94,11 +94,12 @@ public final class Oracle {
                 log.site());
     }
 
-    private void checkAgainst(List<Receipts> logs, Regions regions, Revision revision, boolean mustBeOfUse) {
+    private void checkAgainst(
+            List<AcknowledgedRecords> logs, WindowRegions regions, FullyReadAnswer revision, boolean mustBeOfUse) {
         Answer answer = revision.answer();
-        var hits = new ArrayList<Hit>();
+        var hits = new ArrayList<LoggedRequest>();
         var counts = new ArrayList<Integer>();
-        for (Receipts log : logs) {
+        for (AcknowledgedRecords log : logs) {
             checkCoverage(answer, log);
             log.collect(answer.window(), revision.through(log.site()), hits);
             counts.add(hits.size());
@@ -112,11 +113,11 @@ public final class Oracle {
         }
         checkRollups(answer, hits);
         if (mustBeOfUse) {
-            new Usefulness(question, revision, truth.rows()).require();
+            new UsefulnessJudge(question, revision, truth.rows()).require();
         }
     }
 
-    private Truth truth(Covered covered, List<Hit> hits) {
+    private Truth truth(Covered covered, List<LoggedRequest> hits) {
         while (!truths.containsKey(covered) && (truths.size() > CACHED_TRUTHS || cachedGroups() > CACHED_GROUPS)) {
             truths.pollFirstEntry();
         }
@@ -130,7 +131,7 @@ public final class Oracle {
         return truths.values().stream().mapToInt(truth -> truth.groups.size()).sum();
     }
 
-    private static void checkCoverage(Answer answer, Receipts log) {
+    private static void checkCoverage(Answer answer, AcknowledgedRecords log) {
         String name = log.site();
         boolean missing = answer.missing().contains(name);
         var entry =
@@ -148,10 +149,10 @@ public final class Oracle {
         });
     }
 
-    private static void checkExact(List<Line> lines, List<Line> truth) {
+    private static void checkExact(List<BoundedRow> lines, List<BoundedRow> truth) {
         for (int i = 0; i < Math.min(lines.size(), truth.size()); i++) {
-            Line line = lines.get(i);
-            Line real = truth.get(i);
+            BoundedRow line = lines.get(i);
+            BoundedRow real = truth.get(i);
             EXACT_IS_THE_TRUTH.require(
                     line.key().equals(real.key()) && line.allows(real.estimate()),
                     "row %d is %s, but truly %s",
@@ -163,22 +164,22 @@ public final class Oracle {
                 lines.size() == truth.size(), "it has %d rows, but truly %d", lines.size(), truth.size());
     }
 
-    private static void checkBounds(Revision revision, Truth truth) {
+    private static void checkBounds(FullyReadAnswer revision, Truth truth) {
         var belonging = new HashSet<List<Object>>();
-        Optional<Line> unlisted = revision.unlisted();
-        for (Line real : truth.rows()) {
+        Optional<BoundedRow> unlisted = revision.unlisted();
+        for (BoundedRow real : truth.rows()) {
             belonging.add(real.key());
             boolean accounted = revision.line(real.key()) != null
                     || (unlisted.isPresent() && unlisted.get().allows(real.estimate()));
             BOUNDS_HOLD.require(accounted, "%s is not listed, and unlisted is %s", real, unlisted);
         }
-        for (Line line : revision.lines()) {
+        for (BoundedRow line : revision.lines()) {
             BOUNDS_HOLD.require(line.maybe() || belonging.contains(line.key()), "%s is not a row of the truth", line);
             checkGroup(line, truth.groups());
         }
     }
 
-    private void checkRollups(Answer answer, List<Hit> hits) {
+    private void checkRollups(Answer answer, List<LoggedRequest> hits) {
         if (!answer.rollups().isEmpty()) {
             List<String> keys = answer.rollupColumns().stream()
                     .filter(column -> Schema.CDN.column(column).isPresent()
@@ -186,12 +187,13 @@ public final class Oracle {
                     .toList();
             var groups = question.groups(keys, hits);
             answer.rollups()
-                    .forEach(row -> checkGroup(Line.of(row, answer.rollupColumns(), keys, question.values()), groups));
+                    .forEach(row ->
+                            checkGroup(BoundedRow.of(row, answer.rollupColumns(), keys, question.values()), groups));
         }
     }
 
-    private static void checkGroup(Line line, Map<List<Object>, Line> groups) {
-        if (groups.get(line.key()) instanceof Line real) {
+    private static void checkGroup(BoundedRow line, Map<List<Object>, BoundedRow> groups) {
+        if (groups.get(line.key()) instanceof BoundedRow real) {
             BOUNDS_HOLD.require(line.allows(real.estimate()), "%s is truly %s", line, real);
         } else {
             BOUNDS_HOLD.require(line.maybe(), "%s has no records", line);

@@ -1,17 +1,17 @@
 package skycube.lab.sim.judge;
 
 import java.util.function.Predicate;
-import skycube.cube.Place;
+import skycube.cube.SiteLocation;
 
 /** A condition on records, as SQL and as Java. */
-public record Where(String sql, Predicate<Place> covers, Predicate<Hit> test) {
+public record Where(String sql, Predicate<SiteLocation> covers, Predicate<LoggedRequest> test) {
     public static final Where ALL = records("", _ -> true);
 
-    public static Where records(String sql, Predicate<Hit> test) {
+    public static Where records(String sql, Predicate<LoggedRequest> test) {
         return new Where(sql, _ -> true, test);
     }
 
-    public static Where places(String sql, Predicate<Place> covers) {
+    public static Where places(String sql, Predicate<SiteLocation> covers) {
         return new Where(sql, covers, hit -> covers.test(hit.place()));
     }
 }

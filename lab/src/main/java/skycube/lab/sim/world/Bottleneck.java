@@ -7,7 +7,7 @@ public final class Bottleneck {
     /** 20 Mbit/s. */
     public static final long USUAL_BYTES_PER_SECOND = 2_500_000;
 
-    private final Timeline timeline;
+    private final VirtualTimeScheduler timeline;
     private final long delayMillis;
     private final ArrayDeque<Socket> waiting = new ArrayDeque<>();
     private long bytesPerSecond = USUAL_BYTES_PER_SECOND;
@@ -15,7 +15,7 @@ public final class Bottleneck {
     private boolean busy;
     private long carriedBytes;
 
-    Bottleneck(Timeline timeline, long delayMillis) {
+    Bottleneck(VirtualTimeScheduler timeline, long delayMillis) {
         this.timeline = timeline;
         this.delayMillis = delayMillis;
     }

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
-import skycube.wire.Layout;
 
 /** The wide area: one bottleneck each way for a site, whichever hub it talks to, and one each way between the hubs. */
 public final class Network {
@@ -30,13 +30,13 @@ public final class Network {
      * @param exit the machine from which a connection leaves its site: the one that dialed, or the end of its tunnel
      * @param isTunnelUp always true if there is no tunnel
      */
-    record Route(Machine exit, BooleanSupplier isTunnelUp) {}
+    record Route(SimulatedProcess exit, BooleanSupplier isTunnelUp) {}
 
-    private record MachineCut(Machine from, Machine to) {}
+    private record MachineCut(SimulatedProcess from, SimulatedProcess to) {}
 
     private final List<MachineCut> machineCuts = new ArrayList<>();
-    private final Timeline timeline;
-    private final Map<String, Machine> hubs = new TreeMap<>();
+    private final VirtualTimeScheduler timeline;
+    private final Map<String, SimulatedProcess> hubs = new TreeMap<>();
     private final Map<String, Bottleneck> outward = new TreeMap<>();
     private final Map<String, Bottleneck> inward = new TreeMap<>();
     private final Map<List<String>, Bottleneck> ownWays = new HashMap<>();
@@ -44,7 +44,7 @@ public final class Network {
     private final List<List<String>> cuts = new ArrayList<>();
 
     /** The name in a machine's certificate, if that was ever replaced. */
-    private final Map<Machine, String> certificates = new HashMap<>();
+    private final Map<SimulatedProcess, String> certificates = new HashMap<>();
 
     /** By sender and receiver. */
     private final Map<List<String>, Long> deliveredAt = new HashMap<>();
@@ -52,7 +52,7 @@ public final class Network {
     private final List<Socket> sockets = new ArrayList<>();
     private final List<Tap> taps = new ArrayList<>();
 
-    Network(Layout layout, Timeline timeline, SplittableRandom random, Tap tap) {
+    Network(ClusterLayout layout, VirtualTimeScheduler timeline, SplittableRandom random, Tap tap) {
         this.timeline = timeline;
         taps.add(tap);
         long betweenHubs = random.nextLong(5, 60);
@@ -98,11 +98,11 @@ public final class Network {
     }
 
     /** The same between two machines, while the other nodes of the site keep their way. */
-    public void cut(Machine from, Machine to) {
+    public void cut(SimulatedProcess from, SimulatedProcess to) {
         machineCuts.add(new MachineCut(from, to));
     }
 
-    public void mend(Machine from, Machine to) {
+    public void mend(SimulatedProcess from, SimulatedProcess to) {
         machineCuts.remove(new MachineCut(from, to));
         wake();
     }
@@ -115,7 +115,7 @@ public final class Network {
     }
 
     /** Hubs take the machine's later connections for that site's. They still cross the machine's own link. */
-    public void certify(Machine machine, String site) {
+    public void certify(SimulatedProcess machine, String site) {
         certificates.put(machine, site);
     }
 
@@ -135,21 +135,21 @@ public final class Network {
     }
 
     /** The hub keeps its link. Whoever dials its old name is refused. */
-    void rename(Machine hub, String name) {
+    void rename(SimulatedProcess hub, String name) {
         outward.put(name, requireNonNull(outward.get(hub.name())));
         hub.rename(name);
         listen(hub);
     }
 
-    void listen(Machine hub) {
+    void listen(SimulatedProcess hub) {
         hubs.put(hub.name(), hub);
     }
 
-    Connection.Dialer dialer(Machine owner) {
+    Connection.Dialer dialer(SimulatedProcess owner) {
         return dialer(owner, new Route(owner, () -> true));
     }
 
-    Connection.Dialer dialer(Machine owner, Route route) {
+    Connection.Dialer dialer(SimulatedProcess owner, Route route) {
         return hub -> {
             var socket = new Socket(this, owner, hub, way(owner.name(), hub), route, true);
             sockets.add(socket);
@@ -159,7 +159,7 @@ public final class Network {
     }
 
     /** The peers of a killed process are told at once. Those of a machine that lost power find out when it is back. */
-    void kill(Machine machine, boolean byPowerLoss) {
+    void kill(SimulatedProcess machine, boolean byPowerLoss) {
         machine.kill(byPowerLoss);
         sockets.stream().filter(socket -> socket.owner() == machine).forEach(Socket::close);
         sockets.stream()
@@ -172,7 +172,7 @@ public final class Network {
         sockets.forEach(Socket::wake);
     }
 
-    boolean hasPath(Machine one, Machine other, Route route) {
+    boolean hasPath(SimulatedProcess one, SimulatedProcess other, Route route) {
         return route.isTunnelUp().getAsBoolean()
                 && !machineCuts.contains(new MachineCut(route.exit(), other))
                 && !machineCuts.contains(new MachineCut(one, route.exit()))
@@ -190,7 +190,7 @@ public final class Network {
         deliveredAt.put(List.of(from, to), timeline.now());
     }
 
-    private void shakeHands(Socket socket, Machine hub, long waitedMillis) {
+    private void shakeHands(Socket socket, SimulatedProcess hub, long waitedMillis) {
         if (!socket.isOpen()) {
             return;
         }
@@ -199,7 +199,7 @@ public final class Network {
         if (!hub.name().equals(socket.peer())) {
             socket.breakAfter(roundTripMillis);
         } else if (answers && hub.isRunning()) {
-            Machine caller = socket.owner();
+            SimulatedProcess caller = socket.owner();
             String certified = certificates.getOrDefault(caller, caller.name());
             var accepted = new Socket(this, hub, certified, way(hub.name(), caller.name()), socket.route(), false);
             sockets.add(accepted);

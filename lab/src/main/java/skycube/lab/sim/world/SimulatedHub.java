@@ -9,28 +9,28 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.Hub;
-import skycube.hub.model.Capacity;
-import skycube.hub.model.CatalogKeys;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.CatalogSigner;
+import skycube.hub.model.HubCapacity;
+import skycube.hub.model.HubDependencies;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
 import skycube.wire.FrameCodec;
-import skycube.wire.Layout;
 import skycube.wire.TopologyRefusedException;
 
 /** The real {@link Hub} on a simulated machine and disk. */
 public final class SimulatedHub {
     private final World world;
     private final SplittableRandom random;
-    private final Machine machine;
+    private final SimulatedProcess machine;
     private final long memoryBytes;
-    private Disk disk = new Disk();
+    private SimulatedHubStore disk = new SimulatedHubStore();
     private Duration finals = Duration.ofDays(30);
     private int disksLost;
     private @Nullable Hub hub;
-    private Layout file;
-    private CatalogKeys keys = SimulatedKeys.FIRST;
+    private ClusterLayout file;
+    private CatalogSigner keys = SimulatedCatalogSigner.FIRST;
     private Optional<String> lostHub = Optional.empty();
     /** A fault and an operator may both have stopped it. It runs again once each has started it. */
     private int stops;
@@ -46,7 +46,7 @@ public final class SimulatedHub {
     SimulatedHub(World world, String name, long memoryBytes) {
         this.world = world;
         this.random = world.random();
-        this.machine = new Machine(name, world.timeline(), random);
+        this.machine = new SimulatedProcess(name, world.timeline(), random);
         this.memoryBytes = memoryBytes;
         this.file = world.layout();
         world.network().listen(machine);
@@ -56,21 +56,21 @@ public final class SimulatedHub {
         return machine.name();
     }
 
-    public Machine machine() {
+    public SimulatedProcess machine() {
         return machine;
     }
 
-    public Layout file() {
+    public ClusterLayout file() {
         return file;
     }
 
     /** It reads the file at its next start. */
-    public void setFile(Layout next) {
+    public void setFile(ClusterLayout next) {
         file = next;
     }
 
     /** It has those secrets from its next start on. */
-    public void setKeys(CatalogKeys next) {
+    public void setKeys(CatalogSigner next) {
         keys = next;
     }
 
@@ -99,7 +99,7 @@ public final class SimulatedHub {
         if (stops > 0) {
             return;
         }
-        var parts = new HubParts(
+        var parts = new HubDependencies(
                 file,
                 name(),
                 disk,
@@ -109,7 +109,7 @@ public final class SimulatedHub {
                 machine.executor(),
                 random.split(),
                 memoryBytes,
-                Capacity.USUAL,
+                HubCapacity.USUAL,
                 finals.toMillis());
         try {
             machine.boot(() -> world.seams()
@@ -136,16 +136,16 @@ public final class SimulatedHub {
         finals = retention;
     }
 
-    public Disk disk() {
+    public SimulatedHubStore disk() {
         return disk;
     }
 
-    public Disk copyOfDisk() {
+    public SimulatedHubStore copyOfDisk() {
         return disk.afterCrash(random);
     }
 
     /** For a hub that is down. */
-    public void replaceDisk(Disk other) {
+    public void replaceDisk(SimulatedHubStore other) {
         disk = other;
         disksLost++;
     }
@@ -158,7 +158,7 @@ public final class SimulatedHub {
     /** For a hub that is down: one of another name takes its place, on an empty disk. */
     public void replaceBy(String name) {
         world.network().rename(machine, name);
-        replaceDisk(new Disk());
+        replaceDisk(new SimulatedHubStore());
     }
 
     /** A hub that was removed from the fleet owes nothing to the answers on its disk, just as if it had lost it. */

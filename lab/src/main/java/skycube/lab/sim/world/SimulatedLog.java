@@ -9,7 +9,7 @@ import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
-import skycube.site.log.state.Terms;
+import skycube.site.log.state.RaftTermEncoding;
 import skycube.wire.LogHistory.Folders;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
@@ -34,7 +34,7 @@ public final class SimulatedLog {
 
     /** Does what the file {@code accept-data-loss} does to the next term. */
     public void acceptDataLoss() {
-        term = Terms.afterAcceptedLoss(term);
+        term = RaftTermEncoding.afterAcceptedLoss(term);
     }
 
     /** The nodes will notice that their disks may be old, as after a reboot. Without this call or the next, they notice nothing. */

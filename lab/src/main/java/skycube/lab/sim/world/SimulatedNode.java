@@ -11,22 +11,22 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Booked;
-import skycube.cube.Demand;
 import skycube.cube.Now;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.Demands;
-import skycube.site.ControlLog;
-import skycube.site.Horizon;
-import skycube.site.PaneSource;
-import skycube.site.RollUpSource;
+import skycube.cube.ViewDemand;
+import skycube.hub.SiteDemands;
+import skycube.site.CatalogAndVoteLog;
+import skycube.site.PaneCopySource;
+import skycube.site.RetentionHorizon;
+import skycube.site.RollUpCopySource;
 import skycube.site.SiteLog;
 import skycube.site.SiteSchema;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.CopyCheck;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
+import skycube.site.log.state.RestoredLogVerdict;
 import skycube.site.log.state.SiteClock;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
@@ -35,18 +35,18 @@ import skycube.site.views.MemoryPaneStore;
 import skycube.site.views.SiteCube;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
 import skycube.wire.FrameCodec;
 import skycube.wire.KeptFrom;
-import skycube.wire.Layout;
-import skycube.wire.LinkBudget;
+import skycube.wire.LinkCongestionController;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.vote.LogMark;
+import skycube.wire.vote.SealDigest;
 
 /** One node of a site: the real replicated state, cube and uplink, wired as the site process wires them. */
-public final class SimulatedNode implements ControlLog {
+public final class SimulatedNode implements CatalogAndVoteLog {
     private static final long NO_TERM = 0;
     /** Long enough for its site to notice that a leader is gone. */
     private static final long RESTART_MILLIS = 300;
@@ -58,12 +58,12 @@ public final class SimulatedNode implements ControlLog {
     /** These have a source of their own, so that a vote moves no other event of a seed. */
     private final SplittableRandom voteDelays = new SplittableRandom(1);
 
-    private final Machine machine;
+    private final SimulatedProcess machine;
     private MemoryRecords records = new MemoryRecords();
     private LogState state = new LogState(records);
     private SiteSchema schema;
-    private Demands compiler;
-    private List<Demand> demands = List.of();
+    private SiteDemands compiler;
+    private List<ViewDemand> demands = List.of();
     private MemoryPaneStore panes = new MemoryPaneStore();
     private SiteClock clock = new SiteClock();
     private @Nullable SiteCube cube;
@@ -74,22 +74,22 @@ public final class SimulatedNode implements ControlLog {
     private long believedTerm = NO_TERM;
     private boolean deposed;
     private boolean isolated;
-    private Layout file;
+    private ClusterLayout file;
     /** A fault and an operator may both have stopped it. It runs again once each has started it. */
     private int stops;
 
-    SimulatedNode(World world, SimulatedSite site, Layout file, long memoryBytes) {
+    SimulatedNode(World world, SimulatedSite site, ClusterLayout file, long memoryBytes) {
         this.world = world;
         this.site = site;
         this.file = file;
         this.schema = schemaFor(file);
-        this.compiler = new Demands(this::compile, site.layout().name());
+        this.compiler = new SiteDemands(this::compile, site.layout().name());
         this.memoryBytes = memoryBytes;
         this.random = world.random();
-        this.machine = new Machine(site.layout().name(), world.timeline(), random);
+        this.machine = new SimulatedProcess(site.layout().name(), world.timeline(), random);
     }
 
-    public Machine machine() {
+    public SimulatedProcess machine() {
         return machine;
     }
 
@@ -119,7 +119,7 @@ public final class SimulatedNode implements ControlLog {
                 world.network().dialer(machine),
                 tunnels(),
                 FrameCodec.STANDARD,
-                new LinkBudget(),
+                new LinkCongestionController(),
                 random.split(),
                 memoryBytes,
                 OutboxBudget.UNLIMITED,
@@ -137,11 +137,11 @@ public final class SimulatedNode implements ControlLog {
     }
 
     /** Restarts it with that topology file, or leaves it the file if it has been stopped. */
-    public void restartWith(Layout next) {
+    public void restartWith(ClusterLayout next) {
         kill();
         file = next;
         schema = schemaFor(file);
-        compiler = new Demands(this::compile, site.layout().name());
+        compiler = new SiteDemands(this::compile, site.layout().name());
         world.timeline().after(RESTART_MILLIS, this::start);
     }
 
@@ -200,7 +200,7 @@ public final class SimulatedNode implements ControlLog {
     }
 
     @Override
-    public LogMark newestMark() {
+    public SealDigest newestMark() {
         return state.newestMark();
     }
 
@@ -219,7 +219,7 @@ public final class SimulatedNode implements ControlLog {
         panes = new MemoryPaneStore();
     }
 
-    public Horizon horizon() {
+    public RetentionHorizon horizon() {
         return records.horizon();
     }
 
@@ -227,7 +227,7 @@ public final class SimulatedNode implements ControlLog {
         return requireNonNull(uplink).confirmEpoch(state.fleetNews().checkedEpoch());
     }
 
-    CopyCheck copyCheck() {
+    RestoredLogVerdict copyCheck() {
         return requireNonNull(uplink).copyCheck();
     }
 
@@ -235,7 +235,7 @@ public final class SimulatedNode implements ControlLog {
         return requireNonNull(uplink).needs().from();
     }
 
-    byte[] readRollUp(RollUpSource.Family family, Span span, long offset) throws IOException {
+    byte[] readRollUp(RollUpCopySource.Family family, Span span, long offset) throws IOException {
         if (!isInTouch()) {
             throw new IOException("the node is out of reach");
         }
@@ -296,7 +296,7 @@ public final class SimulatedNode implements ControlLog {
     void follow(Optional<SimulatedNode> leader) {
         if (machine.isRunning() && cube != null) {
             cube.follow(leader.filter(other -> other != this && isInTouch() && cubeListens)
-                    .<PaneSource>map(other -> other::readPane));
+                    .<PaneCopySource>map(other -> other::readPane));
         }
     }
 
@@ -339,7 +339,7 @@ public final class SimulatedNode implements ControlLog {
         return believedTerm != NO_TERM && cubeListens ? OptionalLong.of(believedTerm) : OptionalLong.empty();
     }
 
-    private SiteSchema schemaFor(Layout layout) {
+    private SiteSchema schemaFor(ClusterLayout layout) {
         return new SiteSchema(layout.schema(), () -> state.catalog());
     }
 
@@ -347,7 +347,7 @@ public final class SimulatedNode implements ControlLog {
         return Plan.compileStored(schema.get(), sql);
     }
 
-    private Layout.Site entry() {
+    private ClusterLayout.Site entry() {
         return file.site(site.layout().name()).orElseThrow();
     }
 
@@ -364,7 +364,7 @@ public final class SimulatedNode implements ControlLog {
         public void onReset(long position, long sealedBefore) {}
 
         @Override
-        public void onBatch(Booked batch) {}
+        public void onBatch(PositionedBatch batch) {}
 
         @Override
         public void onSeal(long position, long sealedBefore) {}

@@ -9,18 +9,18 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.site.LeaseRequest;
 import skycube.site.Retention;
-import skycube.site.RollUpSource;
+import skycube.site.RollUpCopySource;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.FleetNews;
-import skycube.site.log.state.Holdings;
+import skycube.site.log.state.FactsFromHubs;
 import skycube.site.log.state.LeaseSummary;
+import skycube.site.log.state.RollUpProgress;
 import skycube.site.log.state.RollUpQuorum;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.views.SiteCube;
 import skycube.wire.Catalog;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 import skycube.wire.LogHistory;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
@@ -37,7 +37,7 @@ public final class SimulatedSite {
     private record Reign(SimulatedNode leader, SealPolicy policy) {}
 
     private final World world;
-    private final Layout.Site layout;
+    private final ClusterLayout.Site layout;
     private final SplittableRandom random;
     /** These have a source of their own, so that drawing one moves no other event of a seed. */
     private final SplittableRandom epochIds;
@@ -49,7 +49,7 @@ public final class SimulatedSite {
     private long electionAt;
     private long notedAt;
 
-    SimulatedSite(World world, Layout.Site layout, Layout file, long memoryBytes) {
+    SimulatedSite(World world, ClusterLayout.Site layout, ClusterLayout file, long memoryBytes) {
         this.world = world;
         this.layout = layout;
         this.random = world.random();
@@ -62,7 +62,7 @@ public final class SimulatedSite {
         world.timeline().every(TICK_MILLIS, this::tick);
     }
 
-    public Layout.Site layout() {
+    public ClusterLayout.Site layout() {
         return layout;
     }
 
@@ -189,14 +189,14 @@ public final class SimulatedSite {
         }
         if (Math.min(before, leases.sealLimit()) > log.state().sealedBefore()) {
             long neededFrom = expires ? Math.min(leader.neededFrom(), before) : 0;
-            var held =
-                    new Holdings(heldBy(inTouch, SiteCube::rolledUpBefore), heldBy(inTouch, SiteCube::retainedBefore));
+            var held = new RollUpProgress(
+                    heldBy(inTouch, SiteCube::rolledUpBefore), heldBy(inTouch, SiteCube::retainedBefore));
             commit(new Command.Seal(before, expires ? Math.min(held.keepFrom(neededFrom), before) : 0, neededFrom));
         }
     }
 
     private void noteChecksOfLog(SimulatedNode leader) {
-        var news = new FleetNews(0, Optional.empty(), leader.confirmEpoch(), leader.copyCheck());
+        var news = new FactsFromHubs(0, Optional.empty(), leader.confirmEpoch(), leader.copyCheck());
         if (!log.state().fleetNews().with(news).equals(log.state().fleetNews())) {
             commit(new Command.NoteFleetNews(news));
         }
@@ -213,10 +213,10 @@ public final class SimulatedSite {
         commit(new Command.Configure(SiteSettings.of(retention, LATENESS_MILLIS)));
     }
 
-    List<RollUpSource> peersOf(SimulatedNode node) {
+    List<RollUpCopySource> peersOf(SimulatedNode node) {
         return nodes.stream()
                 .filter(other -> other != node)
-                .<RollUpSource>map(other -> other::readRollUp)
+                .<RollUpCopySource>map(other -> other::readRollUp)
                 .toList();
     }
 

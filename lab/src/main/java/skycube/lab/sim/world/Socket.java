@@ -10,7 +10,7 @@ import skycube.wire.Connection;
 /** One end of a TCP connection. While its way is cut, what it sends waits; nothing is lost unless it closes. */
 final class Socket implements Connection {
     private final Network network;
-    private final Machine owner;
+    private final SimulatedProcess owner;
     private final int life;
     private final String peer;
     private final Bottleneck way;
@@ -25,7 +25,7 @@ final class Socket implements Connection {
 
     private boolean closed;
 
-    Socket(Network network, Machine owner, String peer, Bottleneck way, Network.Route route, boolean dialed) {
+    Socket(Network network, SimulatedProcess owner, String peer, Bottleneck way, Network.Route route, boolean dialed) {
         this.route = route;
         this.network = network;
         this.owner = owner;
@@ -65,7 +65,7 @@ final class Socket implements Connection {
         return heardAt;
     }
 
-    Machine owner() {
+    SimulatedProcess owner() {
         return owner;
     }
 

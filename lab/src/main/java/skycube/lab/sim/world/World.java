@@ -3,30 +3,35 @@ package skycube.lab.sim.world;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /** A whole cluster on one thread. */
 public final class World {
-    private final Layout layout;
-    private final Timeline timeline = new Timeline();
+    private final ClusterLayout layout;
+    private final VirtualTimeScheduler timeline = new VirtualTimeScheduler();
     private final SplittableRandom random;
-    private final Seams seams;
+    private final TestHooks seams;
     private final Network network;
     private final List<SimulatedHub> hubs;
     private final List<SimulatedSite> sites = new ArrayList<>();
     private final long memoryBytes;
 
     /** @param memoryBytes for each cube, uplink and hub; a small one makes them evict and load again */
-    public World(Layout layout, long memoryBytes, SplittableRandom random, Seams seams) {
+    public World(ClusterLayout layout, long memoryBytes, SplittableRandom random, TestHooks seams) {
         this(layout, layout.sites(), memoryBytes, random, seams);
     }
 
-    /** Starts only the hubs. The caller runs a {@link StoredSite} for each site. */
-    public static World ofHubs(Layout layout, long memoryBytes, SplittableRandom random, Seams seams) {
+    /** Starts only the hubs. The caller runs a {@link FileBackedSite} for each site. */
+    public static World ofHubs(ClusterLayout layout, long memoryBytes, SplittableRandom random, TestHooks seams) {
         return new World(layout, List.of(), memoryBytes, random, seams);
     }
 
-    private World(Layout layout, List<Layout.Site> started, long memoryBytes, SplittableRandom random, Seams seams) {
+    private World(
+            ClusterLayout layout,
+            List<ClusterLayout.Site> started,
+            long memoryBytes,
+            SplittableRandom random,
+            TestHooks seams) {
         this.layout = layout;
         this.random = random;
         this.seams = seams;
@@ -40,18 +45,18 @@ public final class World {
     }
 
     /** Starts the three nodes of one more site, with that topology file. */
-    public SimulatedSite addSite(Layout.Site site, Layout file) {
+    public SimulatedSite addSite(ClusterLayout.Site site, ClusterLayout file) {
         network.addSite(site.name(), random());
         sites.add(new SimulatedSite(this, site, file, memoryBytes));
         return sites.getLast();
     }
 
     /** The topology that the cluster began with. */
-    public Layout layout() {
+    public ClusterLayout layout() {
         return layout;
     }
 
-    public Timeline timeline() {
+    public VirtualTimeScheduler timeline() {
         return timeline;
     }
 
@@ -60,7 +65,7 @@ public final class World {
         return random.split();
     }
 
-    public Seams seams() {
+    public TestHooks seams() {
         return seams;
     }
 

@@ -8,16 +8,16 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.hub.Hub;
 import skycube.lab.client.Folders;
-import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.FileBackedSite;
 import skycube.lab.sim.world.SimulatedHub;
-import skycube.lab.sim.world.StoredSite;
-import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
-import skycube.wire.Layout;
+import skycube.wire.ClusterLayout;
 
 /**
  * The nodes of a long run, and their clocks. The hub east and the site s0 never restart, so that what they leak adds up.
@@ -31,23 +31,23 @@ final class Cluster {
     private static final long PATIENCE_MILLIS = 600_000;
 
     private final World world;
-    private final Schedule schedule;
+    private final LongRunSettings schedule;
     private final Path folder;
-    private final List<StoredSite> sites = new ArrayList<>();
+    private final List<FileBackedSite> sites = new ArrayList<>();
     private long skippedMillis;
 
-    Cluster(Schedule schedule, Path folder, Seams seams) throws IOException {
+    Cluster(LongRunSettings schedule, Path folder, TestHooks seams) throws IOException {
         this.schedule = schedule;
         this.folder = folder;
-        var layout = new Layout(
+        var layout = new ClusterLayout(
                 Schema.CDN,
                 List.of("east", "west"),
                 List.of(
-                        new Layout.Site(new Place("s0", "r0"), "east"),
-                        new Layout.Site(new Place("s1", "r1"), "west")));
+                        new ClusterLayout.Site(new SiteLocation("s0", "r0"), "east"),
+                        new ClusterLayout.Site(new SiteLocation("s1", "r1"), "west")));
         world = World.ofHubs(layout, MEMORY_BYTES, new SplittableRandom(1), seams);
         world.hubs().forEach(hub -> hub.keepFinalsFor(schedule.finals()));
-        for (Layout.Site site : layout.sites()) {
+        for (ClusterLayout.Site site : layout.sites()) {
             startSite(layout, site.name());
         }
     }
@@ -65,7 +65,7 @@ final class Cluster {
     }
 
     /** Those that run, s0 and s1 first. */
-    List<StoredSite> sites() {
+    List<FileBackedSite> sites() {
         return sites;
     }
 
@@ -75,15 +75,15 @@ final class Cluster {
 
     /** How long the nodes have worked, without the jumps. */
     Duration worked() {
-        return Duration.ofMillis(world.timeline().now() - Timeline.EPOCH);
+        return Duration.ofMillis(world.timeline().now() - VirtualTimeScheduler.EPOCH);
     }
 
-    StoredSite startSite(Layout file, String name) throws IOException {
-        sites.add(new StoredSite(world, file, name, schedule.retention(), folder.resolve(name), MEMORY_BYTES));
+    FileBackedSite startSite(ClusterLayout file, String name) throws IOException {
+        sites.add(new FileBackedSite(world, file, name, schedule.retention(), folder.resolve(name), MEMORY_BYTES));
         return sites.getLast();
     }
 
-    void removeSite(StoredSite site) throws IOException {
+    void removeSite(FileBackedSite site) throws IOException {
         site.stop();
         sites.remove(site);
         Folders.delete(site.folder());
@@ -101,9 +101,9 @@ final class Cluster {
 
     void runFor(long millis) {
         for (long run = 0; run < millis; run += STEP_MILLIS) {
-            sites.forEach(StoredSite::seal);
-            sites.stream().filter(StoredSite::hasTasks).toList().parallelStream()
-                    .forEach(StoredSite::runTasks);
+            sites.forEach(FileBackedSite::seal);
+            sites.stream().filter(FileBackedSite::hasTasks).toList().parallelStream()
+                    .forEach(FileBackedSite::runTasks);
             world.timeline().runFor(STEP_MILLIS);
         }
     }

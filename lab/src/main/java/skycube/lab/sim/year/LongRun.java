@@ -12,45 +12,48 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Span;
-import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.StoredSite;
-import skycube.lab.sim.world.Timeline;
-import skycube.site.Horizon;
+import skycube.lab.sim.world.FileBackedSite;
+import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.site.RetentionHorizon;
 
 /**
- * Runs a {@link Schedule}. In each round the cluster works at the simulator's usual pace for some seconds, and then all
+ * Runs a {@link LongRunSettings}. In each round the cluster works at the simulator's usual pace for some seconds, and then all
  * wall clocks jump to the next round. So every window is made final, every minute is rolled up and everything expires
  * when it would, but most slices are empty and are sealed together.
  */
 public final class LongRun {
-    private static final long HOUR_MILLIS = Horizon.HOUR_MILLIS;
+    private static final long HOUR_MILLIS = RetentionHorizon.HOUR_MILLIS;
 
     /** How much one field of a heap may seem to grow. The slack is for the small entry that each site leaves for good. */
     private static final double HOLDER_PERCENT = 10;
 
     private static final long HOLDER_SLACK_BYTES = 8_000;
 
-    /** These have an entry for each hour of the roll-up, which {@link Gauge#SITE_HEAP} allows for. */
-    private static final Set<String> HOLDERS_OF_HOURS =
-            Set.of("site Panes.bySpan", "site Seals.times", "site Seals.positions", "site Seals.lateBefore");
+    /** These have an entry for each hour of the roll-up, which {@link ResourceGrowthGauge#SITE_HEAP} allows for. */
+    private static final Set<String> HOLDERS_OF_HOURS = Set.of(
+            "site PaneFileSet.bySpan",
+            "site SealHistory.times",
+            "site SealHistory.positions",
+            "site SealHistory.lateBefore");
 
-    private final Schedule schedule;
+    private final LongRunSettings schedule;
     private final Path folder;
     private final Consumer<String> out;
     private final Cluster cluster;
     private final Traffic traffic = new Traffic();
-    private final Clients clients;
-    private final Maintenance maintenance;
+    private final CheckingQueryClients clients;
+    private final MonthlyFleetChanges maintenance;
     private final List<Measurement> months = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
 
-    private LongRun(Schedule schedule, Path folder, Seams seams, Consumer<String> out) throws IOException {
+    private LongRun(LongRunSettings schedule, Path folder, TestHooks seams, Consumer<String> out) throws IOException {
         this.schedule = schedule;
         this.folder = folder;
         this.out = out;
         cluster = new Cluster(schedule, folder, seams);
-        clients = new Clients(cluster, traffic);
-        maintenance = new Maintenance(cluster, traffic, schedule.roundsPerMonth());
+        clients = new CheckingQueryClients(cluster, traffic);
+        maintenance = new MonthlyFleetChanges(cluster, traffic, schedule.roundsPerMonth());
     }
 
     /**
@@ -59,7 +62,7 @@ public final class LongRun {
      * @param folder an empty one, for the sites' files
      * @param out takes the lines of the report
      */
-    public static List<String> run(Schedule schedule, Path folder, Seams seams, Consumer<String> out)
+    public static List<String> run(LongRunSettings schedule, Path folder, TestHooks seams, Consumer<String> out)
             throws IOException {
         var run = new LongRun(schedule, folder, seams, out);
         try {
@@ -76,7 +79,8 @@ public final class LongRun {
     private void runRounds() throws IOException {
         clients.addLastingQueries();
         for (int round = 0; round < schedule.rounds(); round++) {
-            long start = Timeline.EPOCH + (round + 1) * schedule.round().toMillis();
+            long start =
+                    VirtualTimeScheduler.EPOCH + (round + 1) * schedule.round().toMillis();
             cluster.jumpTo(start + HOUR_MILLIS / 2);
             runRound(start);
             maintenance.afterRound(round);
@@ -94,7 +98,7 @@ public final class LongRun {
         clients.addTemporaryQueries(schedule.queriesPerRound());
         long slice = Span.sliceOf(cluster.wall()) + Span.SLICE_MILLIS;
         cluster.runFor(slice - cluster.wall());
-        for (StoredSite site : cluster.sites()) {
+        for (FileBackedSite site : cluster.sites()) {
             if (maintenance.isInService(site)) {
                 traffic.send(site, cluster.wall());
             }
@@ -104,14 +108,14 @@ public final class LongRun {
         clients.askAsDashboards(
                 schedule.questionsPerRound(), new Span(start - schedule.round().toMillis(), end));
         clients.deleteTemporaryQueries();
-        for (StoredSite site : cluster.sites()) {
+        for (FileBackedSite site : cluster.sites()) {
             site.checkpoint();
         }
     }
 
     /** All windows but the newest are final by now, so nothing may keep a site from deleting its old records. */
     private void checkExpiry() {
-        for (StoredSite site : cluster.sites()) {
+        for (FileBackedSite site : cluster.sites()) {
             long overdue = cluster.wall()
                     - schedule.retention().recordsMillis()
                     - site.horizon().recordsFrom();
@@ -123,7 +127,7 @@ public final class LongRun {
     }
 
     private void judgeGrowth() {
-        for (Gauge gauge : Gauge.values()) {
+        for (ResourceGrowthGauge gauge : ResourceGrowthGauge.values()) {
             if (gauge.keepsGrowing(byMonth(gauge))) {
                 failures.add(gauge.title() + " keeps growing: " + byMonth(gauge));
             }
@@ -132,12 +136,13 @@ public final class LongRun {
             List<Long> bytes = months.stream()
                     .map(month -> month.holders().getOrDefault(holder, 0L))
                     .toList();
-            if (!HOLDERS_OF_HOURS.contains(holder) && Gauge.keepsGrowing(bytes, HOLDER_PERCENT, HOLDER_SLACK_BYTES)) {
+            if (!HOLDERS_OF_HOURS.contains(holder)
+                    && ResourceGrowthGauge.keepsGrowing(bytes, HOLDER_PERCENT, HOLDER_SLACK_BYTES)) {
                 failures.add("the bytes in " + holder + " keep growing: " + bytes);
             }
         }
         long allowed = schedule.retention().hoursMillis() / HOUR_MILLIS + 1;
-        if (months.getLast().get(Gauge.HOUR_FILES) > allowed) {
+        if (months.getLast().get(ResourceGrowthGauge.HOUR_FILES) > allowed) {
             failures.add("the site has more than the " + allowed + " hours that it should keep");
         }
     }
@@ -147,8 +152,8 @@ public final class LongRun {
         long kept = cluster.wall() - schedule.retention().hoursMillis() + HOUR_MILLIS;
         long start = traffic.firstTimeFrom(kept) / HOUR_MILLIS * HOUR_MILLIS;
         var hour = new Span(start, start + HOUR_MILLIS);
-        for (StoredSite site : cluster.sites().subList(0, 2)) {
-            var select = new Select(404, 0, Optional.of(site.entry().name()));
+        for (FileBackedSite site : cluster.sites().subList(0, 2)) {
+            var select = new DomainTotalsQuery(404, 0, Optional.of(site.entry().name()));
             clients.checkAtSite(site, select, hour);
             cluster.hubs().forEach(hub -> clients.checkAtHub(hub, select, hour));
         }
@@ -158,17 +163,17 @@ public final class LongRun {
 
     private void report() {
         out.accept(row("month", LongStream.rangeClosed(1, months.size()).boxed().toList()));
-        Stream.of(Gauge.values()).forEach(gauge -> out.accept(row(gauge.title(), byMonth(gauge))));
+        Stream.of(ResourceGrowthGauge.values()).forEach(gauge -> out.accept(row(gauge.title(), byMonth(gauge))));
         out.accept("%d days, of which the nodes worked for %,d minutes; %s"
                 .formatted(day(), cluster.worked().toMinutes(), clients.summary()));
     }
 
-    private List<Long> byMonth(Gauge gauge) {
+    private List<Long> byMonth(ResourceGrowthGauge gauge) {
         return months.stream().map(month -> month.get(gauge)).toList();
     }
 
     private long day() {
-        return Duration.ofMillis(cluster.wall() - Timeline.EPOCH).toDays();
+        return Duration.ofMillis(cluster.wall() - VirtualTimeScheduler.EPOCH).toDays();
     }
 
     private static String row(String title, List<Long> values) {

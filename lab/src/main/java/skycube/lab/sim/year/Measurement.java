@@ -11,15 +11,15 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skycube.hub.model.Store;
+import skycube.lab.sim.world.FileBackedSite;
 import skycube.lab.sim.world.SimulatedHub;
-import skycube.lab.sim.world.StoredSite;
 
 /**
  * The gauges at the end of one month.
  *
  * @param holders the bytes of both heaps by the field that holds them, so that a small leak cannot hide beside large tables
  */
-record Measurement(Map<Gauge, Long> values, Map<String, Long> holders) {
+record Measurement(Map<ResourceGrowthGauge, Long> values, Map<String, Long> holders) {
     private static final long IDLE_SECONDS = 60;
     private static final byte FINALS_TABLE = 'f';
     private static final Pattern HOUR_FILE = Pattern.compile("standing-\\d+-3600000-\\d+\\.pane");
@@ -29,46 +29,51 @@ record Measurement(Map<Gauge, Long> values, Map<String, Long> holders) {
 
     /** Lets the cluster settle and then idle for a minute, to measure its turns. */
     static Measurement take(Cluster cluster, Path folder) throws IOException {
-        var taken = new Measurement(new EnumMap<>(Gauge.class), new TreeMap<>());
-        StoredSite site = cluster.sites().getFirst();
+        var taken = new Measurement(new EnumMap<>(ResourceGrowthGauge.class), new TreeMap<>());
+        FileBackedSite site = cluster.sites().getFirst();
         cluster.runFor(3_000 * IDLE_SECONDS);
         taken.measureTurns(cluster, cluster.east(), site);
         taken.measureStore(cluster.east().disk());
         taken.measureFolder(site.folder());
-        taken.values.put(Gauge.HUB_HEAP, taken.measureHeap("hub ", List.of(cluster.serving(cluster.east()))) / 1_000);
-        long hoursBytes = taken.get(Gauge.HOUR_FILES) * HEAP_BYTES_PER_HOUR;
-        taken.values.put(Gauge.SITE_HEAP, (taken.measureHeap("site ", site.heapRoots()) - hoursBytes) / 1_000);
-        taken.values.put(Gauge.OPEN_FILES, openFilesIn(folder.toRealPath()));
+        taken.values.put(
+                ResourceGrowthGauge.HUB_HEAP,
+                taken.measureHeap("hub ", List.of(cluster.serving(cluster.east()))) / 1_000);
+        long hoursBytes = taken.get(ResourceGrowthGauge.HOUR_FILES) * HEAP_BYTES_PER_HOUR;
+        taken.values.put(
+                ResourceGrowthGauge.SITE_HEAP, (taken.measureHeap("site ", site.heapRoots()) - hoursBytes) / 1_000);
+        taken.values.put(ResourceGrowthGauge.OPEN_FILES, openFilesIn(folder.toRealPath()));
         return taken;
     }
 
-    long get(Gauge gauge) {
+    long get(ResourceGrowthGauge gauge) {
         return values.getOrDefault(gauge, 0L);
     }
 
-    private void measureTurns(Cluster cluster, SimulatedHub hub, StoredSite site) {
-        var hubTurns = new TurnMeter();
-        var siteTurns = new TurnMeter();
+    private void measureTurns(Cluster cluster, SimulatedHub hub, FileBackedSite site) {
+        var hubTurns = new TurnAllocationMeter();
+        var siteTurns = new TurnAllocationMeter();
         long written = hub.disk().writtenBytes();
         hub.machine().meterTurns(hubTurns);
         site.machine().meterTurns(siteTurns);
         cluster.runFor(1_000 * IDLE_SECONDS);
         hub.machine().meterTurns(Runnable::run);
         site.machine().meterTurns(Runnable::run);
-        values.put(Gauge.HUB_WRITES, (hub.disk().writtenBytes() - written) / IDLE_SECONDS);
-        values.put(Gauge.HUB_TURN, hubTurns.bytesPerTurn());
-        values.put(Gauge.HUB_CPU, hubTurns.microsPerTurn());
-        values.put(Gauge.SITE_TURN, siteTurns.bytesPerTurn());
-        values.put(Gauge.SITE_CPU, siteTurns.microsPerTurn());
+        values.put(ResourceGrowthGauge.HUB_WRITES, (hub.disk().writtenBytes() - written) / IDLE_SECONDS);
+        values.put(ResourceGrowthGauge.HUB_TURN, hubTurns.bytesPerTurn());
+        values.put(ResourceGrowthGauge.HUB_CPU, hubTurns.microsPerTurn());
+        values.put(ResourceGrowthGauge.SITE_TURN, siteTurns.bytesPerTurn());
+        values.put(ResourceGrowthGauge.SITE_CPU, siteTurns.microsPerTurn());
     }
 
     private void measureStore(Store store) {
         store.scan(new byte[0], (key, value) -> {
             boolean isFinal = key[0] == FINALS_TABLE;
-            add(isFinal ? Gauge.FINAL_KEYS : Gauge.HUB_KEYS, 1);
-            add(isFinal ? Gauge.FINAL_STORE : Gauge.HUB_STORE, (long) key.length + value.length);
+            add(isFinal ? ResourceGrowthGauge.FINAL_KEYS : ResourceGrowthGauge.HUB_KEYS, 1);
+            add(
+                    isFinal ? ResourceGrowthGauge.FINAL_STORE : ResourceGrowthGauge.HUB_STORE,
+                    (long) key.length + value.length);
         });
-        toKilobytes(Gauge.FINAL_STORE, Gauge.HUB_STORE);
+        toKilobytes(ResourceGrowthGauge.FINAL_STORE, ResourceGrowthGauge.HUB_STORE);
     }
 
     private void measureFolder(Path folder) throws IOException {
@@ -76,24 +81,24 @@ record Measurement(Map<Gauge, Long> values, Map<String, Long> holders) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 boolean isHour =
                         HOUR_FILE.matcher(file.getFileName().toString()).matches();
-                add(isHour ? Gauge.HOUR_FILES : Gauge.SITE_FILES, 1);
-                add(isHour ? Gauge.HOUR_DISK : Gauge.SITE_DISK, Files.size(file));
+                add(isHour ? ResourceGrowthGauge.HOUR_FILES : ResourceGrowthGauge.SITE_FILES, 1);
+                add(isHour ? ResourceGrowthGauge.HOUR_DISK : ResourceGrowthGauge.SITE_DISK, Files.size(file));
             }
         }
-        toKilobytes(Gauge.HOUR_DISK, Gauge.SITE_DISK);
+        toKilobytes(ResourceGrowthGauge.HOUR_DISK, ResourceGrowthGauge.SITE_DISK);
     }
 
     private long measureHeap(String node, List<Object> roots) {
-        Map<String, Long> census = HeapCensus.of(roots);
+        Map<String, Long> census = HeapSizeEstimator.of(roots);
         census.forEach((holder, bytes) -> holders.put(node + holder, bytes));
         return census.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    private void add(Gauge gauge, long amount) {
+    private void add(ResourceGrowthGauge gauge, long amount) {
         values.merge(gauge, amount, Long::sum);
     }
 
-    private void toKilobytes(Gauge... gauges) {
+    private void toKilobytes(ResourceGrowthGauge... gauges) {
         Stream.of(gauges).forEach(gauge -> values.put(gauge, get(gauge) / 1_000));
     }
 

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.lab.sim.judge.Hit;
-import skycube.lab.sim.world.StoredSite;
+import skycube.lab.sim.judge.LoggedRequest;
+import skycube.lab.sim.world.FileBackedSite;
 import skycube.site.SiteLog;
 
 /** Sends the sites their records, and keeps each one, so that any answer can be worked out again. */
@@ -22,15 +22,15 @@ final class Traffic {
     private static final List<Integer> STATUSES = List.of(200, 200, 200, 404, 503);
 
     private final SplittableRandom random = new SplittableRandom(2);
-    private final NavigableMap<Long, List<Hit>> byTime = new TreeMap<>();
+    private final NavigableMap<Long, List<LoggedRequest>> byTime = new TreeMap<>();
     private final Map<String, Long> writtenOffFrom = new HashMap<>();
     private long batches;
 
     /** Each batch comes from a producer with a new name, which the site must forget in time. */
-    void send(StoredSite site, long time) {
+    void send(FileBackedSite site, long time) {
         var builder = new BatchBuilder(Schema.CDN);
         for (int record = 0; record < RECORDS_IN_BATCH; record++) {
-            var hit = new Hit(
+            var hit = new LoggedRequest(
                     time,
                     site.entry().place(),
                     "d" + random.nextInt(DOMAINS) + ".example.com",
@@ -54,7 +54,7 @@ final class Traffic {
     }
 
     /** The records that count in that window. */
-    Stream<Hit> in(Span window) {
+    Stream<LoggedRequest> in(Span window) {
         return byTime.subMap(window.start(), window.end()).values().stream()
                 .flatMap(List::stream)
                 .filter(hit ->

@@ -15,16 +15,16 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
-import skycube.hub.model.HubParts;
+import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
-import skycube.lab.sim.world.Seams;
-import skycube.site.Horizon;
+import skycube.lab.sim.world.TestHooks;
 import skycube.site.Retention;
+import skycube.site.RetentionHorizon;
 
 /** A month lasts two days here, and the retention is shorter to match. */
 @Execution(CONCURRENT)
 class LongRunTest {
-    private static final long HOUR = Horizon.HOUR_MILLIS;
+    private static final long HOUR = RetentionHorizon.HOUR_MILLIS;
 
     private final List<String> report = new ArrayList<>();
 
@@ -34,7 +34,7 @@ class LongRunTest {
     /** It deletes enough queries to reach the catalog's bound on tombstones in the first third. */
     @Test
     void nothingKeepsGrowingAndTheOldestHourIsRight() throws IOException {
-        List<String> failures = LongRun.run(schedule(12, 32), folder, Seams.UNTOUCHED, report::add);
+        List<String> failures = LongRun.run(schedule(12, 32), folder, TestHooks.UNTOUCHED, report::add);
 
         assertThat(failures).as(String.join("\n", report)).isEmpty();
         assertThat(report).contains("the oldest hour, 23 days old, is right at both sites and both hubs");
@@ -42,10 +42,10 @@ class LongRunTest {
 
     @Test
     void aHubThatNeverDeletesItsFinalsIsFound() throws IOException {
-        var seams = new Seams() {
+        var seams = new TestHooks() {
             @Override
-            public HubParts hub(HubParts parts) {
-                return new HubParts(
+            public HubDependencies hub(HubDependencies parts) {
+                return new HubDependencies(
                         parts.layout(),
                         parts.name(),
                         new KeepingFinals(parts.store()),
@@ -69,7 +69,8 @@ class LongRunTest {
     void aFileThatIsLeftOpenEachMonthIsFound() throws IOException {
         var leaked = new ArrayList<FileChannel>();
         try {
-            List<String> failures = LongRun.run(schedule(3, 0), folder, Seams.UNTOUCHED, _ -> leaked.add(openFile()));
+            List<String> failures =
+                    LongRun.run(schedule(3, 0), folder, TestHooks.UNTOUCHED, _ -> leaked.add(openFile()));
 
             assertThat(failures).contains("open files, all sites keeps growing: [0, 1, 2]");
         } finally {
@@ -87,9 +88,10 @@ class LongRunTest {
         }
     }
 
-    private static Schedule schedule(int months, int queriesPerRound) {
+    private static LongRunSettings schedule(int months, int queriesPerRound) {
         var retention = new Retention(12 * HOUR, 24 * HOUR, 400 * 24 * HOUR);
-        return new Schedule(8 * months, 8, Duration.ofHours(6), 8, queriesPerRound, retention, Duration.ofDays(2));
+        return new LongRunSettings(
+                8 * months, 8, Duration.ofHours(6), 8, queriesPerRound, retention, Duration.ofDays(2));
     }
 
     private record KeepingFinals(Store store) implements Store {

@@ -39,9 +39,9 @@ public final class LogPort implements Closeable {
 
     private final NodeTls tls;
     private final String self;
-    private final Map<Purpose, Service> services = new ConcurrentHashMap<>();
+    private final Map<ConnectionPurpose, Service> services = new ConcurrentHashMap<>();
     /** Each connection's purpose, which is empty until it has named one. */
-    private final Map<PeerSocket, Optional<Purpose>> connections = new ConcurrentHashMap<>();
+    private final Map<PeerSocket, Optional<ConnectionPurpose>> connections = new ConcurrentHashMap<>();
 
     private final ConnectionLimit<PeerSocket> strangers = new ConnectionLimit<>(MAX_HANDSHAKES, PeerSocket::close);
     private final ConnectionLimit<PeerSocket> trusted = new ConnectionLimit<>(MAX_TRUSTED, PeerSocket::close);
@@ -63,12 +63,12 @@ public final class LogPort implements Closeable {
         return listener.getLocalPort();
     }
 
-    public void offer(Purpose purpose, Service service) {
+    public void offer(ConnectionPurpose purpose, Service service) {
         services.put(purpose, service);
     }
 
     /** Closes the connections that have the purpose, and takes no more of them. */
-    public void withdraw(Purpose purpose) {
+    public void withdraw(ConnectionPurpose purpose) {
         services.remove(purpose);
         connections.forEach((socket, its) -> its.filter(purpose::equals).ifPresent(_ -> socket.close()));
     }
@@ -108,11 +108,11 @@ public final class LogPort implements Closeable {
     private void serve(PeerSocket socket) {
         try (socket) {
             NodeMessage hello = awaitHello(socket);
-            if (!hello.text().equals(self) || hello.kind() >= Purpose.values().length) {
+            if (!hello.text().equals(self) || hello.kind() >= ConnectionPurpose.values().length) {
                 socket.write(hello.failure("its log address leads to " + self + "; check the topology"));
                 return;
             }
-            Purpose purpose = Purpose.values()[hello.kind()];
+            ConnectionPurpose purpose = ConnectionPurpose.values()[hello.kind()];
             connections.put(socket, Optional.of(purpose));
             if (services.get(purpose) instanceof Service service) {
                 socket.write(hello.reply(new byte[0]));

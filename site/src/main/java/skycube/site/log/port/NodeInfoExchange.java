@@ -19,16 +19,16 @@ public final class NodeInfoExchange {
     private static final long PATIENCE_SECONDS = 3;
 
     private final Supplier<NodeInfo> own;
-    private final Map<String, CallChannel> peers = new TreeMap<>();
+    private final Map<String, RpcClient> peers = new TreeMap<>();
     private volatile Nodes known;
 
     public NodeInfoExchange(LogPort port, List<PeerDialer> dialers, Supplier<NodeInfo> own) {
         this.own = own;
-        dialers.forEach(dialer -> peers.put(dialer.node(), new CallChannel(dialer, Purpose.NODE_INFO)));
+        dialers.forEach(dialer -> peers.put(dialer.node(), new RpcClient(dialer, ConnectionPurpose.NODE_INFO)));
         known = alone();
         port.offer(
-                Purpose.NODE_INFO,
-                new CallService((_, _) -> CompletableFuture.completedFuture(
+                ConnectionPurpose.NODE_INFO,
+                new RpcServer((_, _) -> CompletableFuture.completedFuture(
                         own.get().write(new ByteWriter()).toArray())));
     }
 

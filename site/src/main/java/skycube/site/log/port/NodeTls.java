@@ -10,7 +10,7 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
-import skycube.wire.ChangingTrust;
+import skycube.wire.ReloadableTrustManager;
 
 /** Mutual TLS 1.3 between a site's nodes. Certificates name nodes, so the address that was dialled is not checked. */
 public final class NodeTls {
@@ -43,13 +43,13 @@ public final class NodeTls {
         if (!PROTOCOL.equals(tls.getApplicationProtocol())) {
             throw new WrongPeerException(OTHER_VERSION);
         }
-        ChangingTrust.of(trust).closeWhenDistrusted(tls.getSession(), connected);
+        ReloadableTrustManager.of(trust).closeWhenDistrusted(tls.getSession(), connected);
         return tls;
     }
 
-    /** See {@link ChangingTrust#changes}. */
+    /** See {@link ReloadableTrustManager#changes}. */
     long changes() {
-        return ChangingTrust.of(trust).changes();
+        return ReloadableTrustManager.of(trust).changes();
     }
 
     /** Each connection has a context of its own, because a resumed session would skip the check of names and dates. */

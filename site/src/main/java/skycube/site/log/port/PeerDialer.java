@@ -14,7 +14,7 @@ public record PeerDialer(NodeTls tls, String node, String host, int port) {
      * @param patience limits each wait for the other end, and then goes on limiting the socket's reads
      * @throws WrongPeerException if another node of the site answers
      */
-    public void connect(PeerSocket socket, Purpose purpose, Duration patience) throws IOException {
+    public void connect(PeerSocket socket, ConnectionPurpose purpose, Duration patience) throws IOException {
         socket.tcp.connect(new InetSocketAddress(host, port), (int) patience.toMillis());
         socket.limitSilence(patience);
         socket.handshake(tls, true);

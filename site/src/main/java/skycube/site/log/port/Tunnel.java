@@ -55,7 +55,7 @@ public final class Tunnel implements Closeable {
         var tunnel = new Tunnel(new PeerSocket());
         Thread.ofPlatform().daemon().name("log-tunnel").start(() -> {
             try {
-                dialer.connect(tunnel.socket, Purpose.TUNNEL, LogPort.HANDSHAKE_TIME);
+                dialer.connect(tunnel.socket, ConnectionPurpose.TUNNEL, LogPort.HANDSHAKE_TIME);
                 tunnel.socket.limitSilence(Duration.ZERO);
                 tunnel.carry();
             } catch (IOException e) {

@@ -10,15 +10,16 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
 
 /**
- * Ratis's timeouts, stretched as {@link SlowVotes} says. A follower's never are, so a failed leader is noticed as soon as ever. Ratis
+ * Ratis's timeouts, stretched as {@link SlowVoteTimeoutPolicy} says. A follower's never are, so a failed leader is noticed as soon as ever. Ratis
  * reads its settings only once, so this takes the place of what it has read.
  */
-record ElectionTimeouts(DivisionProperties usual, DivisionInfo node, SlowVotes votes) implements DivisionProperties {
-    /** A candidate waits for a random time up to this, so it is {@link SlowVotes} that ends the wait. */
+record ElectionTimeouts(DivisionProperties usual, DivisionInfo node, SlowVoteTimeoutPolicy votes)
+        implements DivisionProperties {
+    /** A candidate waits for a random time up to this, so it is {@link SlowVoteTimeoutPolicy} that ends the wait. */
     private static final TimeDuration UNLIMITED = TimeDuration.ONE_DAY;
 
     /** Call it before the server starts. */
-    static void install(RaftServer.Division division, SlowVotes votes) {
+    static void install(RaftServer.Division division, SlowVoteTimeoutPolicy votes) {
         try {
             field(division, "divisionProperties")
                     .set(division, new ElectionTimeouts(division.properties(), division.getInfo(), votes));

@@ -9,11 +9,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import skycube.site.log.port.ConnectionPurpose;
 import skycube.site.log.port.FailedAtPeerException;
 import skycube.site.log.port.NodeMessage;
 import skycube.site.log.port.PeerDialer;
 import skycube.site.log.port.PeerSocket;
-import skycube.site.log.port.Purpose;
 
 /** Sends Raft's requests to one other node, each on its caller's thread and on a connection that no other uses meanwhile. */
 final class RaftCaller {
@@ -65,7 +65,7 @@ final class RaftCaller {
                 throw new InterruptedIOException("the request is no longer wanted");
             }
             if (isNew) {
-                dialer.connect(socket, Purpose.RAFT, CONNECT_PATIENCE);
+                dialer.connect(socket, ConnectionPurpose.RAFT, CONNECT_PATIENCE);
             }
             socket.limitSilence(patience);
             socket.write(request);

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /**
  * Ratis's own files. Before each start they are cut down to what is sound: an unbroken run of entries that continues
@@ -53,11 +53,11 @@ class RaftFolder {
     private volatile long syncedTerm;
 
     RaftFolder(Path root) {
-        this.folder = root.resolve(Settings.GROUP.getUuid().toString()).resolve("current");
+        this.folder = root.resolve(RatisSettings.GROUP.getUuid().toString()).resolve("current");
     }
 
     void prepare(EntryId checkpoint, long leastTerm) throws IOException {
-        Disk.makeFolder(folder);
+        FileOperations.makeFolder(folder);
         EntryId last = keepSoundEntries(checkpoint);
         // The members never change, and their addresses are the topology's to say.
         Files.deleteIfExists(folder.resolve("raft-meta.conf"));
@@ -88,7 +88,7 @@ class RaftFolder {
         if (openSegment != null && openSegmentIdentity.equals(identity(openSegment))) {
             return;
         }
-        for (Path file : Disk.list(folder)) {
+        for (Path file : FileOperations.list(folder)) {
             if (isOpen(file)) {
                 openSegment = file;
                 openSegmentIdentity = identity(file);
@@ -108,12 +108,12 @@ class RaftFolder {
 
     /** The vote is left out: the gate refuses to vote again in any term that this node may have known. */
     private void storeTerm(long term) throws IOException {
-        Disk.replace(folder.resolve("raft-meta"), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
+        FileOperations.replace(folder.resolve("raft-meta"), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
         syncedTerm = term;
     }
 
     private void sync() throws IOException {
-        Disk.sync(folder);
+        FileOperations.sync(folder);
     }
 
     private EntryId keepSoundEntries(EntryId checkpoint) throws IOException {
@@ -151,7 +151,7 @@ class RaftFolder {
     }
 
     private List<LogSegmentPath> segments() throws IOException {
-        return Disk.list(folder).stream()
+        return FileOperations.list(folder).stream()
                 .map(LogSegmentPath::matchLogSegment)
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparingLong(segment -> firstIndex(segment.getPath())))
@@ -171,7 +171,7 @@ class RaftFolder {
         var file = segment.getPath().toFile();
         try {
             LogSegment.readSegmentFile(
-                    file, segment.getStartEnd(), Settings.MAX_ENTRY, CorruptionPolicy.EXCEPTION, null, entry -> {
+                    file, segment.getStartEnd(), RatisSettings.MAX_ENTRY, CorruptionPolicy.EXCEPTION, null, entry -> {
                         if (entry.getIndex() != start + sound.entries) {
                             throw new CorruptException("entry " + entry.getIndex() + " is out of place");
                         }
@@ -194,7 +194,7 @@ class RaftFolder {
      */
     private Path closeOff(Path file, long start, Sound sound) throws IOException {
         try (var channel = FileChannel.open(file, WRITE)) {
-            var again = ByteBuffer.wrap(Disk.read(file, 0, isOpen(file) ? (int) sound.bytes : 0));
+            var again = ByteBuffer.wrap(FileOperations.read(file, 0, isOpen(file) ? (int) sound.bytes : 0));
             while (again.hasRemaining()) {
                 channel.write(again);
             }

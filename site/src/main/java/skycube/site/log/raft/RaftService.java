@@ -13,10 +13,10 @@ import skycube.site.log.port.NodeMessage;
 import skycube.site.log.port.PeerSocket;
 
 /**
- * Answers the other nodes' Raft requests. Each must pass the {@link RollbackGuard} and its {@link Envelope}, and then goes to the
- * {@link ConfirmationGuard}. Ratis's client and admin requests have no way in.
+ * Answers the other nodes' Raft requests. Each must pass the {@link RollbackGuard} and its {@link IncarnationHeader}, and then goes to the
+ * {@link AppendAcknowledgementGuard}. Ratis's client and admin requests have no way in.
  */
-record RaftService(Envelope envelope, ConfirmationGuard confirmations) implements LogPort.Service {
+record RaftService(IncarnationHeader envelope, AppendAcknowledgementGuard confirmations) implements LogPort.Service {
     // The kinds of request. Each payload is Ratis's own message.
     static final int APPEND = 0;
     static final int VOTE = 1;

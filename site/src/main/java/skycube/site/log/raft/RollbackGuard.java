@@ -13,46 +13,46 @@ import org.jspecify.annotations.Nullable;
  * one looks just like a current one. So a node trusts no disk. It takes no part until it has a <i>floor</i>, a mark at
  * least as high as any that it ever showed to others, and then acts as if it still had that term and that log.
  *
- * <p>The floor comes from the {@link Hint}, if the machine stayed up and a peer confirms it. Otherwise it is the highest mark of all three
+ * <p>The floor comes from the {@link SharedMemoryMark}, if the machine stayed up and a peer confirms it. Otherwise it is the highest mark of all three
  * nodes: each vote went to a node that has its term, and each acknowledged entry came from a node that has it or a
  * better one.
  *
  * <p>Safe for any thread.
  */
 public final class RollbackGuard {
-    private final Hint hint;
+    private final SharedMemoryMark hint;
     private final BooleanSupplier hasAllRecords;
-    private volatile @Nullable Mark floor;
+    private volatile @Nullable ProgressMark floor;
     private volatile boolean isAside;
     private volatile boolean isStalled;
-    private Mark shown = Mark.NONE;
+    private ProgressMark shown = ProgressMark.NONE;
 
     /** @param hasAllRecords while it is false, the node follows a leader but has no part in elections or commits */
-    public RollbackGuard(Hint hint, BooleanSupplier hasAllRecords) {
+    public RollbackGuard(SharedMemoryMark hint, BooleanSupplier hasAllRecords) {
         this.hint = hint;
         this.hasAllRecords = hasAllRecords;
     }
 
-    public Optional<Mark> floor() {
+    public Optional<ProgressMark> floor() {
         return Optional.ofNullable(floor);
     }
 
     /** Call it whenever Ratis is about to read the disk anew. */
     public synchronized void beforeStart() throws IOException {
-        Optional<Mark> known = floor == null ? hint.recall() : Optional.of(shown);
+        Optional<ProgressMark> known = floor == null ? hint.recall() : Optional.of(shown);
         if (known.isPresent()) {
             setFloor(known.get());
         }
     }
 
-    public synchronized void setFloor(Mark newFloor) throws IOException {
+    public synchronized void setFloor(ProgressMark newFloor) throws IOException {
         hint.begin(newFloor);
         shown = newFloor;
         floor = newFloor;
     }
 
     /** Keeps the promises that are already known, too. */
-    public synchronized void raiseFloor(Mark least) throws IOException {
+    public synchronized void raiseFloor(ProgressMark least) throws IOException {
         setFloor(shown.max(least));
     }
 
@@ -75,8 +75,8 @@ public final class RollbackGuard {
     }
 
     /** Call it before anything leaves the node that relies on this mark. */
-    synchronized void willShow(Mark mark) {
-        Mark raised = shown.max(mark);
+    synchronized void willShow(ProgressMark mark) {
+        ProgressMark raised = shown.max(mark);
         if (floor != null && !raised.equals(shown)) {
             hint.write(raised);
             shown = raised;
@@ -88,13 +88,13 @@ public final class RollbackGuard {
     }
 
     boolean admitsLeader(long term) {
-        Mark known = floor;
+        ProgressMark known = floor;
         return known != null && !isAside() && term >= known.term();
     }
 
     /** The same for this node's own candidacy as for another's. A pre-vote promises nothing, so any term will do. */
     boolean admitsCandidate(long term, EntryId last, boolean isPreVote) {
-        Mark known = floor;
+        ProgressMark known = floor;
         return known != null
                 && !isAside()
                 && last.reaches(known.last())

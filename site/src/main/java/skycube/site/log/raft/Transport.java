@@ -32,7 +32,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import skycube.site.log.LogConfig;
-import skycube.site.log.port.Purpose;
+import skycube.site.log.port.ConnectionPurpose;
 
 /**
  * Carries Ratis's requests over the log port, for one run of Ratis. It also applies the {@link RollbackGuard} to this node's own candidacy. Pausing elections will not do for
@@ -42,11 +42,16 @@ final class Transport implements RaftServerRpc {
     static final String GUARD = Guard.class.getName();
 
     private static final Duration VOTE_PATIENCE = Duration.ofSeconds(3);
-    /** A slow disk takes several syncs for a request. A connection to a node that was away is dropped sooner, by {@link Raft#reconnect}. */
+    /** A slow disk takes several syncs for a request. A connection to a node that was away is dropped sooner, by {@link RunningRatisServer#reconnect}. */
     private static final Duration LEADERS_PATIENCE = Duration.ofSeconds(30);
 
     /** @param beforeSend stores the node's term, and records its mark with the gate */
-    record Guard(Raft.Parts parts, Envelope envelope, ElectionWatch elections, SlowVotes votes, Runnable beforeSend) {}
+    record Guard(
+            RunningRatisServer.Parts parts,
+            IncarnationHeader envelope,
+            ElectionWatch elections,
+            SlowVoteTimeoutPolicy votes,
+            Runnable beforeSend) {}
 
     /** Ratis makes it by name. */
     public static final class Type implements RpcType {
@@ -69,7 +74,7 @@ final class Transport implements RaftServerRpc {
 
         @Override
         public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-            return new Feeder(
+            return new FollowerAppender(
                     server, state, follower, (Transport) server.getRaftServer().getServerRpc());
         }
     }
@@ -83,7 +88,7 @@ final class Transport implements RaftServerRpc {
         this.guard = guard;
         service = new RaftService(
                 guard.envelope(),
-                new ConfirmationGuard(server, guard.envelope().gate(), guard.votes(), guard.beforeSend()));
+                new AppendAcknowledgementGuard(server, guard.envelope().gate(), guard.votes(), guard.beforeSend()));
         callers = guard.parts().members().stream()
                 .collect(Collectors.toMap(
                         LogConfig.Member::name,
@@ -170,15 +175,15 @@ final class Transport implements RaftServerRpc {
     @Override
     public void start() {
         isOffered.set(true);
-        guard.parts().port().offer(Purpose.RAFT, service);
-        guard.parts().port().offer(Purpose.CALLS, guard.parts().calls());
+        guard.parts().port().offer(ConnectionPurpose.RAFT, service);
+        guard.parts().port().offer(ConnectionPurpose.CALLS, guard.parts().calls());
     }
 
     @Override
     public void close() {
         if (isOffered.getAndSet(false)) {
-            guard.parts().port().withdraw(Purpose.RAFT);
-            guard.parts().port().withdraw(Purpose.CALLS);
+            guard.parts().port().withdraw(ConnectionPurpose.RAFT);
+            guard.parts().port().withdraw(ConnectionPurpose.CALLS);
         }
         callers.values().forEach(RaftCaller::close);
     }

@@ -8,16 +8,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import skycube.cube.Batch;
-import skycube.cube.Booked;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Column;
 import skycube.cube.Column.Field;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 
 /**
- * Sorts the records of some batches into {@link Block}s. The blocks are about to replace every copy of those records, so it decodes
+ * Sorts the records of some batches into {@link SortedRecordBlock}s. The blocks are about to replace every copy of those records, so it decodes
  * them again, and compares them with what it was given.
  */
 public final class RecordSorter {
@@ -31,13 +31,13 @@ public final class RecordSorter {
     private static final int MAX_SORT_KEYS = 3;
 
     /** @param times by {@link NumberCodec}, in the order of the log, in which they hardly differ from their neighbours */
-    public record Sorted(byte[] times, List<Block> blocks) {}
+    public record Sorted(byte[] times, List<SortedRecordBlock> blocks) {}
 
     private final List<Field> dimensions;
     /** The first text dimension, by which a scan can skip blocks. */
     private final Optional<Field> leadingText;
 
-    private final List<JoinedColumn> columns;
+    private final List<ConcatenatedColumn> columns;
     private final Map<Integer, TextCodec> textCodecs = new HashMap<>();
     private final RecordDigest given = new RecordDigest();
     private final long[] times;
@@ -53,13 +53,14 @@ public final class RecordSorter {
         leadingText = dimensions.stream()
                 .filter(field -> field.type() == Column.Type.TEXT)
                 .findFirst();
-        columns = new ArrayList<>(
-                Stream.generate(() -> new JoinedColumn(size)).limit(columnCount).toList());
+        columns = new ArrayList<>(Stream.generate(() -> new ConcatenatedColumn(size))
+                .limit(columnCount)
+                .toList());
         times = new long[size];
         slices = new long[size];
     }
 
-    public void add(Booked booked) {
+    public void add(PositionedBatch booked) {
         Batch batch = booked.batch();
         long[] numbers = new long[batch.size()];
         for (int record = 0; record < numbers.length; record++, added++) {
@@ -76,11 +77,11 @@ public final class RecordSorter {
     /** Call it once. */
     public Sorted sort() {
         var all = new Batch(
-                added, times, columns.stream().map(JoinedColumn::values).toList());
+                added, times, columns.stream().map(ConcatenatedColumn::values).toList());
         columns.clear();
         int[] order = orderOf(all);
         int blockSize = Math.clamp(BLOCK_TEXT_BYTES * added / (all.textBytes() + 1), 1, BLOCK_RECORDS);
-        var blocks = new ArrayList<Block>();
+        var blocks = new ArrayList<SortedRecordBlock>();
         for (int from = 0, to = 1; to <= added; to++) {
             if (to == added || to - from == blockSize || slices[order[to]] != slices[order[from]]) {
                 blocks.add(blockOf(all, Arrays.copyOfRange(order, from, to)));
@@ -109,7 +110,7 @@ public final class RecordSorter {
         return order.records();
     }
 
-    private Block blockOf(Batch all, int[] records) {
+    private SortedRecordBlock blockOf(Batch all, int[] records) {
         var part = new ByteWriter();
         NumberCodec.write(Arrays.stream(records).asLongStream().toArray(), records.length, part);
         var out = new ByteWriter().bytes(part.toArray()).varint(all.columns().size());
@@ -128,7 +129,8 @@ public final class RecordSorter {
         TextRange range = leadingText
                 .map(field -> TextRange.of(field.index(), all.texts(field), records[0], records[records.length - 1]))
                 .orElse(TextRange.NONE);
-        return new Block(new Block.Summary(slices[records[0]], records.length, range), out.toArray());
+        return new SortedRecordBlock(
+                new SortedRecordBlock.Summary(slices[records[0]], records.length, range), out.toArray());
     }
 
     private static long[] pick(long[] values, int[] records) {

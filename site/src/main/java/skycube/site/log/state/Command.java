@@ -42,12 +42,12 @@ public sealed interface Command {
     /** A hub asks the site as a voter. {@link LogState#vote} gives the reply. */
     record Vote(VoteRequest request) implements Command {}
 
-    record NoteFleetNews(FleetNews news) implements Command {}
+    record NoteFleetNews(FactsFromHubs news) implements Command {}
 
     /**
      * A leader's first command in its term. See {@link LogHistory}.
      *
-     * @param endsSegment see {@link Archive#endSegment}. It is false only in entries from before folder format 8.
+     * @param endsSegment see {@link RecordWriter#endSegment}. It is false only in entries from before folder format 8.
      */
     record BeginEpoch(long term, long id, long startMillis, LogHistory.Folders folders, boolean endsSegment)
             implements Command {

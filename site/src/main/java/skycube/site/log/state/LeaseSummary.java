@@ -15,6 +15,6 @@ public record LeaseSummary(int count, int silent, long sealLimit, long runOutBef
 
     /** Whether a leader that last committed a {@link Command.NoteServing} so long ago must commit another. */
     public boolean needsNote(long millisSinceLast) {
-        return (count > 0 || silent > 0) && millisSinceLast >= ProducerWait.NOTE_MILLIS;
+        return (count > 0 || silent > 0) && millisSinceLast >= ProducerWaitTimer.NOTE_MILLIS;
     }
 }

@@ -10,12 +10,12 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Span;
 import skycube.site.Lease;
 import skycube.site.LeaseRequest;
-import skycube.site.Silence;
+import skycube.site.SilentProducers;
 
 /**
  * The producers' leases. There is one rule: a slice is not sealed until each lease has got past its end by the lateness,
- * or the {@link ProducerWait} has run out for the time at which the lease stands. A slice that is sealed in the second way
- * is marked in the {@link Silence}.
+ * or the {@link ProducerWaitTimer} has run out for the time at which the lease stands. A slice that is sealed in the second way
+ * is marked in the {@link SilentProducers}.
  *
  * <pre>
  * count Lease* count (producer sequence sentThrough)* ProducerWait Silence
@@ -43,8 +43,8 @@ final class Leases {
     /** The oldest first. Beyond {@link #MAX_LEASES} it is forgotten, long after any request was on its way. */
     private final LinkedHashMap<String, Ending> endings = new LinkedHashMap<>();
 
-    private final ProducerWait wait = new ProducerWait();
-    private Silence silence = Silence.NONE;
+    private final ProducerWaitTimer wait = new ProducerWaitTimer();
+    private SilentProducers silence = SilentProducers.NONE;
 
     int count() {
         return held.size();
@@ -67,11 +67,11 @@ final class Leases {
     }
 
     /** The same object until it changes. */
-    Silence silence() {
+    SilentProducers silence() {
         return silence;
     }
 
-    /** See {@link ProducerWait#runOutBefore}. */
+    /** See {@link ProducerWaitTimer#runOutBefore}. */
     long runOutBefore() {
         return wait.runOutBefore();
     }
@@ -135,7 +135,7 @@ final class Leases {
             endings.put(in.text(), new Ending(in.varint(), in.varint()));
         }
         wait.read(in);
-        silence = Silence.read(in);
+        silence = SilentProducers.read(in);
     }
 
     /** A producer whose clock is ahead has not sent what is yet to happen. */
@@ -187,7 +187,7 @@ final class Leases {
 
     private void mark(Span span, int producers) {
         if (producers > 0 && span.length() > 0) {
-            silence = silence.with(new Silence.Mark(span, producers));
+            silence = silence.with(new SilentProducers.Mark(span, producers));
         }
     }
 }

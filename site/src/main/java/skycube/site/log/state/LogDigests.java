@@ -8,12 +8,12 @@ import java.util.List;
 import skycube.cube.Batch;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.wire.LogHistory;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.vote.LogMark;
-import skycube.wire.vote.LogTrail;
+import skycube.wire.vote.SealDigest;
+import skycube.wire.vote.SealDigestHistory;
 
 /**
  * The running digest of a site's log, and its value at each seal whose records are kept. It tells two histories apart that
@@ -39,9 +39,9 @@ final class LogDigests {
     private long knownFrom = Long.MAX_VALUE;
 
     private long running;
-    private volatile LogMark newest = LogMark.NONE;
+    private volatile SealDigest newest = SealDigest.NONE;
 
-    LogMark newest() {
+    SealDigest newest() {
         return newest;
     }
 
@@ -54,7 +54,7 @@ final class LogDigests {
 
     /** A simulated log has no encoded bytes, so the batch's size and first time count too. */
     void onBatch(Batch batch, byte[] encoded) {
-        mix((long) batch.size() << 32 ^ Disk.checksum(encoded, 0, encoded.length));
+        mix((long) batch.size() << 32 ^ FileOperations.checksum(encoded, 0, encoded.length));
         mix(batch.times()[0]);
     }
 
@@ -72,14 +72,14 @@ final class LogDigests {
     }
 
     VoteReply.LogRead answer(VoteRequest.ReadLog request) {
-        List<LogMark> found = new ArrayList<>();
+        List<SealDigest> found = new ArrayList<>();
         for (long time : request.times()) {
             int index = firstFrom(time);
             if (index < times.size() && times.getLong(index) == time) {
-                found.add(new LogMark(time, digests.getInt(index)));
+                found.add(new SealDigest(time, digests.getInt(index)));
             }
         }
-        return new VoteReply.LogRead(request.id(), knownFrom, new LogTrail(found));
+        return new VoteReply.LogRead(request.id(), knownFrom, new SealDigestHistory(found));
     }
 
     void write(ByteWriter out) {
@@ -100,7 +100,7 @@ final class LogDigests {
     private void add(long time, int digest) {
         times.add(time);
         digests.add(digest);
-        newest = new LogMark(time, digest);
+        newest = new SealDigest(time, digest);
     }
 
     private int firstFrom(long time) {

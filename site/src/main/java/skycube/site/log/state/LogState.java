@@ -4,13 +4,13 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
-import skycube.cube.Booked;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Span;
-import skycube.site.Horizon;
 import skycube.site.Lease;
 import skycube.site.LeaseRequest;
+import skycube.site.RetentionHorizon;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.LeaseReceipt;
@@ -27,8 +27,8 @@ import skycube.wire.SettingHistory;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.Votes;
-import skycube.wire.vote.LogMark;
+import skycube.wire.VoterState;
+import skycube.wire.vote.SealDigest;
 
 /**
  * The replicated state: the same commands in the same order give the same positions, receipts and archive on every
@@ -50,16 +50,16 @@ public final class LogState {
             "the site has " + Leases.MAX_LEASES
                     + " leases, and no room for another; end those of servers that are gone");
 
-    private final Archive archive;
-    private final Producers producers = new Producers();
-    private final Marks marks = new Marks();
+    private final RecordWriter archive;
+    private final ProducerDeduplicationTable producers = new ProducerDeduplicationTable();
+    private final ClientFingerprintTable marks = new ClientFingerprintTable();
     private final LogDigests digests = new LogDigests();
-    private Votes votes = new Votes();
+    private VoterState votes = new VoterState();
     private final Leases leases = new Leases();
-    private final RecentBodies bodies = new RecentBodies();
+    private final RecentBodyDigests bodies = new RecentBodyDigests();
     private SiteLog.@Nullable Listener listener;
     private Catalog catalog = Catalog.EMPTY;
-    private FleetNews fleetNews = FleetNews.NONE;
+    private FactsFromHubs fleetNews = FactsFromHubs.NONE;
     private LogHistory history = LogHistory.EMPTY;
     private long epochTerm;
     private SiteSettings settings = SiteSettings.INITIAL;
@@ -67,7 +67,7 @@ public final class LogState {
     private long position;
     private long sealedBefore;
 
-    public LogState(Archive archive) {
+    public LogState(RecordWriter archive) {
         this.archive = archive;
     }
 
@@ -95,7 +95,7 @@ public final class LogState {
             case Command.Expire(long asOf, long keepFrom, long neededFrom) -> expire(asOf, keepFrom, neededFrom);
             case Command.Remember(List<SignedEntry> entries, long clockMillis) -> remember(entries, clockMillis);
             case Command.Forget(List<Long> digests) -> catalog = catalog.without(digests);
-            case Command.NoteFleetNews(FleetNews news) -> fleetNews = fleetNews.with(news);
+            case Command.NoteFleetNews(FactsFromHubs news) -> fleetNews = fleetNews.with(news);
             case Command.Vote(var request) -> vote(request);
             case Command.BeginEpoch epoch -> begin(epoch);
             case Command.Configure(SiteSettings changes) -> configure(settings.with(changes));
@@ -116,7 +116,7 @@ public final class LogState {
     }
 
     /** Any thread may ask. */
-    public LogMark newestMark() {
+    public SealDigest newestMark() {
         return digests.newest();
     }
 
@@ -149,7 +149,7 @@ public final class LogState {
         return catalog;
     }
 
-    public FleetNews fleetNews() {
+    public FactsFromHubs fleetNews() {
         return fleetNews;
     }
 
@@ -186,12 +186,12 @@ public final class LogState {
         bodies.write(out);
     }
 
-    public static LogState read(ByteReader in, Archive archive) {
+    public static LogState read(ByteReader in, RecordWriter archive) {
         return read(in, archive, FormatVersions.CHECKPOINT.newest());
     }
 
     /** @param version one of {@link FormatVersions#CHECKPOINT} */
-    public static LogState read(ByteReader in, Archive archive, int version) {
+    public static LogState read(ByteReader in, RecordWriter archive, int version) {
         var state = new LogState(archive);
         state.position = in.varint();
         state.sealedBefore = in.varint();
@@ -209,10 +209,10 @@ public final class LogState {
             state.marks.read(in);
         }
         if (version >= FIRST_VERSION_WITH_FLEET_NEWS) {
-            state.fleetNews = FleetNews.read(in);
+            state.fleetNews = FactsFromHubs.read(in);
         }
         if (version >= FIRST_VERSION_WITH_VOTES) {
-            state.votes = Votes.read(in);
+            state.votes = VoterState.read(in);
             state.digests.read(in);
         }
         if (version >= FIRST_VERSION_WITH_LEASES) {
@@ -237,7 +237,7 @@ public final class LogState {
 
     private void begin(Command.BeginEpoch epoch) {
         if (epoch.term() > epochTerm) {
-            boolean lossAccepted = Terms.isLossAcceptedBetween(epochTerm, epoch.term());
+            boolean lossAccepted = RaftTermEncoding.isLossAcceptedBetween(epochTerm, epoch.term());
             history = history.with(new LogHistory.Epoch(
                     epoch.id(), position, sealedBefore, epoch.startMillis(), lossAccepted, epoch.folders()));
             epochTerm = epoch.term();
@@ -312,13 +312,13 @@ public final class LogState {
         if (sender != null && !producers.tryRecord(sender, receipt, submission.context())) {
             return new Refusal(
                     Trouble.OVERLOADED,
-                    "the site remembers " + Producers.MAX_NAMES
+                    "the site remembers " + ProducerDeduplicationTable.MAX_NAMES
                             + " producers, each for 8 days, and has no room for a new name; use one that it knows, or wait");
         }
         if (submission.attempt() instanceof SiteLog.Attempt attempt) {
             bodies.record(attempt, receipt, submission.context().clockMillis());
         }
-        var booked = new Booked(++position, sealedBefore, batch);
+        var booked = new PositionedBatch(++position, sealedBefore, batch);
         archive.add(booked, encoded);
         digests.onBatch(batch, encoded);
         if (listener != null) {
@@ -363,7 +363,7 @@ public final class LogState {
         bodies.forgetOld(before);
         producers.forgetSilent(before);
         marks.forgetOld(before);
-        Horizon horizon = archive.horizon()
+        RetentionHorizon horizon = archive.horizon()
                 .afterSeal(before, Math.min(keepFrom, before), Math.min(neededFrom, before), settings.retention());
         archive.seal(++position, before, horizon);
         digests.onSeal(before, archive.keptFrom());

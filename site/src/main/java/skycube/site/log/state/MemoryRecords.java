@@ -4,29 +4,29 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import skycube.cube.Booked;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Span;
-import skycube.site.Horizon;
+import skycube.site.RetentionHorizon;
 
 /** An archive on the heap, for simulations and as the plain model of the one on disk. */
-public final class MemoryRecords implements Archive {
-    private record Kept(Booked booked, Footprint footprint) {}
+public final class MemoryRecords implements RecordWriter {
+    private record Kept(PositionedBatch booked, BatchSlices footprint) {}
 
     private final List<Kept> batches = new ArrayList<>();
-    private final Seals seals = new Seals();
+    private final SealHistory seals = new SealHistory();
 
-    public synchronized void add(Booked batch) {
-        batches.add(new Kept(batch, Footprint.of(batch)));
+    public synchronized void add(PositionedBatch batch) {
+        batches.add(new Kept(batch, BatchSlices.of(batch)));
         seals.countLate(batches.getLast().footprint().late());
     }
 
     @Override
-    public void add(Booked batch, byte[] encoded) {
+    public void add(PositionedBatch batch, byte[] encoded) {
         add(batch);
     }
 
     @Override
-    public synchronized void seal(long position, long sealedBefore, Horizon horizon) {
+    public synchronized void seal(long position, long sealedBefore, RetentionHorizon horizon) {
         long keptFrom = horizon.recordsFrom();
         if (keptFrom > keptFrom()) {
             batches.removeIf(kept -> !kept.footprint().touches(new Span(keptFrom, Long.MAX_VALUE)));
@@ -35,7 +35,7 @@ public final class MemoryRecords implements Archive {
     }
 
     @Override
-    public void scan(Span span, long throughPosition, Consumer<Booked> reader) {
+    public void scan(Span span, long throughPosition, Consumer<PositionedBatch> reader) {
         touching(span, throughPosition).forEach(kept -> reader.accept(kept.booked()));
     }
 
@@ -65,7 +65,7 @@ public final class MemoryRecords implements Archive {
     }
 
     @Override
-    public synchronized Horizon horizon() {
+    public synchronized RetentionHorizon horizon() {
         return seals.horizon();
     }
 

@@ -12,7 +12,7 @@ import skycube.site.SiteLog.Rejection;
  * word, whichever release answers it. The oldest lists are dropped to make room, and a retry's body is then parsed again.
  *
  * <pre>
- * count (nameDigest:8 length rejections)*     see {@link Outcomes}
+ * count (nameDigest:8 length rejections)*     see {@link OutcomeCodec}
  * </pre>
  */
 final class RecentRejections {
@@ -27,14 +27,14 @@ final class RecentRejections {
     private long heldBytes;
 
     Optional<List<Rejection>> get(long name) {
-        return Optional.ofNullable(byName.get(name)).map(ByteReader::new).map(Outcomes::readRejections);
+        return Optional.ofNullable(byName.get(name)).map(ByteReader::new).map(OutcomeCodec::readRejections);
     }
 
     void put(long name, List<Rejection> rejected) {
         remove(name);
         if (!rejected.isEmpty()) {
             var out = new ByteWriter();
-            Outcomes.writeRejections(rejected, out);
+            OutcomeCodec.writeRejections(rejected, out);
             add(name, out.toArray());
         }
     }
@@ -55,7 +55,7 @@ final class RecentRejections {
         for (int left = in.count(); left > 0; left--) {
             long name = in.fixed();
             byte[] list = in.bytes();
-            var _ = Outcomes.readRejections(new ByteReader(list)); // Damage must show now, and not at a retry.
+            var _ = OutcomeCodec.readRejections(new ByteReader(list)); // Damage must show now, and not at a retry.
             add(name, list);
         }
     }

@@ -60,7 +60,7 @@ public final class SealPolicy {
 
     private final Map<String, Progress> producers = new LinkedHashMap<>();
     private final List<Hold> holds = new ArrayList<>();
-    private final Absences absences = new Absences();
+    private final FollowerAbsences absences = new FollowerAbsences();
     private final long termSince;
     private long latenessMillis;
     private long quorumSince;

@@ -5,9 +5,9 @@ import java.util.Arrays;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
-import skycube.site.log.state.Archive;
+import skycube.cube.FileOperations;
 import skycube.site.log.state.LogState;
+import skycube.site.log.state.RecordWriter;
 import skycube.wire.FormatVersions;
 
 /**
@@ -18,18 +18,18 @@ import skycube.wire.FormatVersions;
  * "SKYCHK" 0 version term index Index LogState checksum:4     CRC-32C of all before it
  * </pre>
  */
-public record Checkpoint(long term, long index, Index records, LogState state) {
+public record Checkpoint(long term, long index, SegmentCatalog records, LogState state) {
     private static final byte[] HEAD = {'S', 'K', 'Y', 'C', 'H', 'K', 0};
     private static final int FIRST_VERSION_WITH_RETAINED = 7;
 
     /** The state before any entry. */
-    public static Checkpoint origin(Archive archive) {
-        return new Checkpoint(0, -1, new Index(), new LogState(archive));
+    public static Checkpoint origin(RecordWriter archive) {
+        return new Checkpoint(0, -1, new SegmentCatalog(), new LogState(archive));
     }
 
-    public static Checkpoint decode(byte[] bytes, Archive archive) {
+    public static Checkpoint decode(byte[] bytes, RecordWriter archive) {
         int end = bytes.length - 4;
-        if (end < HEAD.length || ByteBuffer.wrap(bytes).getInt(end) != Disk.checksum(bytes, 0, end)) {
+        if (end < HEAD.length || ByteBuffer.wrap(bytes).getInt(end) != FileOperations.checksum(bytes, 0, end)) {
             throw new CorruptException("expected a checkpoint that fits its checksum, in " + bytes.length + " bytes");
         }
         var in = new ByteReader(bytes);
@@ -41,7 +41,7 @@ public record Checkpoint(long term, long index, Index records, LogState state) {
         return new Checkpoint(
                 in.varint(),
                 in.varint(),
-                Index.read(in, version >= FIRST_VERSION_WITH_RETAINED),
+                SegmentCatalog.read(in, version >= FIRST_VERSION_WITH_RETAINED),
                 LogState.read(in, archive, version));
     }
 
@@ -56,7 +56,7 @@ public record Checkpoint(long term, long index, Index records, LogState state) {
     static byte[] finish(ByteWriter out) {
         int end = out.size();
         byte[] bytes = out.raw(new byte[4], 0, 4).toArray();
-        ByteBuffer.wrap(bytes).putInt(end, Disk.checksum(bytes, 0, end));
+        ByteBuffer.wrap(bytes).putInt(end, FileOperations.checksum(bytes, 0, end));
         return bytes;
     }
 }

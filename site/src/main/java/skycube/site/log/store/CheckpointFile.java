@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.site.log.state.LogState;
 
 /** Keeps the newest checkpoint, and the segment files in step with it. One thread at a time makes the calls. */
@@ -84,14 +84,15 @@ public final class CheckpointFile {
      * Adopts a peer's checkpoint, for the next {@link #load}. Segments that differ, or are not synced, turn suspect.
      */
     public void install(byte[] bytes) throws IOException {
-        List<Segment.Content> wanted = Checkpoint.decode(bytes, store).records().contents();
-        Set<Segment.Content> held = Set.copyOf(store.contents());
+        List<SegmentIndex.Content> wanted =
+                Checkpoint.decode(bytes, store).records().contents();
+        Set<SegmentIndex.Content> held = Set.copyOf(store.contents());
         store.flush();
         folder.sync(store.writeIndex(new ByteWriter()).unsynced());
         folder.retireIndex();
         folder.suspect(wanted.stream()
                 .filter(content -> !held.contains(content))
-                .map(Segment.Content::name)
+                .map(SegmentIndex.Content::name)
                 .toList());
         replace(bytes);
     }
@@ -99,6 +100,6 @@ public final class CheckpointFile {
     /** A checkpoint vouches for every file that it names and that has no marker. */
     private void replace(byte[] bytes) throws IOException {
         folder.markSuspects();
-        Disk.replace(file, bytes);
+        FileOperations.replace(file, bytes);
     }
 }

@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import skycube.cube.BatchCodec;
-import skycube.cube.Booked;
+import skycube.cube.PositionedBatch;
 
 /** One batch of a plain segment file. */
-record PlainBatch(SegmentFile file, long plainStart, BatchFrame frame) implements Section {
+record PlainBatch(SegmentFile file, long plainStart, BatchHeader frame) implements SegmentSection {
     static PlainBatch read(SegmentFile file, long offset) throws IOException {
-        BatchFrame frame = BatchFrame.read(file.read(offset, BatchFrame.HEAD_BYTES))
+        BatchHeader frame = BatchHeader.read(file.read(offset, BatchHeader.HEAD_BYTES))
                 .orElseThrow(() -> file.flaw(offset, "a head that fits its checksum"));
         return new PlainBatch(file, offset, frame);
     }
@@ -20,12 +20,12 @@ record PlainBatch(SegmentFile file, long plainStart, BatchFrame frame) implement
     }
 
     @Override
-    public List<BatchFrame> frames() {
+    public List<BatchHeader> frames() {
         return List.of(frame);
     }
 
     @Override
-    public Stream<Booked> records(SegmentScan scan) throws IOException {
+    public Stream<PositionedBatch> records(SegmentScanRequest scan) throws IOException {
         return scan.wants(frame, plainStart)
                 ? frame.bookedIfIn(scan.span(), BatchCodec.decodeOnDemand(scan.schema(), encoded())).stream()
                 : Stream.empty();
@@ -42,6 +42,6 @@ record PlainBatch(SegmentFile file, long plainStart, BatchFrame frame) implement
     }
 
     byte[] encoded() throws IOException {
-        return file.read(plainStart + BatchFrame.HEAD_BYTES, frame.batchBytes(), frame.batchChecksum());
+        return file.read(plainStart + BatchHeader.HEAD_BYTES, frame.batchBytes(), frame.batchChecksum());
     }
 }

@@ -65,7 +65,7 @@ final class SegmentAppender {
     }
 
     private static boolean isSorted(RandomAccessFile file) throws IOException {
-        byte[] head = new byte[SortedGroup.FILE_HEAD.length];
+        byte[] head = new byte[SortedBatchGroup.FILE_HEAD.length];
         return file.read(head) == head.length && SegmentFile.beginsSorted(head);
     }
 }

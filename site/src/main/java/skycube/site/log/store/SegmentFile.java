@@ -9,10 +9,10 @@ import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /**
- * An open segment file, which is either <em>plain</em>, a run of {@link BatchFrame}s, or <em>sorted</em>, a run of {@link SortedGroup}s.
+ * An open segment file, which is either <em>plain</em>, a run of {@link BatchHeader}s, or <em>sorted</em>, a run of {@link SortedBatchGroup}s.
  * The index knows only the plain form, so a batch is always addressed by its offset in that. The file stays readable when it is
  * replaced. Any flaw is a {@link CorruptException} that names the place.
  */
@@ -28,14 +28,14 @@ final class SegmentFile implements Closeable {
     }
 
     static boolean isSorted(Path path) throws IOException {
-        return Files.exists(path) && beginsSorted(Disk.read(path, 0, SortedGroup.FILE_HEAD.length));
+        return Files.exists(path) && beginsSorted(FileOperations.read(path, 0, SortedBatchGroup.FILE_HEAD.length));
     }
 
     static boolean beginsSorted(byte[] bytes) {
-        return Arrays.equals(Arrays.copyOf(bytes, SortedGroup.FILE_HEAD.length), SortedGroup.FILE_HEAD);
+        return Arrays.equals(Arrays.copyOf(bytes, SortedBatchGroup.FILE_HEAD.length), SortedBatchGroup.FILE_HEAD);
     }
 
-    static boolean isSound(Path path, Segment.Content content) {
+    static boolean isSound(Path path, SegmentIndex.Content content) {
         try {
             verify(path, content);
             return true;
@@ -46,12 +46,12 @@ final class SegmentFile implements Closeable {
     }
 
     /** Checks every byte that stands for the content. Batches that follow it are of no account. */
-    static void verify(Path path, Segment.Content content) throws IOException {
+    static void verify(Path path, SegmentIndex.Content content) throws IOException {
         try (var file = new SegmentFile(path)) {
-            var found = Segment.Content.empty(content.name());
-            for (Section section = file.sectionAt(found.length()); ; section = section.next()) {
+            var found = SegmentIndex.Content.empty(content.name());
+            for (SegmentSection section = file.sectionAt(found.length()); ; section = section.next()) {
                 section.verify();
-                for (BatchFrame frame : section.frames()) {
+                for (BatchHeader frame : section.frames()) {
                     found = found.length() < content.length() ? found.with(frame) : found;
                 }
                 if (section.plainEnd() >= content.length()) {
@@ -65,15 +65,15 @@ final class SegmentFile implements Closeable {
     }
 
     /** The section with the batch that begins at that offset of the plain form. */
-    Section sectionAt(long plainOffset) throws IOException {
-        byte[] head = read(0, BatchFrame.FILE_HEAD.length);
-        if (Arrays.equals(head, BatchFrame.FILE_HEAD)) {
+    SegmentSection sectionAt(long plainOffset) throws IOException {
+        byte[] head = read(0, BatchHeader.FILE_HEAD.length);
+        if (Arrays.equals(head, BatchHeader.FILE_HEAD)) {
             return PlainBatch.read(this, plainOffset);
         }
         if (!beginsSorted(head)) {
             throw flaw(0, "a segment of version 1 or 2");
         }
-        Section section = SortedGroup.read(this, head.length, head.length);
+        SegmentSection section = SortedBatchGroup.read(this, head.length, head.length);
         while (section.plainEnd() <= plainOffset) {
             section = section.next();
         }
@@ -92,7 +92,7 @@ final class SegmentFile implements Closeable {
 
     byte[] read(long at, int length, int checksum) throws IOException {
         byte[] bytes = read(at, length);
-        int found = Disk.checksum(bytes, 0, length);
+        int found = FileOperations.checksum(bytes, 0, length);
         if (found != checksum) {
             throw flaw(at, "checksum %08x, found %08x".formatted(checksum, found));
         }

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /**
  * The folder of segment files, and which of them are under suspicion. A suspect has an empty file beside it, so that a
@@ -58,7 +58,7 @@ public final class SegmentFolder {
     /** Stops waiting for the repair of those. Reading what is damaged in them fails. */
     synchronized void giveUp(Set<Long> names) throws IOException {
         for (long name : names) {
-            Disk.replace(lossNote(name), new byte[0]);
+            FileOperations.replace(lossNote(name), new byte[0]);
         }
         givenUp.addAll(names);
         suspects.removeAll(names);
@@ -104,12 +104,12 @@ public final class SegmentFolder {
     /**
      * Suspects what was suspect before, what is missing or short, and the newest, which a crash is likeliest to harm.
      */
-    synchronized void inspect(List<Segment.Content> contents) throws IOException {
-        Disk.makeFolder(folder);
+    synchronized void inspect(List<SegmentIndex.Content> contents) throws IOException {
+        FileOperations.makeFolder(folder);
         suspects.clear();
         suspect(contents.stream()
                 .filter(content -> suspectsAll || isMarkedOrShort(content))
-                .map(Segment.Content::name)
+                .map(SegmentIndex.Content::name)
                 .toList());
         if (!contents.isEmpty()) {
             suspects.add(contents.getLast().name());
@@ -130,7 +130,7 @@ public final class SegmentFolder {
     }
 
     synchronized void suspect(List<Long> names) throws IOException {
-        Disk.makeFolder(folder);
+        FileOperations.makeFolder(folder);
         suspects.addAll(names);
         suspects.removeAll(givenUp);
         notifyAll();
@@ -140,7 +140,7 @@ public final class SegmentFolder {
             Files.createFile(marker);
         }
         if (!unmarked.isEmpty()) {
-            Disk.sync(folder);
+            FileOperations.sync(folder);
         }
     }
 
@@ -176,12 +176,12 @@ public final class SegmentFolder {
     void sync(Collection<Long> names) throws IOException {
         for (long name : names) {
             if (Files.exists(file(name))) {
-                Disk.sync(file(name));
+                FileOperations.sync(file(name));
             } else {
                 suspect(List.of(name));
             }
         }
-        Disk.sync(folder);
+        FileOperations.sync(folder);
     }
 
     void delete(List<Long> names) throws IOException {
@@ -194,7 +194,7 @@ public final class SegmentFolder {
 
     /** Deletes the segments up to that position that are not among those kept. */
     void sweep(long position, Set<Long> kept) throws IOException {
-        for (Path file : Disk.list(folder)) {
+        for (Path file : FileOperations.list(folder)) {
             String text = file.getFileName().toString();
             if (text.matches("\\d{16}\\.(records|suspect|lost)")) {
                 long name = Long.parseLong(text.substring(0, 16));
@@ -205,7 +205,7 @@ public final class SegmentFolder {
         }
     }
 
-    private boolean isMarkedOrShort(Segment.Content content) {
+    private boolean isMarkedOrShort(SegmentIndex.Content content) {
         return Files.exists(marker(content.name()))
                 || file(content.name()).toFile().length() < content.length();
     }

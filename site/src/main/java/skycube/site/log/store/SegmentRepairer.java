@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 /**
  * Finds damaged segments and copies lacking ones from peers, a megabyte at a time. A copy is checked against the index
@@ -139,7 +139,7 @@ public final class SegmentRepairer {
 
     /** Nothing is asked of a segment that has expired. */
     private Result makeSound(long name) throws IOException {
-        Optional<Segment.Content> content =
+        Optional<SegmentIndex.Content> content =
                 store.expired(keptFromAtPeers.getAsLong()).contains(name) ? Optional.empty() : store.content(name);
         Result result =
                 content.isEmpty() || isSound(folder.file(name), content.get()) ? Result.SOUND : mend(content.get());
@@ -154,14 +154,14 @@ public final class SegmentRepairer {
             store.contents().forEach(content -> toScrub.add(content.name()));
             nextScrubNanos = System.nanoTime() + SCRUB_INTERVAL.toNanos();
         }
-        Segment.Content content =
+        SegmentIndex.Content content =
                 toScrub.isEmpty() ? null : store.content(toScrub.removeLast()).orElse(null);
         if (content != null && !isSound(folder.file(content.name()), content)) {
             folder.suspect(List.of(content.name()));
         }
     }
 
-    private Result mend(Segment.Content content) throws IOException {
+    private Result mend(SegmentIndex.Content content) throws IOException {
         Path scratch = folder.scratchFile();
         Result result = Result.NO_COPY;
         try {
@@ -184,7 +184,7 @@ public final class SegmentRepairer {
     }
 
     /** Returns false if the peer fails; throws if this node's disk does. */
-    static boolean pull(Source source, Segment.Content content, Path target) throws IOException {
+    static boolean pull(Source source, SegmentIndex.Content content, Path target) throws IOException {
         try (var out = Files.newOutputStream(target)) {
             // A peer that is ahead has a longer file. Of a plain one the beginning will do.
             for (long offset = 0; offset < content.length() || SegmentFile.isSorted(target); offset += CHUNK_BYTES) {
@@ -205,13 +205,13 @@ public final class SegmentRepairer {
     }
 
     /** Returns false if the file may lack batches that the log has added meanwhile, since none is written to a sorted file. */
-    private boolean install(Path copy, Segment.Content content) throws IOException {
+    private boolean install(Path copy, SegmentIndex.Content content) throws IOException {
         Path file = folder.file(content.name());
         if (!SegmentFile.isSorted(copy) && !SegmentFile.isSorted(file)) {
             overwrite(copy, file, content.length());
             return true;
         }
-        Disk.sync(copy);
+        FileOperations.sync(copy);
         Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
         return store.content(content.name())
                 .map(present -> isSound(file, present))
@@ -222,12 +222,12 @@ public final class SegmentRepairer {
     private static void overwrite(Path source, Path target, long length) throws IOException {
         try (var out = new RandomAccessFile(target.toFile(), "rw")) {
             for (long offset = 0; offset < length; offset += CHUNK_BYTES) {
-                out.write(Disk.read(source, offset, (int) Math.min(CHUNK_BYTES, length - offset)));
+                out.write(FileOperations.read(source, offset, (int) Math.min(CHUNK_BYTES, length - offset)));
             }
         }
     }
 
-    private boolean isSound(Path file, Segment.Content content) {
+    private boolean isSound(Path file, SegmentIndex.Content content) {
         store.flush();
         return SegmentFile.isSound(file, content);
     }

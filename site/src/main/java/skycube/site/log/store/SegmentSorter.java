@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.cube.Schema;
 import skycube.site.log.store.SegmentRepairer.Source;
 
@@ -52,7 +52,7 @@ public final class SegmentSorter {
      */
     public Step step(long endedBy, boolean maySort) throws IOException {
         SegmentFolder.Suspects unverified = folder.unverified();
-        Optional<Segment.Content> due = store.dueForSorting(endedBy, Set.copyOf(unverified.names()));
+        Optional<SegmentIndex.Content> due = store.dueForSorting(endedBy, Set.copyOf(unverified.names()));
         if (due.isEmpty() || unverified.index() == null) {
             return Step.NONE_DUE;
         }
@@ -68,20 +68,21 @@ public final class SegmentSorter {
         }
     }
 
-    private Step replace(Segment.Content content, boolean maySort, SegmentFolder.Suspects atStart) throws IOException {
+    private Step replace(SegmentIndex.Content content, boolean maySort, SegmentFolder.Suspects atStart)
+            throws IOException {
         Path draft = folder.sortedDraft();
         boolean isCopied = copy(content, draft);
         if (!isCopied && !maySort) {
             return Step.AWAITS_PEER;
         }
         if (isCopied || sort(content, draft)) {
-            Disk.sync(draft);
+            FileOperations.sync(draft);
             folder.replace(content.name(), draft, atStart);
         }
         return isCopied ? Step.COPIED : Step.DONE;
     }
 
-    private boolean copy(Segment.Content content, Path draft) throws IOException {
+    private boolean copy(SegmentIndex.Content content, Path draft) throws IOException {
         for (Source peer : peers.get()) {
             if (hasShorterFile(peer, content)
                     && SegmentRepairer.pull(peer, content, draft)
@@ -93,7 +94,7 @@ public final class SegmentSorter {
         return false;
     }
 
-    private static boolean hasShorterFile(Source peer, Segment.Content content) {
+    private static boolean hasShorterFile(Source peer, SegmentIndex.Content content) {
         try {
             return peer.read(content.name(), content.length() - 1).length == 0;
         } catch (IOException _) {
@@ -102,7 +103,7 @@ public final class SegmentSorter {
     }
 
     /** Returns whether the draft should replace the file. */
-    private boolean sort(Segment.Content content, Path draft) throws IOException {
+    private boolean sort(SegmentIndex.Content content, Path draft) throws IOException {
         Path plain = folder.file(content.name());
         if (!SegmentFile.isSound(plain, content)) {
             folder.suspect(List.of(content.name()));

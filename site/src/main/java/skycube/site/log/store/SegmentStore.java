@@ -14,22 +14,22 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import skycube.cube.Booked;
 import skycube.cube.ByteWriter;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.site.Horizon;
 import skycube.site.RecordsBehindException;
-import skycube.site.log.state.Archive;
-import skycube.site.log.state.Footprint;
-import skycube.site.log.store.Segment.Stretch;
+import skycube.site.RetentionHorizon;
+import skycube.site.log.state.BatchSlices;
+import skycube.site.log.state.RecordWriter;
+import skycube.site.log.store.SegmentIndex.Stretch;
 
 /**
  * The records on disk, in the bytes in which they travelled until the {@link SegmentSorter} replaces them. A batch is written at the offset that the index gives,
  * whatever the file holds, so a replay after a crash and a repair of the same file both just write the same bytes
  * again. A reader that meets damage waits for the {@link SegmentRepairer}, and goes on.
  */
-public final class SegmentStore implements Archive {
+public final class SegmentStore implements RecordWriter {
     /** A segment ends at this size or age. Both are part of the format, because every node must cut alike. */
     static final long SEGMENT_BYTES = 32 << 20;
 
@@ -38,12 +38,12 @@ public final class SegmentStore implements Archive {
     /** What a checkpoint must sync before it is written, and may delete after. */
     record Chores(List<Long> unsynced, long position, List<Long> expired) {}
 
-    private record Part(Segment.Content content, Stretch stretch) {}
+    private record Part(SegmentIndex.Content content, Stretch stretch) {}
 
     private final SegmentFolder folder;
     private final Schema schema;
     private final SegmentAppender appender;
-    private Index index = new Index();
+    private SegmentCatalog index = new SegmentCatalog();
     private long syncedPosition;
     /** The segments that the index has dropped, and that the last checkpoint may still name. */
     private final NavigableSet<Long> expired = new TreeSet<>();
@@ -60,7 +60,7 @@ public final class SegmentStore implements Archive {
     }
 
     /** Goes on from a checkpoint's index. */
-    public synchronized void reset(Index newIndex) throws IOException {
+    public synchronized void reset(SegmentCatalog newIndex) throws IOException {
         appender.discard();
         index = newIndex;
         expired.clear();
@@ -71,16 +71,16 @@ public final class SegmentStore implements Archive {
     }
 
     @Override
-    public void add(Booked booked, byte[] encoded) {
-        var footprint = Footprint.of(booked);
-        var frame = BatchFrame.of(booked, footprint, encoded);
-        Segment segment = segmentFor(booked);
-        Segment.Content before = segment.content();
+    public void add(PositionedBatch booked, byte[] encoded) {
+        var footprint = BatchSlices.of(booked);
+        var frame = BatchHeader.of(booked, footprint, encoded);
+        SegmentIndex segment = segmentFor(booked);
+        SegmentIndex.Content before = segment.content();
         if (before.name() == booked.position()) {
-            appender.write(before.name(), 0, BatchFrame.FILE_HEAD);
+            appender.write(before.name(), 0, BatchHeader.FILE_HEAD);
         }
         appender.write(before.name(), before.length(), frame.head());
-        appender.write(before.name(), before.length() + BatchFrame.HEAD_BYTES, encoded);
+        appender.write(before.name(), before.length() + BatchHeader.HEAD_BYTES, encoded);
         synchronized (this) {
             index.add(segment, frame, footprint);
             index.seals.countLate(frame.late());
@@ -100,7 +100,7 @@ public final class SegmentStore implements Archive {
     }
 
     @Override
-    public synchronized void seal(long position, long sealedBefore, Horizon horizon) {
+    public synchronized void seal(long position, long sealedBefore, RetentionHorizon horizon) {
         index.seals.add(position, sealedBefore, horizon);
         index.position = position;
         for (long name : index.dropExpired(horizon.recordsFrom())) {
@@ -110,7 +110,7 @@ public final class SegmentStore implements Archive {
     }
 
     @Override
-    public void scan(Span span, long throughPosition, Consumer<Booked> reader) {
+    public void scan(Span span, long throughPosition, Consumer<PositionedBatch> reader) {
         parts(span, throughPosition).forEach(part -> scan(read(part, span, throughPosition, Optional.empty()), reader));
     }
 
@@ -121,8 +121,8 @@ public final class SegmentStore implements Archive {
                 .toList();
     }
 
-    private static void scan(StretchReader stretch, Consumer<Booked> reader) {
-        stretch.forEach(Section::records, batches -> batches.forEachOrdered(reader));
+    private static void scan(SegmentRangeReader stretch, Consumer<PositionedBatch> reader) {
+        stretch.forEach(SegmentSection::records, batches -> batches.forEachOrdered(reader));
     }
 
     @Override
@@ -145,7 +145,7 @@ public final class SegmentStore implements Archive {
 
     private long countLate(Part part, Span span, long throughPosition) {
         var late = new LongAdder();
-        read(part, span, throughPosition, Optional.empty()).forEach(Section::late, late::add);
+        read(part, span, throughPosition, Optional.empty()).forEach(SegmentSection::late, late::add);
         return late.sum();
     }
 
@@ -169,7 +169,7 @@ public final class SegmentStore implements Archive {
     }
 
     @Override
-    public synchronized Horizon horizon() {
+    public synchronized RetentionHorizon horizon() {
         return index.seals.horizon();
     }
 
@@ -182,9 +182,10 @@ public final class SegmentStore implements Archive {
      * The oldest segment that the sorter has not seen to, if a later one had begun by that sealed time. The last checkpoint names
      * that later one, so no replay will write to this.
      */
-    synchronized Optional<Segment.Content> dueForSorting(long endedBy, Set<Long> excepted) {
-        Segment before = null;
-        for (Segment segment : index.segments().headMap(syncedPosition, true).values()) {
+    synchronized Optional<SegmentIndex.Content> dueForSorting(long endedBy, Set<Long> excepted) {
+        SegmentIndex before = null;
+        for (SegmentIndex segment :
+                index.segments().headMap(syncedPosition, true).values()) {
             if (before != null
                     && !savedBySorting.containsKey(before.content().name())
                     && !excepted.contains(before.content().name())) {
@@ -196,7 +197,7 @@ public final class SegmentStore implements Archive {
     }
 
     /** Notes that the sorter has seen to a segment, whose file now has that size. */
-    synchronized void noteSorted(Segment.Content content, long fileBytes) {
+    synchronized void noteSorted(SegmentIndex.Content content, long fileBytes) {
         if (index.segments().containsKey(content.name())
                 && savedBySorting.putIfAbsent(content.name(), content.length() - fileBytes) == null) {
             savedBytes += content.length() - fileBytes;
@@ -235,12 +236,12 @@ public final class SegmentStore implements Archive {
                 .toList();
     }
 
-    synchronized List<Segment.Content> contents() {
+    synchronized List<SegmentIndex.Content> contents() {
         return index.contents();
     }
 
-    synchronized Optional<Segment.Content> content(long name) {
-        return Optional.ofNullable(index.segments().get(name)).map(Segment::content);
+    synchronized Optional<SegmentIndex.Content> content(long name) {
+        return Optional.ofNullable(index.segments().get(name)).map(SegmentIndex::content);
     }
 
     synchronized Chores writeIndex(ByteWriter out) {
@@ -261,21 +262,21 @@ public final class SegmentStore implements Archive {
         return Set.copyOf(index.segments().keySet());
     }
 
-    private StretchReader read(Part part, Span span, long throughPosition, Optional<Interest> interest) {
+    private SegmentRangeReader read(Part part, Span span, long throughPosition, Optional<Interest> interest) {
         flush();
-        var scan = new SegmentScan(
+        var scan = new SegmentScanRequest(
                 schema, span, throughPosition, interest, 0, part.content().length());
-        return new StretchReader(folder, part.content().name(), part.stretch(), scan);
+        return new SegmentRangeReader(folder, part.content().name(), part.stretch(), scan);
     }
 
-    private synchronized Segment segmentFor(Booked booked) {
-        Segment last =
+    private synchronized SegmentIndex segmentFor(PositionedBatch booked) {
+        SegmentIndex last =
                 index.segments().isEmpty() ? null : index.segments().lastEntry().getValue();
         return last != null
                         && last.content().length() < SEGMENT_BYTES
                         && booked.sealedBefore() - last.begunAt() < SEGMENT_MILLIS
                 ? last
-                : new Segment(booked.position(), booked.sealedBefore());
+                : new SegmentIndex(booked.position(), booked.sealedBefore());
     }
 
     private synchronized void requireReached(long position) {
@@ -287,7 +288,7 @@ public final class SegmentStore implements Archive {
     private synchronized List<Part> parts(Span span, long throughPosition) {
         requireReached(throughPosition);
         var parts = new ArrayList<Part>();
-        for (Segment segment : index.segmentsIn(span)) {
+        for (SegmentIndex segment : index.segmentsIn(span)) {
             if (segment.content().name() <= throughPosition) {
                 Stretch stretch = segment.within(span).values().stream()
                         .reduce(Stretch::and)

@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import skycube.cube.Batch;
 import skycube.cube.BatchCodec;
-import skycube.cube.Booked;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Schema;
 import skycube.site.log.sorted.RecordSorter;
-import skycube.site.log.store.GroupHead.BatchEntry;
+import skycube.site.log.store.SortedGroupHeader.BatchEntry;
 
 /**
  * Writes the sorted form of a plain segment file.
@@ -28,11 +28,11 @@ record SortedFileWriter(Schema schema, long groupBytes) {
     /** Batches with the same number of columns. */
     private record Group(PlainBatch first, int columnCount, List<BatchEntry> batches) {}
 
-    void write(Path plain, Segment.Content content, Path target) throws IOException {
+    void write(Path plain, SegmentIndex.Content content, Path target) throws IOException {
         try (var file = new SegmentFile(plain);
                 var out = Files.newOutputStream(target)) {
-            out.write(SortedGroup.FILE_HEAD);
-            for (long offset = BatchFrame.FILE_HEAD.length; offset < content.length(); ) {
+            out.write(SortedBatchGroup.FILE_HEAD);
+            for (long offset = BatchHeader.FILE_HEAD.length; offset < content.length(); ) {
                 offset = write(groupFrom(PlainBatch.read(file, offset), content.length()), out);
             }
         }
@@ -67,10 +67,11 @@ record SortedFileWriter(Schema schema, long groupBytes) {
         long offset = group.first.plainStart();
         for (BatchEntry entry : group.batches) {
             var plain = new PlainBatch(group.first.file(), offset, entry.frame());
-            sorter.add(new Booked(entry.frame().position(), entry.frame().sealedBefore(), decode(plain)));
+            sorter.add(
+                    new PositionedBatch(entry.frame().position(), entry.frame().sealedBefore(), decode(plain)));
             offset = plain.plainEnd();
         }
-        SortedGroup.write(group.batches, sorter.sort(), out);
+        SortedBatchGroup.write(group.batches, sorter.sort(), out);
         return offset;
     }
 

@@ -14,12 +14,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.site.log.TestKeys;
-import skycube.site.log.port.CallChannel;
-import skycube.site.log.port.CallService;
+import skycube.site.log.port.ConnectionPurpose;
 import skycube.site.log.port.LogPort;
 import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
-import skycube.site.log.port.Purpose;
+import skycube.site.log.port.RpcClient;
+import skycube.site.log.port.RpcServer;
 
 /** A node ends the connections to its log port whenever it adopts a checkpoint, while its peers go on dialling. */
 class LogPortShutdownTest {
@@ -34,9 +34,9 @@ class LogPortShutdownTest {
         var random = new SplittableRandom(1);
         for (int round = 0; round < 300; round++) {
             var port = new LogPort(tls, "node");
-            port.offer(Purpose.CALLS, new CallService((_, _) -> new CompletableFuture<>()));
+            port.offer(ConnectionPurpose.CALLS, new RpcServer((_, _) -> new CompletableFuture<>()));
             var dialer = new PeerDialer(tls, "node", "127.0.0.1", port.open("127.0.0.1", 0));
-            List<CompletableFuture<byte[]>> calls = Stream.generate(() -> new CallChannel(dialer).call(0, new byte[0]))
+            List<CompletableFuture<byte[]>> calls = Stream.generate(() -> new RpcClient(dialer).call(0, new byte[0]))
                     .limit(4)
                     .toList();
             LockSupport.parkNanos(random.nextInt(1 << random.nextInt(19, 24)));
@@ -44,7 +44,7 @@ class LogPortShutdownTest {
                 if (round % 2 == 0) {
                     port.close();
                 } else {
-                    port.withdraw(Purpose.CALLS);
+                    port.withdraw(ConnectionPurpose.CALLS);
                 }
 
                 assertThat(calls)

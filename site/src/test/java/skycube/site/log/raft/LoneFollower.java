@@ -28,28 +28,28 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import skycube.site.log.FreePorts;
 import skycube.site.log.LogConfig.Member;
 import skycube.site.log.TestKeys;
+import skycube.site.log.port.ConnectionPurpose;
 import skycube.site.log.port.LogPort;
 import skycube.site.log.port.NodeMessage;
 import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
 import skycube.site.log.port.PeerSocket;
-import skycube.site.log.port.Purpose;
 
 /** One real Raft server, whose two peers the test plays at its log port. They never answer its own calls. */
-final class LoneFollower implements Raft.User, Closeable {
+final class LoneFollower implements RunningRatisServer.User, Closeable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final long PEERS_INCARNATION = 7;
 
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
-    final Raft raft;
+    final RunningRatisServer raft;
     /** Each flush of the log waits for this, and fails if it does. */
     volatile CompletableFuture<?> disk = CompletableFuture.completedFuture(null);
 
     volatile boolean hasAllRecords = true;
 
     private final ServerSocket peers = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-    private final Hint hint;
-    private final Incarnations incarnations;
+    private final SharedMemoryMark hint;
+    private final NodeIncarnationTable incarnations;
     private final LogPort port;
     private final PeerDialer dialer;
 
@@ -59,7 +59,7 @@ final class LoneFollower implements Raft.User, Closeable {
         private final PeerSocket socket = new PeerSocket();
 
         Feed() throws IOException {
-            dialer.connect(socket, Purpose.RAFT, PATIENCE);
+            dialer.connect(socket, ConnectionPurpose.RAFT, PATIENCE);
             Thread.startVirtualThread(this::readReplies);
         }
 
@@ -109,10 +109,10 @@ final class LoneFollower implements Raft.User, Closeable {
     }
 
     LoneFollower(Path folder, TestKeys keys) throws IOException {
-        hint = new Hint(folder.resolve("hints"), folder);
+        hint = new SharedMemoryMark(folder.resolve("hints"), folder);
         var gate = new RollbackGuard(hint, () -> hasAllRecords);
-        gate.setFloor(Mark.NONE);
-        incarnations = new Incarnations("self", hint);
+        gate.setFloor(ProgressMark.NONE);
+        incarnations = new NodeIncarnationTable("self", hint);
         incarnations.record("a", PEERS_INCARNATION);
         incarnations.record("b", PEERS_INCARNATION);
         incarnations.claimAfter(0, 1);
@@ -121,9 +121,9 @@ final class LoneFollower implements Raft.User, Closeable {
         var self = new Member("self", "127.0.0.1", FreePorts.next());
         port = new LogPort(tls, self.name());
         port.open(self.host(), self.port());
-        var parts = new Raft.Parts(
+        var parts = new RunningRatisServer.Parts(
                 self, List.of(self, peer("a"), peer("b")), folder, tls, gate, incarnations, port, _ -> {}, this);
-        raft = new Raft(parts, EntryId.NONE, new RaftFolder(folder) {
+        raft = new RunningRatisServer(parts, EntryId.NONE, new RaftFolder(folder) {
             @Override
             void syncIfSegmentIsNew() throws IOException {
                 if (!disk.handle((_, failure) -> failure == null).join()) {
@@ -199,7 +199,7 @@ final class LoneFollower implements Raft.User, Closeable {
         return RaftRpcRequestProto.newBuilder()
                 .setRequestorId(ByteString.copyFromUtf8(peer))
                 .setReplyId(ByteString.copyFromUtf8("self"))
-                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(Settings.GROUP.toByteString()))
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RatisSettings.GROUP.toByteString()))
                 .addRepliedCallIds(PEERS_INCARNATION)
                 .addRepliedCallIds(incarnations.claimed())
                 .build();

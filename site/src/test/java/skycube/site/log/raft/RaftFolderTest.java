@@ -21,7 +21,7 @@ class RaftFolderTest {
 
     @BeforeEach
     void makeFolder() throws IOException {
-        folder = Files.createDirectories(root.resolve(Settings.GROUP.getUuid() + "/current"));
+        folder = Files.createDirectories(root.resolve(RatisSettings.GROUP.getUuid() + "/current"));
     }
 
     @Test

@@ -7,11 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 
 class RollbackGuardTest {
     private static final EntryId LAST = new EntryId(4, 100);
-    private static final Mark SHOWN = new Mark(5, LAST);
+    private static final ProgressMark SHOWN = new ProgressMark(5, LAST);
 
     @TempDir
     Path folder;
@@ -55,14 +55,14 @@ class RollbackGuardTest {
     @Test
     void aHintDoesNotCountForAFolderThatHasRunElsewhereSince() throws IOException {
         showAndRestart();
-        new RollbackGuard(new Hint(folder.resolve("another machine"), folder), () -> true).setFloor(SHOWN);
+        new RollbackGuard(new SharedMemoryMark(folder.resolve("another machine"), folder), () -> true).setFloor(SHOWN);
         assertThat(start().floor()).isEmpty();
     }
 
     @Test
     void aDamagedHintCountsAsNone() throws IOException {
         showAndRestart();
-        Path file = Disk.list(folder.resolve("hints")).getFirst();
+        Path file = FileOperations.list(folder.resolve("hints")).getFirst();
         byte[] bytes = Files.readAllBytes(file);
         bytes[32] ^= 4;
         Files.write(file, bytes);
@@ -71,13 +71,13 @@ class RollbackGuardTest {
 
     private RollbackGuard showAndRestart() throws IOException {
         RollbackGuard before = start();
-        before.setFloor(Mark.NONE);
+        before.setFloor(ProgressMark.NONE);
         before.willShow(SHOWN);
         return start();
     }
 
     private RollbackGuard start() throws IOException {
-        var gate = new RollbackGuard(new Hint(folder.resolve("hints"), folder), () -> hasAllRecords);
+        var gate = new RollbackGuard(new SharedMemoryMark(folder.resolve("hints"), folder), () -> hasAllRecords);
         gate.beforeStart();
         return gate;
     }

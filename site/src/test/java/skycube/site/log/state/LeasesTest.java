@@ -8,14 +8,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
-import skycube.cube.Booked;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.Lease;
 import skycube.site.LeaseRequest;
-import skycube.site.Silence;
+import skycube.site.SilentProducers;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.LeaseReceipt;
 import skycube.site.SiteLog.Outcome;
@@ -28,7 +28,7 @@ class LeasesTest implements SiteLog.Listener {
 
     private final MemoryRecords records = new MemoryRecords();
     private LogState state = new LogState(records);
-    private Silence silence = Silence.NONE;
+    private SilentProducers silence = SilentProducers.NONE;
     private long clock;
 
     @BeforeEach
@@ -48,7 +48,7 @@ class LeasesTest implements SiteLog.Listener {
         runTo(803);
 
         assertThat(sealed()).isEqualTo(795);
-        assertThat(silence).isEqualTo(Silence.NONE);
+        assertThat(silence).isEqualTo(SilentProducers.NONE);
     }
 
     @Test
@@ -62,7 +62,7 @@ class LeasesTest implements SiteLog.Listener {
         runTo(1_003);
         runTo(1_100, () -> renew("edge", 1, clock));
 
-        assertThat(silence.marks()).containsExactly(new Silence.Mark(span(20, 1_000), 1));
+        assertThat(silence.marks()).containsExactly(new SilentProducers.Mark(span(20, 1_000), 1));
         assertThat(silence.markOf(span(0, 20))).isZero();
         assertThat(silence.markOf(span(0, 60))).isEqualTo(1);
         assertThat(silence.markOf(span(1_000, 1_060))).isZero();
@@ -89,7 +89,7 @@ class LeasesTest implements SiteLog.Listener {
         apply(new Command.Seal(at(995), 0));
 
         assertThat(silence.marks())
-                .containsExactly(new Silence.Mark(span(20, 60), 1), new Silence.Mark(span(60, 995), 3));
+                .containsExactly(new SilentProducers.Mark(span(20, 60), 1), new SilentProducers.Mark(span(60, 995), 3));
     }
 
     @Test
@@ -110,15 +110,15 @@ class LeasesTest implements SiteLog.Listener {
         change(new LeaseRequest.GiveBack("gone", 7));
         runTo(1_000);
         List<Lease> leases = state.leases();
-        Silence before = silence;
+        SilentProducers before = silence;
 
         var out = new ByteWriter();
         state.write(out);
         state = LogState.read(new ByteReader(out.toArray()), records);
-        silence = Silence.NONE;
+        silence = SilentProducers.NONE;
         state.announceTo(this);
 
-        assertThat(silence).isEqualTo(before).isNotEqualTo(Silence.NONE);
+        assertThat(silence).isEqualTo(before).isNotEqualTo(SilentProducers.NONE);
         assertThat(renew("gone", 7, clock).lease()).isNull();
         assertThat(state.leases()).isEqualTo(leases);
         runTo(503 + WAIT);
@@ -165,7 +165,7 @@ class LeasesTest implements SiteLog.Listener {
         change(new LeaseRequest.End("edge"));
         runTo(203, () -> renew("edge", 1, 23));
         assertThat(sealed()).isEqualTo(200);
-        assertThat(silence).isEqualTo(Silence.NONE);
+        assertThat(silence).isEqualTo(SilentProducers.NONE);
 
         assertThat(renew("edge", 1, 203).lease()).isNotNull();
         assertThat(change(new LeaseRequest.End("unheard-of")).isKnown()).isFalse();
@@ -189,7 +189,7 @@ class LeasesTest implements SiteLog.Listener {
     }
 
     @Override
-    public void onSilence(Silence news) {
+    public void onSilence(SilentProducers news) {
         silence = news;
     }
 
@@ -197,7 +197,7 @@ class LeasesTest implements SiteLog.Listener {
     public void onReset(long position, long sealedBefore) {}
 
     @Override
-    public void onBatch(Booked batch) {}
+    public void onBatch(PositionedBatch batch) {}
 
     @Override
     public void onSeal(long position, long sealedBefore) {}
@@ -240,8 +240,8 @@ class LeasesTest implements SiteLog.Listener {
 
     /** Commands and outcomes go through their bytes, as they do between nodes. */
     private Outcome apply(Command command) {
-        return state.apply(Commands.decode(Schema.CDN, Commands.encode(command)))
-                .map(outcome -> Outcomes.decode(Outcomes.encode(outcome)))
+        return state.apply(CommandCodec.decode(Schema.CDN, CommandCodec.encode(command)))
+                .map(outcome -> OutcomeCodec.decode(OutcomeCodec.encode(outcome)))
                 .orElse(null);
     }
 

@@ -13,7 +13,7 @@ import skycube.cube.Schema;
 import skycube.site.SiteLog.Submission;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
-import skycube.wire.vote.LogMark;
+import skycube.wire.vote.SealDigest;
 
 class LogDigestsTest {
     private static final long START = 1_800_000_000_000L;
@@ -21,10 +21,10 @@ class LogDigestsTest {
     @Test
     void twoHistoriesOfOneEpochShareOnlyTheMarksBeforeTheyPart() {
         LogState first = begun();
-        LogMark shared = saveAndSeal(first, 7, 1);
+        SealDigest shared = saveAndSeal(first, 7, 1);
         LogState second = restarted(first);
 
-        LogMark lost = saveAndSeal(first, 8, 2);
+        SealDigest lost = saveAndSeal(first, 8, 2);
         saveAndSeal(second, 9, 2);
 
         assertThat(second.position()).isEqualTo(first.position());
@@ -35,7 +35,7 @@ class LogDigestsTest {
     @Test
     void aNodeThatStartsFromACheckpointHasTheSameMarks() {
         LogState running = begun();
-        LogMark early = saveAndSeal(running, 7, 1);
+        SealDigest early = saveAndSeal(running, 7, 1);
         LogState restarted = restarted(running);
 
         assertThat(restarted.newestMark()).isEqualTo(early);
@@ -48,8 +48,8 @@ class LogDigestsTest {
         LogState early = begun();
         saveAndSeal(early, 7, 1);
         LogState late = LogState.read(checkpointOf(early), new MemoryRecords(), 9);
-        LogMark unknown = saveAndSeal(early, 8, 2);
-        assertThat(saveAndSeal(late, 8, 2)).isEqualTo(LogMark.NONE);
+        SealDigest unknown = saveAndSeal(early, 8, 2);
+        assertThat(saveAndSeal(late, 8, 2)).isEqualTo(SealDigest.NONE);
 
         List.of(early, late).forEach(state -> state.apply(new Command.BeginEpoch(2, 22, START)));
 
@@ -74,12 +74,12 @@ class LogDigestsTest {
         return new ByteReader(out.toArray());
     }
 
-    private static VoteReply.LogRead read(LogState state, LogMark... marks) {
-        List<Long> times = List.of(marks).stream().map(LogMark::sealedBefore).toList();
+    private static VoteReply.LogRead read(LogState state, SealDigest... marks) {
+        List<Long> times = List.of(marks).stream().map(SealDigest::sealedBefore).toList();
         return (VoteReply.LogRead) state.vote(new VoteRequest.ReadLog(1, times));
     }
 
-    private static LogMark saveAndSeal(LogState state, long bytes, int slice) {
+    private static SealDigest saveAndSeal(LogState state, long bytes, int slice) {
         var builder = new BatchBuilder(Schema.CDN);
         builder.add(START, "example.org", "/", 200L, bytes, 1L);
         Batch batch = builder.build();

@@ -77,7 +77,7 @@ class LogStateTest {
         assertThat(mark("a", 0)).isEqualTo(new Conflict(1));
         assertThat(state.position()).isEqualTo(1);
 
-        for (int other = 0; other < Marks.MAX_MARKS; other++) {
+        for (int other = 0; other < ClientFingerprintTable.MAX_MARKS; other++) {
             mark("other" + other, 1);
         }
         assertThat(mark("a", 0)).isInstanceOf(Receipt.class);
@@ -109,7 +109,7 @@ class LogStateTest {
     @Test
     void atTheBoundOnlyNewProducersAreRefusedAndNoneIsForgotten() {
         var context = new ParseContext(START, 0);
-        for (int name = 0; name < Producers.MAX_NAMES; name++) {
+        for (int name = 0; name < ProducerDeduplicationTable.MAX_NAMES; name++) {
             assertThat(saveUnchecked("%0128d".formatted(name), 1, REJECTED, context))
                     .isInstanceOf(Receipt.class);
         }
@@ -142,11 +142,11 @@ class LogStateTest {
     @Test
     void onlyTheFirstEpochAfterAnAcceptedLossSaysSoEvenAcrossACheckpoint() {
         apply(new Command.BeginEpoch(4, 7, START));
-        apply(new Command.BeginEpoch(Terms.afterAcceptedLoss(4) + 2, 8, START));
+        apply(new Command.BeginEpoch(RaftTermEncoding.afterAcceptedLoss(4) + 2, 8, START));
         var out = new ByteWriter();
         state.write(out);
         state = LogState.read(new ByteReader(out.toArray()), records);
-        apply(new Command.BeginEpoch(Terms.afterAcceptedLoss(4) + 3, 9, START));
+        apply(new Command.BeginEpoch(RaftTermEncoding.afterAcceptedLoss(4) + 3, 9, START));
 
         assertThat(state.history().logId()).isEqualTo(7);
         assertThat(state.history().epochs()).map(LogHistory.Epoch::lossAccepted).containsExactly(false, true, false);
@@ -184,8 +184,8 @@ class LogStateTest {
 
     /** By way of bytes, as between nodes. */
     private Optional<Outcome> apply(Command command) {
-        return state.apply(Commands.decode(Schema.CDN, Commands.encode(command)))
-                .map(Outcomes::encode)
-                .map(Outcomes::decode);
+        return state.apply(CommandCodec.decode(Schema.CDN, CommandCodec.encode(command)))
+                .map(OutcomeCodec::encode)
+                .map(OutcomeCodec::decode);
     }
 }

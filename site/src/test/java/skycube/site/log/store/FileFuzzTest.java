@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.site.log.state.Commands;
+import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.MemoryRecords;
 
 /**
@@ -68,7 +68,7 @@ class FileFuzzTest {
             switch (bytes.length < 4 ? 0 : bytes[3]) {
                 case 'C' -> readAsCheckpoint(bytes.clone());
                 case 'R' -> readAsSegment(bytes.clone());
-                default -> Commands.decode(Schema.CDN, bytes);
+                default -> CommandCodec.decode(Schema.CDN, bytes);
             }
         } catch (CorruptException e) {
             assertThat(e.getMessage()).isNotBlank();
@@ -76,22 +76,22 @@ class FileFuzzTest {
     }
 
     private static void readAsCheckpoint(byte[] bytes) {
-        ByteBuffer.wrap(bytes).putInt(bytes.length - 4, Disk.checksum(bytes, 0, bytes.length - 4));
+        ByteBuffer.wrap(bytes).putInt(bytes.length - 4, FileOperations.checksum(bytes, 0, bytes.length - 4));
         Checkpoint.decode(bytes, new MemoryRecords());
     }
 
     private static void readAsSegment(byte[] bytes) throws IOException {
-        int head = BatchFrame.FILE_HEAD.length;
-        int batch = head + BatchFrame.HEAD_BYTES;
+        int head = BatchHeader.FILE_HEAD.length;
+        int batch = head + BatchHeader.HEAD_BYTES;
         if (bytes.length >= batch) {
-            ByteBuffer.wrap(bytes).putInt(batch - 8, Disk.checksum(bytes, batch, bytes.length));
-            ByteBuffer.wrap(bytes).putInt(batch - 4, Disk.checksum(bytes, head, batch - 4));
+            ByteBuffer.wrap(bytes).putInt(batch - 8, FileOperations.checksum(bytes, batch, bytes.length));
+            ByteBuffer.wrap(bytes).putInt(batch - 4, FileOperations.checksum(bytes, head, batch - 4));
         }
         Path file = folder.resolve("segment");
         try (var out = new RandomAccessFile(file.toFile(), "rw")) {
             out.write(bytes);
             out.setLength(bytes.length);
         }
-        SegmentFile.verify(file, new Segment.Content(0, bytes.length, 0));
+        SegmentFile.verify(file, new SegmentIndex.Content(0, bytes.length, 0));
     }
 }

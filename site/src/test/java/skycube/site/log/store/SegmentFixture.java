@@ -17,11 +17,11 @@ import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
-import skycube.cube.Booked;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.site.Records;
+import skycube.site.CommittedRecords;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
@@ -35,7 +35,7 @@ abstract class SegmentFixture {
     Path folder;
 
     final List<Command> history = new ArrayList<>();
-    final List<Booked> booked = new ArrayList<>();
+    final List<PositionedBatch> booked = new ArrayList<>();
     long sealed = START;
 
     /** One node's disk. */
@@ -72,8 +72,8 @@ abstract class SegmentFixture {
 
         SegmentRepairer menderFrom(Node... peers) {
             List<SegmentRepairer.Source> sources = Stream.of(peers)
-                    .<SegmentRepairer.Source>map(peer ->
-                            (name, offset) -> Disk.read(peer.segments.file(name), offset, SegmentRepairer.CHUNK_BYTES))
+                    .<SegmentRepairer.Source>map(peer -> (name, offset) ->
+                            FileOperations.read(peer.segments.file(name), offset, SegmentRepairer.CHUNK_BYTES))
                     .toList();
             LongSupplier keptFrom = () -> Stream.of(peers)
                     .mapToLong(peer -> peer.store.keptFrom())
@@ -106,15 +106,15 @@ abstract class SegmentFixture {
             }
             Batch batch = builder.build();
             history.add(new Command.Save(new SiteLog.Submission(null, batch, List.of(), 0), BatchCodec.encode(batch)));
-            booked.add(new Booked(history.size(), sealed, batch));
+            booked.add(new PositionedBatch(history.size(), sealed, batch));
         }
     }
 
-    void assertAnswers(Records records, Span span, long through) {
+    void assertAnswers(CommittedRecords records, Span span, long through) {
         var expected = new LinkedHashSet<String>();
         var slices = new TreeSet<Long>();
         long late = 0;
-        for (Booked batch : booked) {
+        for (PositionedBatch batch : booked) {
             for (int i = 0; i < batch.batch().size(); i++) {
                 if (span.contains(batch.time(i))) {
                     slices.add(Span.sliceOf(batch.time(i)));
@@ -132,7 +132,7 @@ abstract class SegmentFixture {
         assertThat(Arrays.stream(records.slices(span)).boxed().toList()).isEqualTo(List.copyOf(slices));
     }
 
-    static String describe(Booked batch) {
+    static String describe(PositionedBatch batch) {
         return batch.position() + " " + batch.sealedBefore() + " " + Arrays.hashCode(BatchCodec.encode(batch.batch()));
     }
 

@@ -18,14 +18,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
-import skycube.cube.Booked;
 import skycube.cube.Column;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.cube.Filter;
+import skycube.cube.PositionedBatch;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.site.Records;
+import skycube.site.CommittedRecords;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
 import skycube.site.log.store.SegmentSorter.Step;
@@ -54,7 +54,7 @@ class SegmentSorterTest extends SegmentFixture {
 
         assertThat(forms(node)).hasSizeGreaterThan(2).containsOnlyOnce(false).endsWith(false);
         assertThat(node.store.bytes())
-                .isEqualTo(Disk.list(node.file(0).getParent()).stream()
+                .isEqualTo(FileOperations.list(node.file(0).getParent()).stream()
                         .mapToLong(file -> file.toFile().length())
                         .sum());
         for (int query = 0; query < 60; query++) {
@@ -78,7 +78,7 @@ class SegmentSorterTest extends SegmentFixture {
         Node node = sorted("a");
 
         var sizes = new ArrayList<Integer>();
-        var interest = new Records.Interest(new Filter.In(DOMAIN, List.of("d500")), false);
+        var interest = new CommittedRecords.Interest(new Filter.In(DOMAIN, List.of("d500")), false);
         node.store
                 .pieces(ALWAYS, position, interest)
                 .getFirst()
@@ -264,13 +264,13 @@ class SegmentSorterTest extends SegmentFixture {
     }
 
     private static SegmentRepairer.Source sourceOf(Node peer) {
-        return (name, offset) -> Disk.read(peer.segments.file(name), offset, SegmentRepairer.CHUNK_BYTES);
+        return (name, offset) -> FileOperations.read(peer.segments.file(name), offset, SegmentRepairer.CHUNK_BYTES);
     }
 
     /** For each file, whether it is sorted. */
     private static List<Boolean> forms(Node node) throws IOException {
         var forms = new ArrayList<Boolean>();
-        for (Segment.Content content : node.store.contents()) {
+        for (SegmentIndex.Content content : node.store.contents()) {
             forms.add(SegmentFile.isSorted(node.segments.file(content.name())));
         }
         return forms;
@@ -315,7 +315,7 @@ class SegmentSorterTest extends SegmentFixture {
 
     private void save(Batch batch) {
         history.add(new Command.Save(new SiteLog.Submission(null, batch, List.of(), 0), BatchCodec.encode(batch)));
-        booked.add(new Booked(++position, sealed, batch));
+        booked.add(new PositionedBatch(++position, sealed, batch));
     }
 
     private void assertPieces(Node node, Span span, long through, String domain) {
@@ -326,7 +326,10 @@ class SegmentSorterTest extends SegmentFixture {
                     .forEach(batch -> list(batch, span, domain, needsTimes, expected));
             var found = new ArrayList<String>();
             node.store
-                    .pieces(span, through, new Records.Interest(new Filter.In(DOMAIN, List.of(domain)), needsTimes))
+                    .pieces(
+                            span,
+                            through,
+                            new CommittedRecords.Interest(new Filter.In(DOMAIN, List.of(domain)), needsTimes))
                     .forEach(piece -> piece.scan(batch -> list(batch, span, domain, needsTimes, found)));
 
             assertThat(found.stream().sorted().toList())
@@ -334,7 +337,7 @@ class SegmentSorterTest extends SegmentFixture {
         }
     }
 
-    private static void list(Booked booked, Span span, String domain, boolean withTimes, List<String> into) {
+    private static void list(PositionedBatch booked, Span span, String domain, boolean withTimes, List<String> into) {
         Batch batch = booked.batch();
         for (int record = 0; record < batch.size(); record++) {
             if (span.contains(booked.time(record))

@@ -17,7 +17,7 @@ import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
 import skycube.cube.CorruptException;
-import skycube.cube.Disk;
+import skycube.cube.FileOperations;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.Allocations;
@@ -93,7 +93,7 @@ class SegmentStoreTest extends SegmentFixture {
         SegmentRepairer.Source adoptsMeanwhile = (name, offset) -> {
             node.checkpoints.install(Files.readAllBytes(source.checkpointFile));
             node.checkpoints.load();
-            return Disk.read(source.segments.file(name), offset, SegmentRepairer.CHUNK_BYTES);
+            return FileOperations.read(source.segments.file(name), offset, SegmentRepairer.CHUNK_BYTES);
         };
         new SegmentRepairer(node.store, node.segments, () -> List.of(adoptsMeanwhile), () -> 0).turn();
 
@@ -189,7 +189,7 @@ class SegmentStoreTest extends SegmentFixture {
     void everyFlippedBitAndEveryCutIsNoticed() throws IOException {
         extendHistory(new SplittableRandom(6), 6);
         var node = new Node("a").catchUp().checkpoint();
-        Segment.Content content = node.store.contents().getFirst();
+        SegmentIndex.Content content = node.store.contents().getFirst();
         byte[] records = Files.readAllBytes(node.file(0));
         byte[] checkpoint = Files.readAllBytes(node.checkpointFile);
         Path copy = folder.resolve("copy");
@@ -270,7 +270,7 @@ class SegmentStoreTest extends SegmentFixture {
         history.add(new Command.Seal(sealed += 5_000, Span.sliceOf((START + sealed) / 2)));
         var node = new Node("a").catchUp().checkpoint();
 
-        long onDisk = Disk.list(node.file(0).getParent()).stream()
+        long onDisk = FileOperations.list(node.file(0).getParent()).stream()
                 .mapToLong(file -> file.toFile().length())
                 .sum();
         assertThat(node.store.bytes()).isEqualTo(onDisk);

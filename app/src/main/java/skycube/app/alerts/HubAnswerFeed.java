@@ -1,0 +1,68 @@
+package skycube.app.alerts;
+
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.hub.Hub;
+import skycube.hub.alerts.AnswerFeed;
+import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.HubStatus;
+import skycube.outer.hub.CompiledQuery;
+import skycube.wire.QueryDefinition;
+
+/** Gives alerts the same answers that a stream gets. */
+public record HubAnswerFeed(Hub hub, Streams streams) implements AnswerFeed {
+    /** As {@link Hub#follow}. */
+    public interface Streams {
+        boolean follow(
+                Hub hub, String name, OptionalLong from, @Nullable String after, AnswerFollower follower, Now now);
+    }
+
+    /** For a hub whose queries have no outer SQL. */
+    public HubAnswerFeed(Hub hub) {
+        this(hub, Hub::follow);
+    }
+
+    @Override
+    public void setPresentSince(long time) {
+        hub.peerPresence().setOwn(time);
+    }
+
+    @Override
+    public long twinPresentSince() {
+        return hub.peerPresence().peers();
+    }
+
+    @Override
+    public boolean isServing(Now now) {
+        hub.noticePause(now);
+        return hub.waitingFor().isEmpty();
+    }
+
+    @Override
+    public HubStatus status(Now now) {
+        return hub.status(now);
+    }
+
+    @Override
+    public long time(Now now) {
+        return hub.time(now);
+    }
+
+    @Override
+    public SortedMap<String, QueryDefinition> queries() {
+        return hub.definitions();
+    }
+
+    @Override
+    public Shape shapeOf(QueryDefinition query) {
+        CompiledQuery compiled = CompiledQuery.of(hub.schema(), query);
+        return new Shape(compiled.cut().keyNames(), compiled.hasUpperLimit());
+    }
+
+    @Override
+    public boolean follow(String name, AnswerFollower follower, Now now) {
+        return streams.follow(hub, name, OptionalLong.empty(), null, follower, now);
+    }
+}

@@ -1,0 +1,202 @@
+package skycube.app.answers;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.WeakHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import skycube.app.http.Problem;
+import skycube.sql.Rows;
+
+/**
+ * The answers that cursors point into, and what they cost of the heap. None is dropped early: when memory is short a new
+ * pin is refused instead, until the {@link PinnedAnswerWriter} has made room. The last quarter is kept for small answers, so that
+ * they never wait for a huge one. No method waits for a disk.
+ */
+final class PinnedAnswers {
+    /** The promised 30 s, and time for the page that carries the cursor to reach its reader. */
+    static final long HOLD_MILLIS = 35_000;
+
+    private static final long BYTES_PER_PIN = 512;
+    /** Less is not worth reading back. */
+    private static final long LEAST_MOVED_BYTES = 16 << 10;
+
+    /** Keeps a pin from expiring while a page of it is written, however slow the reader, and then renews it. */
+    interface Hold extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    static final class Pin {
+        final String id;
+        final AnswerHeading heading;
+        final PinnedRows rows;
+        final PinRecoveryFile ticket;
+
+        private final Share share;
+        private long expiresAt;
+        private int holds;
+
+        private Pin(String id, AnswerHeading heading, Share share) {
+            this.id = id;
+            this.heading = heading;
+            this.rows = share.rows;
+            this.ticket = new PinRecoveryFile(id, heading, rows);
+            this.share = share;
+        }
+    }
+
+    /** Revisions that differ only in coverage, and queries with equal plans, share their rows, which count once. */
+    static final class Share {
+        final PinnedRows rows;
+
+        private final List<Pin> pins = new ArrayList<>();
+        private long chargedBytes;
+
+        private Share(PinnedRows rows) {
+            this.rows = rows;
+        }
+    }
+
+    private final long budgetBytes;
+    private final LongSupplier elapsed;
+    /** Earliest expiry first. */
+    private final LinkedHashMap<String, Pin> byId = new LinkedHashMap<>();
+    /** By the identity of the rows as they came, which it does not keep alive. */
+    private final Map<Rows, Share> shares = new WeakHashMap<>();
+    /** Oldest first. */
+    private final LinkedHashSet<Share> movable = new LinkedHashSet<>();
+
+    private final List<Runnable> discards = new ArrayList<>();
+    /** One reader must not be able to guess the cursor of another. */
+    private final SecureRandom ids = new SecureRandom();
+
+    private long heldBytes;
+
+    PinnedAnswers(long budgetBytes, LongSupplier elapsed) {
+        this.budgetBytes = budgetBytes;
+        this.elapsed = elapsed;
+    }
+
+    /**
+     * Holds the revision from now on, or for longer. Empty if there is no room.
+     *
+     * @param id null for any
+     */
+    synchronized Optional<Pin> pin(@Nullable String id, AnswerHeading heading, Rows rows) {
+        dropExpired();
+        Share share = Objects.requireNonNullElseGet(shares.get(rows), () -> new Share(new PinnedRows(rows)));
+        Optional<Pin> known = id != null
+                ? Optional.ofNullable(byId.get(id))
+                : share.pins.stream().filter(pin -> pin.heading.equals(heading)).findFirst();
+        return known.or(() -> admit(
+                        new Pin(id != null ? id : HexFormat.of().toHexDigits(ids.nextLong()), heading, share), rows))
+                .map(this::renew);
+    }
+
+    /** Finding a pin renews it, so that paging on is never refused. */
+    synchronized Optional<Pin> find(String id) {
+        dropExpired();
+        return Optional.ofNullable(byId.get(id)).map(this::renew);
+    }
+
+    synchronized Hold hold(Pin pin) {
+        find(pin.id).filter(pin::equals).orElseThrow(PinnedAnswers::gone).holds++;
+        return () -> release(pin);
+    }
+
+    static Problem gone() {
+        return new Problem(410, "that cursor's revision is gone; begin again without a cursor");
+    }
+
+    synchronized long heldBytes() {
+        dropExpired();
+        return heldBytes;
+    }
+
+    /** Whether it is time to move rows out, which is long before any pin would be refused. */
+    boolean isFilling() {
+        return heldBytes() > budgetBytes / 4;
+    }
+
+    synchronized Optional<Share> oldestMovable() {
+        return movable.stream().findFirst();
+    }
+
+    /** Its rows have moved or expired. */
+    synchronized void discharge(Share share) {
+        movable.remove(share);
+        heldBytes -= share.chargedBytes;
+        share.chargedBytes = 0;
+    }
+
+    /** What deletes the files of all that has expired since this was last asked. */
+    synchronized List<Runnable> takeDiscards() {
+        dropExpired();
+        List<Runnable> taken = List.copyOf(discards);
+        discards.clear();
+        return taken;
+    }
+
+    private Optional<Pin> admit(Pin pin, Rows rows) {
+        Share share = pin.share;
+        // An answer beyond any share must still be readable. At half the budget, only one such is held at a time.
+        long rowBytes = share.pins.isEmpty() ? Math.min(rows.memoryBytes(), budgetBytes / 2) : 0;
+        long bytes = ownBytes(pin.heading) + rowBytes;
+        if (heldBytes + bytes > (bytes > budgetBytes / 1_000 ? budgetBytes / 4 * 3 : budgetBytes)) {
+            return Optional.empty();
+        }
+        if (rowBytes >= LEAST_MOVED_BYTES && rows.listing().isPresent()) {
+            movable.add(share);
+        }
+        shares.put(rows, share);
+        share.pins.add(pin);
+        share.chargedBytes += rowBytes;
+        heldBytes += bytes;
+        return Optional.of(pin);
+    }
+
+    private synchronized void release(Pin pin) {
+        renew(pin).holds--;
+    }
+
+    private Pin renew(Pin pin) {
+        pin.expiresAt = elapsed.getAsLong() + HOLD_MILLIS;
+        byId.putLast(pin.id, pin);
+        return pin;
+    }
+
+    private void dropExpired() {
+        while (!byId.isEmpty() && byId.firstEntry().getValue().expiresAt < elapsed.getAsLong()) {
+            Pin pin = byId.pollFirstEntry().getValue();
+            if (pin.holds > 0) {
+                renew(pin);
+            } else {
+                drop(pin);
+            }
+        }
+    }
+
+    private void drop(Pin pin) {
+        Share share = pin.share;
+        share.pins.remove(pin);
+        heldBytes -= ownBytes(pin.heading);
+        discards.add(pin.ticket::discard);
+        if (share.pins.isEmpty()) {
+            share.rows.original().ifPresent(shares::remove);
+            discharge(share);
+            discards.add(share.rows::discard);
+        }
+    }
+
+    private static long ownBytes(AnswerHeading heading) {
+        return BYTES_PER_PIN + heading.before().length() + heading.after().length();
+    }
+}

@@ -1,0 +1,156 @@
+package skycube.app.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import skycube.app.answers.RowScan.Bookmark;
+import skycube.app.answers.RowScan.Run;
+import skycube.app.http.Problem;
+import skycube.sql.DiskBlockRows;
+import skycube.sql.Plan;
+import skycube.sql.Row;
+import skycube.sql.Rows;
+
+/**
+ * Sorts and searches answers of any size in bounded memory. A selection is never held whole: it is read in runs, each
+ * found by one {@link RowScan}. A run is as long as all before it together, so a first page takes one pass, and a reader
+ * who pages on takes few more. Safe for any thread.
+ */
+final class RowSelectionRunner {
+    private static final int FIRST_RUN_ROWS = 2_048;
+    /** A pass over this many rows takes some milliseconds, and need not wait for the larger ones. */
+    private static final int SMALL_ROWS = 20_000;
+
+    private static final int MAX_LARGE_SCANS = 2;
+    private static final int MAX_SMALL_SCANS = 4;
+    private static final int WAIT_SECONDS = 20;
+    private static final int MAX_BOOKMARKED = 1_000;
+
+    private record Key(String pin, RowSelection selection) {}
+
+    private final long runBytes;
+    private final Semaphore largeScans = new Semaphore(MAX_LARGE_SCANS, true);
+    private final Semaphore smallScans = new Semaphore(MAX_SMALL_SCANS, true);
+    /** A slow reader holds only bookmarks. If its run has been dropped meanwhile, it is found again. */
+    private final Cache<Bookmark, Run> runs;
+
+    private final Cache<Key, Progress> progressOfPins = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_BOOKMARKED)
+            .expireAfterAccess(Duration.ofMillis(PinnedAnswers.HOLD_MILLIS))
+            .build();
+
+    /** What the passes so far have learnt of one selection. */
+    private static final class Progress {
+        /** By the number of rows before them. */
+        final NavigableMap<Integer, Bookmark> bookmarks = new ConcurrentSkipListMap<>(Map.of(0, new Bookmark(null, 0)));
+
+        volatile int matches = -1;
+    }
+
+    /** @param runBytes the most that one run takes of the heap. Four are cached, and up to six more are being made. */
+    RowSelectionRunner(long runBytes) {
+        this.runBytes = runBytes;
+        runs = Caffeine.newBuilder()
+                .weakKeys()
+                .executor(Runnable::run)
+                .maximumWeight(4 * runBytes)
+                .weigher((Bookmark _, Run run) -> (int) Math.min(run.bytes(), Integer.MAX_VALUE))
+                .build();
+    }
+
+    /** @param pin the id of the pin that holds the rows, if one does. Its later pages go on where the earlier ended. */
+    Rows select(@Nullable String pin, Rows source, List<String> columns, RowSelection selection) {
+        if (selection.equals(RowSelection.ALL)) {
+            return source;
+        }
+        selection.requireFits(columns);
+        Progress progress = pin == null
+                ? new Progress()
+                : requireNonNull(progressOfPins.get(new Key(pin, selection), _ -> new Progress()));
+        return new Selected(source, columns, selection, progress);
+    }
+
+    private final class Selected implements DiskBlockRows {
+        private final Rows source;
+        private final List<String> columns;
+        private final RowSelection selection;
+        private final Progress progress;
+
+        Selected(Rows source, List<String> columns, RowSelection selection, Progress progress) {
+            this.source = source;
+            this.columns = columns;
+            this.selection = selection;
+            this.progress = progress;
+        }
+
+        @Override
+        public int count() {
+            return progress.matches >= 0
+                    ? progress.matches
+                    : runBefore(0).getValue().matches();
+        }
+
+        @Override
+        public List<Row> portion(int offset, int limit) {
+            while (offset < count()) {
+                Map.Entry<Integer, Run> found = runBefore(offset);
+                List<Row> rows = found.getValue().rows();
+                int from = offset - found.getKey();
+                if (from < rows.size()) {
+                    return List.copyOf(rows.subList(from, from + Math.min(limit, rows.size() - from)));
+                }
+            }
+            return List.of();
+        }
+
+        /** The run that begins at the last bookmark up to that row, and the number of rows before it. */
+        private Map.Entry<Integer, Run> runBefore(int offset) {
+            Map.Entry<Integer, Bookmark> start = requireNonNull(progress.bookmarks.floorEntry(offset));
+            Run run = runs.getIfPresent(start.getValue());
+            if (run == null) {
+                run = scan(start.getValue(), Math.max(offset + FIRST_RUN_ROWS - start.getKey(), start.getKey()));
+                runs.put(start.getValue(), run);
+            }
+            progress.matches = run.matches();
+            progress.bookmarks.putIfAbsent(start.getKey() + run.rows().size(), run.next());
+            return Map.entry(start.getKey(), run);
+        }
+
+        @Override
+        public Optional<Plan> plan() {
+            return source.plan();
+        }
+
+        private Run scan(Bookmark from, int wanted) {
+            Semaphore places = source.count() > SMALL_ROWS ? largeScans : smallScans;
+            enter(places);
+            try {
+                return RowScan.of(source, columns, selection, from, wanted, runBytes);
+            } finally {
+                places.release();
+            }
+        }
+    }
+
+    private static void enter(Semaphore places) {
+        try {
+            if (places.tryAcquire(WAIT_SECONDS, TimeUnit.SECONDS)) {
+                return;
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        throw new Problem(429, "this node is busy sorting and searching other answers; ask again, or ask another node");
+    }
+}

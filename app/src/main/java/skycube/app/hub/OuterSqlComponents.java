@@ -1,0 +1,82 @@
+package skycube.app.hub;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import skycube.app.SystemClock;
+import skycube.app.answers.QuotaEnforcer;
+import skycube.cube.Schema;
+import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.TypedColumn;
+import skycube.outer.Lookups;
+import skycube.outer.OneTimeSqlRunner;
+import skycube.outer.ReaderScope;
+import skycube.outer.cut.TableCatalog;
+import skycube.outer.cut.TableName;
+import skycube.outer.hub.AnswersTable;
+import skycube.outer.hub.HubPartSource;
+import skycube.outer.hub.OuterFinalsMaker;
+import skycube.outer.hub.StandingAnswerService;
+
+/** The SQL above the hub, put together. No child process is started until a query needs one, or {@link SqlWarmUp} expects that. */
+record OuterSqlComponents(
+        HubCaller hubCaller,
+        Function<ReaderScope, OneTimeSqlRunner> oneTimeByScope,
+        StandingAnswerService standing,
+        Lookups lookups,
+        QuotaEnforcer quotas) {
+    /** So many costly questions must run at once before another has to wait. */
+    private static final int CHILDREN_FOR_QUESTIONS = 6;
+
+    private static final int CHILDREN_FOR_STANDING_QUERIES = 4;
+
+    static OuterSqlComponents of(HubCaller hubCaller) {
+        var questions = new DuckDbPool(DuckDbPool.Limits.of(CHILDREN_FOR_QUESTIONS));
+        var answers = new DuckDbPool(DuckDbPool.Limits.of(CHILDREN_FOR_STANDING_QUERIES));
+        var lookups = new Lookups(() -> hubCaller.ask((hub, _) -> hub.lookups()));
+        var standing = new StandingAnswerService(
+                hubCaller.hub()::schema,
+                hubCaller,
+                lookups,
+                questions,
+                answers,
+                hubCaller.hub().derivedFinals(),
+                Runtime.getRuntime().maxMemory() / 16);
+        OuterFinalsMaker.start(standing, hubCaller.hub().derivedFinals(), hubCaller.hub()::definitions);
+        var quotas = new QuotaEnforcer(
+                (owner, views) -> hubCaller.ask((hub, _) -> hub.bytesPerMinute(owner, views)), SystemClock::elapsed);
+        var sites = new HubPartSource(hubCaller);
+        Function<ReaderScope, OneTimeSqlRunner> oneTime = scope -> {
+            TableCatalog tables =
+                    AnswersTable.catalog(hubCaller, standing, scope).or(scope.lookupsOf(lookups.catalog()));
+            return new OneTimeSqlRunner(
+                    hubCaller.hub().schema(), questions, quotas.limiting(sites, scope), tables, scope);
+        };
+        return new OuterSqlComponents(hubCaller, oneTime, standing, lookups, quotas);
+    }
+
+    Schema schema() {
+        return hubCaller.hub().schema();
+    }
+
+    OneTimeSqlRunner oneTime(ReaderScope scope) {
+        return oneTimeByScope.apply(scope);
+    }
+
+    /** The tables that a one-time question can read besides the records, with their columns. */
+    Map<TableName, List<TypedColumn>> tables(ReaderScope scope) {
+        var tables = new LinkedHashMap<TableName, List<TypedColumn>>();
+        lookups.all().stream()
+                .filter(version -> scope.includesLookup(version.upload().name()))
+                .forEach(version -> tables.put(
+                        new TableName("", version.upload().name()),
+                        version.table().columns()));
+        hubCaller.ask((hub, _) -> hub.definitions()).entrySet().stream()
+                .filter(query -> scope.includes(query.getValue()))
+                .forEach(query -> tables.put(
+                        new TableName(AnswersTable.SCHEMA, query.getKey()),
+                        new AnswersTable(hubCaller, standing, query.getValue()).columns()));
+        return tables;
+    }
+}

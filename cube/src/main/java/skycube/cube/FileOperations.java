@@ -1,0 +1,69 @@
+package skycube.cube;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** Small file operations that must be done the same careful way everywhere. */
+public final class FileOperations {
+    private FileOperations() {}
+
+    /** Makes a file's content, or a folder's list of names, survive a loss of power. */
+    public static void sync(Path path) throws IOException {
+        try (var channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    /** After a crash the file is either as it was or has this content. */
+    public static void replace(Path file, byte[] content) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        Files.write(draft, content);
+        sync(draft);
+        Files.move(draft, file, ATOMIC_MOVE);
+        sync(parent(file));
+    }
+
+    /** Makes the folder and those above it, durably. */
+    public static void makeFolder(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            makeFolder(parent(folder));
+            Files.createDirectories(folder);
+            sync(parent(folder));
+        }
+    }
+
+    /** Up to that many bytes: fewer at the file's end. */
+    public static byte[] read(Path file, long offset, int length) throws IOException {
+        try (var in = new RandomAccessFile(file.toFile(), "r")) {
+            byte[] bytes = new byte[Math.clamp(in.length() - offset, 0, length)];
+            in.seek(offset);
+            in.readFully(bytes);
+            return bytes;
+        }
+    }
+
+    public static List<Path> list(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.sorted().toList();
+        }
+    }
+
+    public static int checksum(byte[] bytes, int from, int to) {
+        var crc = new CRC32C();
+        crc.update(bytes, from, to - from);
+        return (int) crc.getValue();
+    }
+
+    private static Path parent(Path path) {
+        return requireNonNull(path.toAbsolutePath().getParent());
+    }
+}

@@ -1,0 +1,40 @@
+package skycube.cube;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link GroupKeyBuilder} as a value, for the few that are handled one by one. */
+public final class GroupKey implements Comparable<GroupKey> {
+    private final byte[] bytes;
+
+    public GroupKey(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    /** Not a copy: do not write to it. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    @Override
+    public int compareTo(GroupKey other) {
+        return Arrays.compareUnsigned(bytes, other.bytes);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof GroupKey name && Arrays.equals(bytes, name.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
+    }
+
+    @Override
+    public String toString() {
+        return new String(bytes, UTF_8).replace('\0', '|');
+    }
+}

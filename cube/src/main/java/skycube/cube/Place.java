@@ -1,4 +1,0 @@
-package skycube.cube;
-
-/** A site, by the values that its records have in the {@link Column.Location} columns. */
-public record Place(String site, String region) {}

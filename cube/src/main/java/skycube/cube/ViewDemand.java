@@ -1,0 +1,47 @@
+package skycube.cube;
+
+/**
+ * All that a site must know of one standing query.
+ *
+ * @param id names the view on the link. It is the view's own id, unless the query's filters test the site's region.
+ * @param until the windows that start at this time or later are not demanded
+ * @param whole whether every group is wanted while a window is open; if not, the hub says which are
+ * @param depth about how many of the largest groups the query shows, as a first guess until the hub steers
+ * @param listsAll whether every group is wanted once a window is sealed
+ * @param reachMillis a new chain also reports the windows that were sealed up to this long ago, together with the open ones
+ */
+public record ViewDemand(
+        long id,
+        View view,
+        WindowSeries windows,
+        long until,
+        long refreshMillis,
+        boolean whole,
+        int depth,
+        boolean listsAll,
+        long reachMillis) {
+    /** A window that ended less than this ago may have batches that no hub has heard of. */
+    private static final long JUST_ENDED_MILLIS = 45_000;
+
+    public ViewDemand(
+            long id,
+            View view,
+            WindowSeries windows,
+            long until,
+            long refreshMillis,
+            boolean whole,
+            int depth,
+            boolean listsAll) {
+        this(id, view, windows, until, refreshMillis, whole, depth, listsAll, 0);
+    }
+
+    /** The same for those panes of its windows. */
+    public ViewDemand byPanes(WindowSeries panes) {
+        return new ViewDemand(
+                id, view, panes, until, refreshMillis, whole, depth, listsAll, windows.length() + JUST_ENDED_MILLIS);
+    }
+    /** A demand that has no end, under the view's own id. */
+    public ViewDemand(View view, WindowSeries windows, long refreshMillis, boolean whole, int depth, boolean listsAll) {
+        this(view.id(), view, windows, Long.MAX_VALUE, refreshMillis, whole, depth, listsAll);
+    }
+}

@@ -1,0 +1,46 @@
+package skycube.cube;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpillFilesTest {
+    private static final long MEGABYTE = 1 << 20;
+
+    @TempDir
+    Path folder;
+
+    private SpillFiles spill;
+
+    @Test
+    void aSlabThatTheDiskHasNoRoomForIsRefusedBeforeItIsMapped() {
+        spill = new SpillFiles(folder, () -> MEGABYTE, () -> {});
+
+        assertThatThrownBy(() -> spill.map(MEGABYTE + 1)).isInstanceOf(SpillFiles.NoRoomException.class);
+    }
+
+    @Test
+    @Timeout(60)
+    void aDiskThatIsShortGetsTheRoomOfUnusedSlabsBackBeforeANewOneIsRefused() {
+        spill = new SpillFiles(folder, () -> spill.isEmpty() ? MEGABYTE : 0, () -> {
+            while (!spill.isEmpty()) {
+                System.gc();
+            }
+        });
+        mapAndDrop();
+
+        assertThat(spill.map(MEGABYTE).byteSize()).isEqualTo(MEGABYTE);
+    }
+
+    private void mapAndDrop() {
+        MemorySegment slab = spill.map(MEGABYTE);
+        assertThat(spill.isCrowded()).isTrue();
+        Reference.reachabilityFence(slab);
+    }
+}

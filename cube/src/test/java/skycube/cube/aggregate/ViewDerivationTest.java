@@ -1,0 +1,71 @@
+package skycube.cube.aggregate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Column;
+import skycube.cube.Filter;
+import skycube.cube.Fold;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.KeyedTotals;
+import skycube.cube.PartialTotals;
+import skycube.cube.Schema;
+import skycube.cube.View;
+import skycube.cube.View.Measure;
+
+final class ViewDerivationTest {
+    private static final Column BYTES = Schema.CDN.column("bytes").orElseThrow();
+    private static final Column STATUS = Schema.CDN.column("status").orElseThrow();
+    private static final Measure SUM = new Measure(Fold.SUM, BYTES, Filter.ALL);
+    private static final Measure MIN = new Measure(Fold.MIN, BYTES, Filter.ALL);
+    private static final View SOURCE =
+            new View(Filter.ALL, List.of(STATUS), List.of(Measure.RECORDS, SUM, MIN), List.of());
+
+    /** The cells of status 200 are large, those of 404 grow large by merging, and those of 500 by being derived. */
+    @Test
+    void largeSumsAreExactThroughMergingAndDeriving() {
+        var random = new SplittableRandom(1);
+        var merger = new ChunkMerger(SOURCE.shape());
+        BigInteger all = BigInteger.ZERO;
+        BigInteger errors = BigInteger.ZERO;
+        for (int minute = 0; minute < 60; minute++) {
+            PartialTotals totals = PartialTotals.empty(SOURCE.shape());
+            all = all.add(put(
+                    totals.groups(),
+                    200,
+                    BigInteger.valueOf(random.nextLong(1L << 50)).pow(2).shiftRight(9)));
+            all = all.add(put(totals.groups(), 404, BigInteger.valueOf(random.nextLong(1L << 62))));
+            for (int status = 500; status < 510; status++) {
+                errors = errors.add(put(totals.groups(), status, BigInteger.valueOf(random.nextLong(1L << 57))));
+            }
+            merger.add(EncodedTotals.of(totals, List.of()));
+        }
+        var sumOfErrors = new Measure(Fold.SUM, BYTES, new Filter.Between(STATUS, 500, 599));
+        var wanted = new View(Filter.ALL, List.of(), List.of(Measure.RECORDS, SUM, sumOfErrors, MIN), List.of());
+
+        PartialTotals derived = PartialTotals.empty(wanted.shape());
+        EncodedTotals.addTotals(
+                ViewDerivation.of(SOURCE, wanted)
+                        .orElseThrow()
+                        .apply(merger.drain())
+                        .totals(),
+                derived);
+
+        assertThat(errors.bitLength()).isGreaterThan(64);
+        assertThat(derived.groups().get(0, 0)).isEqualTo(60 * 12);
+        assertThat(derived.groups().sum(0, 1)).isEqualTo(all.add(errors));
+        assertThat(derived.groups().sum(0, 2)).isEqualTo(errors);
+        assertThat(derived.groups().get(0, 3)).isEqualTo(7);
+    }
+
+    private static BigInteger put(KeyedTotals cells, int status, BigInteger sum) {
+        int row = cells.row(new GroupKeyBuilder().integer(status));
+        cells.set(row, 0, 1);
+        cells.setSum(row, 1, sum);
+        cells.set(row, 2, 7);
+        return sum;
+    }
+}

@@ -1,0 +1,59 @@
+package skycube.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Finds the format that a shipper's arguments name. The stock ones are {@link FormatFile}s beside this class. */
+public final class FormatResolver {
+    public static final String STOCK =
+            "nginx, nginx-combined, nginx-json, caddy, envoy, envoy-json, traefik, haproxy, varnish, cloudfront, cloudflare, fastly, akamai";
+
+    private FormatResolver() {}
+
+    /**
+     * @param name json, a stock format, or the path of a format file
+     * @param logFormat nginx's, which replaces the format's layout
+     * @param extras more columns, each with the field whose text it takes
+     */
+    public static LineFormat of(String name, Optional<String> logFormat, Map<String, String> extras) {
+        if (name.equalsIgnoreCase("json")) {
+            return logFormat.isEmpty() && extras.isEmpty() ? LineFormat.JSON : of("nginx", logFormat, extras);
+        }
+        FormatFile file = read(name);
+        logFormat.ifPresent(text -> file.set("layout", "nginx " + text));
+        extras.forEach((column, field) -> file.require(column, "text " + field.replace("$", "")));
+        return file.toFormat();
+    }
+
+    public static LineFormat nginx(String logFormat, Map<String, String> extras) {
+        return of("nginx", Optional.of(logFormat), extras);
+    }
+
+    /** A format that a sender asks a site for. It may bring no pattern of its own, since one can take hours to match. */
+    public static LineFormat forRequest(String base, String changes) {
+        var file = new FormatFile(base);
+        if (!Collections.disjoint(file.add(changes), Set.of("layout", "skip"))) {
+            throw new FormatException("only the shipper takes a layout or skip of your own");
+        }
+        return file.toFormat();
+    }
+
+    static FormatFile read(String name) {
+        String resource = name.toLowerCase(Locale.ROOT) + ".format";
+        try (InputStream stock = name.matches("[\\w-]+") ? FormatResolver.class.getResourceAsStream(resource) : null) {
+            return new FormatFile(
+                    new String(stock != null ? stock.readAllBytes() : Files.readAllBytes(Path.of(name)), UTF_8));
+        } catch (IOException _) {
+            throw new FormatException("%s is no file that can be read, and none of json, %s".formatted(name, STOCK));
+        }
+    }
+}

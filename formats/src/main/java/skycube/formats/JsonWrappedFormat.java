@@ -1,0 +1,44 @@
+package skycube.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.Set;
+
+/** Each line is a JSON object that has the server's own line in one member, as log agents and Docker wrap it. */
+final class JsonWrappedFormat implements LineFormat {
+    private final String member;
+    private final LineLayout object;
+    private final LineFormat content;
+
+    JsonWrappedFormat(String member, LineFormat content) {
+        this.member = member;
+        this.object = new JsonLayout(Set.of(member));
+        this.content = content;
+    }
+
+    @Override
+    public ParsedLine parseText(byte[] text) {
+        return object.split(
+                new String(text, ISO_8859_1),
+                fields -> fields.get(member) instanceof String line
+                        ? content.parse(line.getBytes(UTF_8))
+                        : ParsedLine.Misfit.ofLayout("the line lacks the member " + member + " of its envelope"));
+    }
+
+    @Override
+    public Set<String> fields() {
+        return Set.of(member);
+    }
+
+    @Override
+    public Duration delay() {
+        return content.delay();
+    }
+
+    @Override
+    public String description() {
+        return content.description();
+    }
+}

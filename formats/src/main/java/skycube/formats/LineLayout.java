@@ -1,0 +1,28 @@
+package skycube.formats;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Splits the lines of a log into named fields. */
+interface LineLayout {
+    /** The fields of one line. */
+    interface Fields {
+        /**
+         * The field's text with the log's escapes undone, or null if the line has no such field.
+         *
+         * @throws BadValue if the line leaves it in doubt
+         */
+        @Nullable
+        String get(String name);
+    }
+
+    /** Whether a line can have a field of that name. */
+    boolean has(String name);
+
+    /**
+     * Gives the line's fields to the mapping, or says why it has none.
+     *
+     * @param line has a character for each byte
+     */
+    ParsedLine split(String line, Function<Fields, ParsedLine> mapping);
+}

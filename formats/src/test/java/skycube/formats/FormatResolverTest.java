@@ -1,0 +1,107 @@
+package skycube.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FormatResolverTest {
+    private static final String RECORD =
+            "{\"ts\":1799082005000,\"domain\":\"a.b\",\"path\":\"/x\",\"status\":200,\"bytes\":9,\"latency_us\":%s}";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+    nginx-combined | null | ::1 - - [04/Jan/2027:17:00:05 +0000] "GET http://A.b/x HTTP/1.1" 200 9 "-" "-"
+    nginx-json | 1001000 | {"msec":"1799082005.000","host":"a.b","uri":"/\\x78","status":"200","bytes_sent":"9","request_time":"1.001"}
+    caddy | 12 | {"level":"info","ts":1799082005.0004,"logger":"http.log.access","request":{"host":"a.b:1","uri":"/x?y"},"duration":1.29e-5,"size":9,"status":200}
+    envoy | 7000 | [2027-01-04T17:00:05.000Z] "GET /x HTTP/2" 200 - 0 9 7 - "-" "a "b" c" "id" "a.b." "-"
+    envoy | 7000 | [2027-01-04T17:00:05.000Z] "GET /x HTTP/1.1" 200 - via_upstream - "-" 0 9 7 6 "-" "c" "id" "a.b:80" "10.0.0.1:80" inbound 10.0.0.2:1 - default
+    envoy-json | null | {"start_time":"2027-01-04T17:00:05Z","authority":"a.b","path":"/x","response_code":200.0,"bytes_sent":9,"duration":null}
+    traefik | 3 | {"StartUTC":"2027-01-04T17:00:05.000999Z","RequestAddr":"a.b","RequestPath":"/x","DownstreamStatus":200,"DownstreamContentSize":9,"Duration":3999}
+    haproxy | 4000 | lb haproxy[1]: ::1:5 [04/Jan/2027:17:00:05.000 +0000] f b/s 0/0/-1/1/+4 200 +9 - - ---- 1/1/1/1/0 0/0 {a.b} "GET /#78 HTTP/1.1"
+    varnish | null | ::1 - - [04/Jan/2027:18:00:05 +0100] "GET http://a.b:80/x HTTP/1.1" 200 9 "-" "\\"c"
+    cloudflare | 2000 | {"EdgeStartTimestamp":1799082005000000000,"EdgeEndTimestamp":"2027-01-04T17:00:05.002Z","ClientRequestHost":"a.b","ClientRequestURI":"/x","EdgeResponseStatus":200,"EdgeResponseBytes":9}
+    fastly | null | <134>c[1]: {"timestamp":"2027-01-04T17:00:05+0000","host":"a.b","url":"/x","response_status":200,"response_body_size":9}
+    akamai | 5000 | {"reqTimeSec":"1799082005","reqHost":"a.b","reqPath":"x","statusCode":"200","bytes":"9","reqEndTimeMSec":"2","turnAroundTimeMSec":"3"}
+    """)
+    void aStockFormatReadsItsOwnLineAndNoOther(String name, String latency, String line) {
+        assertThat(read(format(name), line)).isEqualTo(RECORD.formatted(latency));
+        assertThat(format(name).parse("1799082005 GET /x".getBytes(UTF_8))).isInstanceOf(ParsedLine.Misfit.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+    caddy | {"ts": 1799082005.1, "level": "error", "msg": "refused", "logger": "http.log.error", "request": {"host": "a.b", "uri": "/x"}, "status": 502}
+    traefik | {"entryPointName":"web","level":"debug","msg":"Starting","time":"2027-01-04T17:00:05Z"}
+    haproxy | Jan  4 17:00:05 lb haproxy[1]: 10.0.0.1:5 [04/Jan/2027:17:00:05.000] edge/1: SSL handshake failure
+    """)
+    void aServersOwnMessageIsNoRequest(String name, String line) {
+        assertThat(format(name).parse(line.getBytes(UTF_8))).isInstanceOf(ParsedLine.NoRequest.class);
+    }
+
+    @Test
+    void aFieldThatWasAppendedToEnvoysDoesNotShiftTheDomain() {
+        String line = """
+                [2027-01-04T17:00:05.000Z] "GET /x HTTP/2" 200 - 0 9 7 - "-" "c" "id" "a.b" "10.0.0.1:80" "HIT"
+                """;
+
+        assertThat(format("envoy").parse(line.getBytes(UTF_8))).isInstanceOf(ParsedLine.Misfit.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"http://a.b*, *", "http://c.dhttps://a.b/x, /x", "http://a.b?x, /"})
+    void varnishsHostIsToldFromATargetWithoutASlash(String target, String path) {
+        String line =
+                "::1 - - [04/Jan/2027:17:00:05 +0000] \"OPTIONS %s HTTP/1.1\" 200 9 \"-\" \"-\"".formatted(target);
+
+        assertThat(read(format("varnish"), line))
+                .isEqualTo(RECORD.formatted("null").replace("/x", path));
+    }
+
+    @Test
+    void theTimesOfSeveralUpstreamServersAreAdded() {
+        LineFormat format = FormatResolver.forRequest("like = nginx-json", "latency_us = seconds upstream");
+        String line = """
+                {"msec":"1799082005","host":"a.b","uri":"/x","status":200,"bytes_sent":9,"upstream":"5.004, - : 0.120"}""";
+
+        assertThat(read(format, line)).isEqualTo(RECORD.formatted("5124000"));
+    }
+
+    @Test
+    void aHeaderNamesTheColumnsOfCloudFront() {
+        LineFormat format = format("cloudfront");
+
+        assertThat(read(format, "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem"))
+                .isEmpty();
+        assertThat(read(format, "2027-01-04\t17:00:05\t200\t9\ta.b\t/x")).isEqualTo(RECORD.formatted("null"));
+    }
+
+    @Test
+    void aUsersFileAddsToAStockFormatAndItsSlipsAreNamed(@TempDir Path folder) throws Exception {
+        Path file = Files.writeString(
+                folder.resolve("my"), "\uFEFFlike = caddy\r\nland = text geo.land | default null\r\n");
+        String line = "{\"ts\":1799082005,\"request\":{\"host\":\"a.b\",\"uri\":\"/x\"},\"status\":200,\"size\":9}";
+        assertThat(read(format(file.toString()), line)).isEqualTo(RECORD.formatted("null,\"land\":null"));
+
+        Files.writeString(file, "like = caddy\nland = txt geo.land");
+        assertThatThrownBy(() -> format(file.toString())).hasMessageContaining("found txt");
+    }
+
+    private static LineFormat format(String name) {
+        return FormatResolver.of(name, Optional.empty(), Map.of());
+    }
+
+    private static String read(LineFormat format, String line) {
+        return format.parse(line.getBytes(UTF_8)) instanceof ParsedLine.Request(byte[] json)
+                ? new String(json, UTF_8)
+                : "";
+    }
+}

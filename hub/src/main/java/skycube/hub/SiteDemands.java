@@ -1,0 +1,103 @@
+package skycube.hub;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import skycube.cube.Column;
+import skycube.cube.SiteLocation;
+import skycube.cube.View;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
+import skycube.cube.aggregate.ViewLocationSpecializer;
+import skycube.hub.model.SlidingPanePolicy;
+import skycube.sql.Plan;
+import skycube.wire.Catalog;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.QueryDefinition;
+import skycube.wire.RegionPeriod;
+
+/**
+ * Derives from the catalog what the standing queries ask of one site, so that this never crosses a link. The site's region
+ * comes from the fleet, and never from a topology file. Only one thread may use an instance.
+ */
+public final class SiteDemands {
+    /** A listing must show each group with 0.02% of the records, and there can be this many. */
+    static final int LISTING_DEPTH = 5_000;
+
+    /** A site that is asked for log lines looks this often whether it has sealed their span. */
+    private static final long LISTING_REFRESH_MILLIS = 1_000;
+
+    private final Function<String, Plan> compiler;
+    private final String site;
+    private final SortedMap<Long, List<ViewDemand>> byQuery = new TreeMap<>();
+    private Catalog known = Catalog.EMPTY;
+
+    public SiteDemands(Function<String, Plan> compiler, String site) {
+        this.compiler = compiler;
+        this.site = site;
+    }
+
+    /** A definition is compiled only if it is new since the last call, or if the fleet has changed. */
+    public List<ViewDemand> of(Catalog catalog) {
+        if (!catalog.fleet().equals(known.fleet())) {
+            byQuery.clear();
+            known = Catalog.EMPTY;
+        }
+        Catalog before = known;
+        known = catalog;
+        Catalog.livePartsOf(catalog.removedSince(before)).forEach(part -> byQuery.remove(part.id()));
+        Catalog.livePartsOf(catalog.addedSince(before)).forEach(part -> byQuery.put(part.id(), compile(part)));
+        var all = new ArrayList<ViewDemand>(byQuery.size());
+        byQuery.values().forEach(demands -> demands.forEach(all::add));
+        return all;
+    }
+
+    /** The list is empty if the query does not concern this site, or cannot be compiled, which the hubs report. */
+    private List<ViewDemand> compile(QueryDefinition definition) {
+        Plan plan;
+        try {
+            plan = compiler.apply(definition.sql());
+        } catch (RuntimeException | StackOverflowError _) {
+            return List.of();
+        }
+        if (plan.usesRegion()) {
+            return known.fleet()
+                    .flatMap(fleet -> fleet.site(site).map(member -> byPeriod(definition, plan, fleet, member)))
+                    .orElse(List.of());
+        }
+        return plan.covers(new SiteLocation(site, ""))
+                ? List.of(demand(definition, plan, plan.view().id(), plan.view(), definition.windows(), Long.MAX_VALUE))
+                : List.of();
+    }
+
+    private static List<ViewDemand> byPeriod(QueryDefinition definition, Plan plan, Fleet fleet, FleetSite site) {
+        var demands = new ArrayList<ViewDemand>();
+        for (RegionPeriod period : RegionPeriod.allOf(fleet)) {
+            SiteLocation place = site.placeAt(period.from());
+            WindowSeries windows = definition.windows().startingFrom(period.from());
+            if (windows.first() < period.until() && plan.covers(place)) {
+                View view = plan.view().tests(Column.Location.region)
+                        ? ViewLocationSpecializer.bind(plan.view(), place)
+                        : plan.view();
+                demands.add(demand(definition, plan, period.idOf(plan.view()), view, windows, period.until()));
+            }
+        }
+        return demands;
+    }
+
+    private static ViewDemand demand(
+            QueryDefinition definition, Plan plan, long id, View view, WindowSeries windows, long until) {
+        if (plan.listsRecords()) {
+            return new ViewDemand(id, view, windows, until, LISTING_REFRESH_MILLIS, true, 0, true);
+        }
+        boolean whole =
+                plan.listsAll() && !definition.bounded() && plan.percentiles().isEmpty();
+        int depth = plan.limit().orElse(plan.listsAll() ? LISTING_DEPTH : 100);
+        var demand =
+                new ViewDemand(id, view, windows, until, definition.refreshMillis(), whole, depth, plan.listsAll());
+        return SlidingPanePolicy.of(definition, plan).map(demand::byPanes).orElse(demand);
+    }
+}

@@ -1,0 +1,94 @@
+package skycube.hub.alerts;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Predicate;
+import skycube.cube.Now;
+
+/** What one Alertmanager is owed. No step looks at more pages than it hands out. The {@link AlertOutbox}'s lock guards it. */
+final class AlertmanagerQueue {
+    /** In elapsed time, when a page was last sent, and when it was last sent or passed over. */
+    private record Lease(long sentAt, long reviewedAt) {}
+
+    /** Pages that have fired or ended since it was last told of them, oldest first. */
+    private final LinkedHashSet<FiredAlert> news = new LinkedHashSet<>();
+    /** Each page that it may hold, the one that is next up for renewal first. */
+    private final LinkedHashMap<FiredAlert, Lease> leases = new LinkedHashMap<>();
+
+    private final List<FiredAlert> underWay = new ArrayList<>();
+    private long takenAt;
+    /** It may have restarted then, and forgotten all that it was sent before. */
+    private long failedAt = Now.LONG_AGO;
+
+    void onFired(FiredAlert page) {
+        news.add(page);
+    }
+
+    /** The process before this one may have sent it, so it is due for renewal. */
+    void onRestored(FiredAlert page) {
+        leases.put(page, new Lease(Now.LONG_AGO, Now.LONG_AGO));
+    }
+
+    /** Of a page that it was never offered it need hear nothing, so an Alertmanager that is down causes no backlog. */
+    void onEnded(FiredAlert page) {
+        if (leases.containsKey(page)) {
+            news.add(page);
+        } else {
+            news.remove(page);
+        }
+    }
+
+    boolean owes(FiredAlert page) {
+        return news.contains(page) || leases.containsKey(page);
+    }
+
+    int backlog() {
+        return news.size();
+    }
+
+    /**
+     * News first, and then the renewals of pages that were last reviewed by that elapsed time.
+     *
+     * @param mayWait says which pages are to be renewed only when their lease needs it
+     */
+    List<FiredAlert> take(int most, long renewUpTo, Predicate<FiredAlert> mayWait, Now now) {
+        underWay.clear();
+        takenAt = now.elapsed();
+        while (underWay.size() < most && !news.isEmpty()) {
+            send(news.removeFirst(), now);
+        }
+        while (underWay.size() < most
+                && !leases.isEmpty()
+                && leases.firstEntry().getValue().reviewedAt() <= renewUpTo) {
+            FiredAlert page = leases.firstEntry().getKey();
+            long sentAt = leases.firstEntry().getValue().sentAt();
+            if (mayWait.test(page) && sentAt > failedAt && now.since(sentAt) < AlertOutbox.LEASE_MILLIS / 3) {
+                leases.putLast(page, new Lease(sentAt, now.elapsed()));
+            } else {
+                send(page, now);
+            }
+        }
+        return List.copyOf(underWay);
+    }
+
+    /** Returns the pages of the last {@link #take} that it needs no more: those that were sent as ended. */
+    List<FiredAlert> onDelivered() {
+        List<FiredAlert> done = underWay.stream()
+                .filter(page -> page.isEnded && !news.contains(page))
+                .toList();
+        done.forEach(leases::remove);
+        return done;
+    }
+
+    void onFailed() {
+        failedAt = takenAt;
+        underWay.reversed().forEach(news::addFirst);
+    }
+
+    private void send(FiredAlert page, Now now) {
+        underWay.add(page);
+        leases.putLast(page, new Lease(now.elapsed(), now.elapsed()));
+    }
+}

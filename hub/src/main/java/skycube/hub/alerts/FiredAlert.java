@@ -1,0 +1,45 @@
+package skycube.hub.alerts;
+
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+
+/** An alert that has fired, until every Alertmanager has been told of its end. The {@link AlertOutbox}'s lock guards it. */
+final class FiredAlert {
+    /** What raised it: a query's id and name, or the name of one of the hub's own alerts. */
+    String owner;
+
+    Alert alert;
+    /** Whether the Alertmanagers are to be told that it has ended, and when that was decided. */
+    boolean isEnded;
+
+    long endedAt;
+
+    FiredAlert(String owner, Alert alert) {
+        this.owner = owner;
+        this.alert = alert;
+    }
+
+    AlertmanagerNotice notice(long time) {
+        // Alertmanager refuses an end that is not after the start, and a hub's time can be corrected backwards.
+        long endsAt = isEnded ? Math.min(endedAt, time) : time + AlertOutbox.LEASE_MILLIS;
+        return new AlertmanagerNotice(
+                alert.labels(), alert.annotations(), Math.min(alert.since(), Math.min(time, endsAt - 1)), endsAt);
+    }
+
+    /** Whether its newest true window has ended, so that a hub which hears more sites may have resolved it. */
+    boolean mayBeOver(long time) {
+        return alert.trueUntil() <= time;
+    }
+
+    void write(ByteWriter out) {
+        Alert.writeTexts(alert.labels(), out);
+        Alert.writeTexts(alert.annotations(), out);
+        out.signed(alert.since());
+    }
+
+    static FiredAlert read(String owner, ByteReader in) {
+        return new FiredAlert(
+                owner,
+                new Alert(Alert.readTexts(in), Alert.State.FIRING, Alert.readTexts(in), in.signed(), Long.MAX_VALUE));
+    }
+}

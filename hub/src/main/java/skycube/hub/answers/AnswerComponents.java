@@ -1,0 +1,326 @@
+package skycube.hub.answers;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import skycube.cube.Now;
+import skycube.hub.claims.ClaimSender;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.links.AnswerMessageListener;
+import skycube.hub.links.LinkState;
+import skycube.hub.links.SiteReceiver;
+import skycube.hub.links.TailRoutes;
+import skycube.hub.model.HubDependencies;
+import skycube.hub.model.WorkerPool;
+import skycube.hub.tails.TailFetcher;
+import skycube.wire.Fleet;
+import skycube.wire.FleetMessage;
+import skycube.wire.FleetSite;
+import skycube.wire.Message;
+import skycube.wire.QueryDefinition;
+import skycube.wire.TailMessage;
+
+/** Puts together the parts that make and serve answers, and tells them of the events that concern several. */
+public final class AnswerComponents implements AnswerMessageListener {
+    private static final long TIDY_MILLIS = 2_000;
+
+    /** Tidying goes through all plans, so it is rarer with thousands of them. */
+    private static final long TIDY_MILLIS_PER_PLAN = 1;
+
+    private final LinkState links;
+    private final FinalAnswerStore finals;
+    private final WindowStore windowStore;
+    private final SharedPlans sharedPlans;
+    private final WindowExpiry expiry;
+    private final FinalPublisher publisher;
+    private final Evaluator evaluator;
+    private final LargeFinals largeFinals;
+    private final WindowTotalsUpkeep upkeep;
+    private final SiteObligationsFinder needs;
+    private final AnswerReader reader;
+    private final CatchUpAnswerGate gate;
+    private final ChangedWindowPolicy changed;
+    private final ClaimSender claims;
+    private final PeerCopyCoordinator copies;
+    private final WindowSitesFinder rollCall;
+    private final AnswerClock clock;
+    private final AnswerScheduler scheduler;
+
+    private final CostlyViews costly = new CostlyViews();
+    private Fleet fleet;
+
+    private long tidiedAt = Now.LONG_AGO;
+
+    public AnswerComponents(
+            HubDependencies parts,
+            WindowStore windowStore,
+            LinkState links,
+            WorkerPool workerPool,
+            ClaimSender claims) {
+        this.claims = claims;
+        this.links = links;
+        fleet = parts.draft();
+        var budget = new EvaluationBudget(parts.capacity());
+        clock = new AnswerClock(links.sites(), this::onTimeCorrected);
+        finals = new FinalAnswerStore(parts.store());
+        this.windowStore = windowStore;
+        sharedPlans = new SharedPlans(fleet, parts.store(), finals, windowStore.siteNumbers());
+        changed = new ChangedWindowPolicy(
+                fleet, finals, claims.sent(), links.membership().diskLosses());
+        expiry = new WindowExpiry(sharedPlans, finals, links, changed);
+        gate = new CatchUpAnswerGate(links);
+        publisher = new FinalPublisher(fleet, links, finals, claims, changed);
+        copies = new PeerCopyCoordinator(parts, windowStore, links, finals, expiry, publisher);
+        rollCall = new WindowSitesFinder(fleet, windowStore, links);
+        long heapBytes = parts.capacity().heapBytes();
+        var tails = new TailFetcher(parts.store(), windowStore::knownLog, links.tails(), heapBytes);
+        var builder =
+                new LargeFinalBuilder(tails, workerPool, finals, heapBytes, publisher::isBlocked, publisher::show);
+        largeFinals = new LargeFinals(windowStore, sharedPlans, rollCall, publisher, changed, tails, builder);
+        evaluator =
+                new Evaluator(rollCall, windowStore, links, workerPool, largeFinals, publisher, changed, gate, budget);
+        upkeep = new WindowTotalsUpkeep(windowStore, sharedPlans, links, budget, parts.memoryBytes());
+        needs = new SiteObligationsFinder(sharedPlans, links, largeFinals, parts.layout());
+        reader = new AnswerReader(sharedPlans, finals, expiry, links, clock);
+        var refinement =
+                new RefinementScheduler(links, windowStore, copies.finals(), copies.totals(), gate, workerPool);
+        scheduler = new AnswerScheduler(
+                sharedPlans,
+                windowStore,
+                links,
+                clock,
+                expiry,
+                copies.recovery(),
+                gate,
+                publisher,
+                refinement,
+                budget,
+                evaluator);
+    }
+
+    /** Call it once, with the queries that the store has. */
+    public void onStart(List<QueryDefinition> queries, Now now) {
+        sharedPlans.onNewFingerprint(query -> windowStore.markLost(LegacyFinalsMigration.shownWindowsOf(query, now)));
+        sharedPlans.update(List.of(), queries);
+        windowStore.addNullCounts(sharedPlans::shapeOf);
+        expiry.noteEarlierDeletions(fleet.finalsMillis(), now);
+    }
+
+    public void onFleet(Fleet next) {
+        if (!next.hubs().equals(fleet.hubs())) {
+            askPeerAnew();
+        }
+        largeFinals.abandonAfter(next.firstDifferenceFrom(fleet));
+        fleet = next;
+        publisher.onFleet(next);
+        rollCall.onFleet(next);
+        copies.onFleet(next);
+        changed.onFleet(next);
+        sharedPlans.onFleet(next);
+    }
+
+    /** The hub has not run for a while. No open answer is shown until {@link #onCaughtUp}. */
+    public void onResumed() {
+        gate.onResumed();
+        copies.finals().abandonAll();
+        sharedPlans.queries().forEach(query -> query.answerCache().clear());
+        sharedPlans.pendingAnswers().forEach(PendingAnswer::onHubResumed);
+    }
+
+    /** The hub has heard those who are in reach, after a start or a pause. */
+    public void onCaughtUp(Now now) {
+        gate.onCaughtUp(now);
+        sharedPlans.wakeAll();
+    }
+
+    /** Whether open answers are still kept back for news of the time for which the hub was away. Any thread may ask. */
+    public boolean isAwaitingNews() {
+        return gate.isAwaitingNews();
+    }
+
+    /**
+     * @param isSure false while the hub may have missed a change of the fleet, and so makes no final
+     * @param knowsRegions false while the other hub may be going by other regions
+     */
+    public void setFleetKnowledge(boolean isSure, boolean knowsRegions) {
+        publisher.setSureOfFleet(isSure);
+        gate.setKnowsRegions(knowsRegions);
+    }
+
+    public void onPeersState(FleetMessage.HubState state) {
+        if (changed.onPeersState(state)) {
+            copies.finals().abandonAll();
+            sharedPlans
+                    .pendingAnswers()
+                    .filter(pending -> pending.inquiry().isRequired())
+                    .forEach(PendingAnswer::askPeerAnew);
+            copies.recovery().onPeersClaimant(state.claimant());
+        }
+    }
+
+    /** Whether this hub's disk may be empty or old, and it has yet to copy the other's finals. Any thread may ask. */
+    public boolean isRefillingFinals() {
+        return copies.recovery().isRefilling();
+    }
+
+    /** This hub's disk lacks what the cluster has done, so it may lack final answers too. */
+    public void onDiskFoundOld(Now now) {
+        links.membership().diskLosses().onDiskFoundOld(links.sites().latestTime(now));
+        claims.onFinalsLost();
+        copies.recovery().onDiskFoundOld();
+    }
+
+    /** Whether the other hub may have the only copy of some final answers. */
+    public boolean isCopyingFinals() {
+        return links.peer().name().isPresent() && copies.recovery().isUnderWay();
+    }
+
+    /** Forgets which final answers the other hub has denied having. */
+    private void askPeerAnew() {
+        sharedPlans.pendingAnswers().forEach(PendingAnswer::onFleetChanged);
+    }
+
+    /** Sets the versions of the fleet whose regions may yet replace those of the present one. */
+    public void setAlternatives(List<Fleet> versions) {
+        if (rollCall.setAlternatives(versions)) {
+            sharedPlans.all().stream()
+                    .filter(sharedPlan -> sharedPlan.plan().usesRegion())
+                    .forEach(sharedPlan -> sharedPlan.pendingAnswers().values().forEach(PendingAnswer::touch));
+        }
+    }
+
+    public void disconnectFollowers() {
+        sharedPlans.queries().forEach(LiveQueryState::disconnectFollowers);
+    }
+
+    /** They are then copied from the other hub, or made again. */
+    public void discardFinals() {
+        disconnectFollowers();
+        sharedPlans.startOver();
+        claims.onFinalsLost();
+        finals.deleteAll();
+        // The window store does not remember which of their windows it has cleared, and the next fleet may count them
+        // again.
+        fleet.sites().stream()
+                .filter(site ->
+                        site.until() != Long.MAX_VALUE || site.writeOff().isPresent())
+                .forEach(site -> links.sites().forgetReports(site.name()));
+    }
+
+    /** Tells the sites that have yet to begin, or have left service and the vote, and are needed by no window that is not final. Use it at once. */
+    public Predicate<FleetSite> retiredSites() {
+        return needs.retiredSites(clock.time());
+    }
+
+    public void onNews(WindowStore.News news, Now now) {
+        sharedPlans.ofView(news.view()).forEach(sharedPlan -> sharedPlan.onNews(news, now));
+        upkeep.onNews(news);
+    }
+
+    /** How many copies of the window's totals the pending answers hold. */
+    public int copiesOf(WindowId windowId) {
+        return sharedPlans
+                .ofWindow(windowId)
+                .filter(sharedPlan -> sharedPlan.pendingAnswers().containsKey(windowId.window()))
+                .mapToInt(sharedPlan -> sharedPlan.panelsIn(windowId.window()))
+                .sum();
+    }
+
+    /** A site has let a window's records go, so it can never be final unless the other hub has it. */
+    @Override
+    public void onGone(String site, WindowId windowId) {
+        sharedPlans.ofWindow(windowId).forEach(sharedPlan -> sharedPlan.onGone(site, windowId.window()));
+    }
+
+    @Override
+    public void onTooCostly(String site, WindowId windowId, Now now) {
+        if (!sharedPlans.ofView(windowId.view()).isEmpty()) {
+            costly.note(site, windowId, now);
+        }
+    }
+
+    @Override
+    public void onTailMessage(TailRoutes.Way way, TailMessage message) {
+        largeFinals.onMessage(way, message);
+    }
+
+    @Override
+    public void onPeerMessage(Message message, Now now) {
+        copies.onPeerMessage(message, now);
+    }
+
+    public void poll(Now now) {
+        long time = clock.read(now);
+        gate.onTurnBegun();
+        copies.poll(news -> onNews(news, now), now);
+        evaluator.act(now);
+        largeFinals.poll(now);
+        scheduler.poll(now);
+        copies.recovery().poll(sharedPlans.queries(), time, now);
+        upkeep.markFullIfDue(now);
+        if (now.since(tidiedAt)
+                >= Math.max(
+                        TIDY_MILLIS, TIDY_MILLIS_PER_PLAN * sharedPlans.all().size())) {
+            tidiedAt = now.elapsed();
+            tidy(time, now);
+        }
+    }
+
+    private void onTimeCorrected(long time) {
+        gate.onTimeCorrected(time);
+        sharedPlans.wakeAll();
+        copies.recovery().onTimeCorrected();
+        sharedPlans.all().forEach(sharedPlan -> sharedPlan.onTimeCorrected(time));
+    }
+
+    private void tidy(long time, Now now) {
+        sharedPlans.saveProgress();
+        needs.refresh(time);
+        publisher.tidy();
+        costly.forgetOld(now);
+        largeFinals.tidy(now);
+        upkeep.discardUnneeded(time, now);
+        Set<Long> shrunk = sharedPlans.takeShrunkViews();
+        for (SiteReceiver receiver : links.sites().active()) {
+            receiver.traffic().retainViews(view -> !sharedPlans.ofView(view).isEmpty());
+            if (!shrunk.isEmpty()) {
+                receiver.orders().retain((view, length) -> !shrunk.contains(view) || sharedPlans.uses(view, length));
+            }
+        }
+        if (clock.hearsAnySite(now)) {
+            // The fleet on an old disk may have a retention that has since been made longer.
+            if (publisher.isSureOfFleet()) {
+                expiry.tidy(fleet.finalsMillis(), time, now);
+            }
+            links.deactivateSilent(retiredSites().and(site -> time >= site.since()), now);
+        }
+    }
+
+    /** Of the windows that the site is in, all that start before this are final or suspended. */
+    public long neededFrom(String site) {
+        return needs.neededFrom(site);
+    }
+
+    /** What the unfinished windows need of any site. Use it at once. */
+    public Function<SiteReceiver, SiteObligations> surveySites(Now now) {
+        return needs.survey(clock.time(), now);
+    }
+
+    public SharedPlans plans() {
+        return sharedPlans;
+    }
+
+    public AnswerReader reader() {
+        return reader;
+    }
+
+    public CostlyViews costlyViews() {
+        return costly;
+    }
+
+    public DerivedResultStore derivedFinals() {
+        return finals.derived();
+    }
+}

@@ -1,0 +1,102 @@
+package skycube.hub.answers;
+
+import java.util.function.Consumer;
+import skycube.cube.CorruptException;
+import skycube.cube.Now;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.links.LinkState;
+import skycube.hub.model.HubDependencies;
+import skycube.wire.CopyMessage;
+import skycube.wire.CopyMessage.FinalPart;
+import skycube.wire.CopyMessage.FinalWanted;
+import skycube.wire.CopyMessage.SiteTotalsPart;
+import skycube.wire.CopyMessage.SiteTotalsWanted;
+import skycube.wire.Fleet;
+import skycube.wire.Message;
+
+/** Puts together the parts that fetch final answers and sites' totals from the other hub, and acts on what they bring. */
+final class PeerCopyCoordinator {
+    private final FinalAnswerStore finals;
+    private final FinalsCopier copier;
+    private final SiteTotalsCopier totalsCopier;
+    private final FinalsRecovery recovery;
+    private final WindowExpiry expiry;
+    private final FinalPublisher publisher;
+
+    PeerCopyCoordinator(
+            HubDependencies parts,
+            WindowStore windowStore,
+            LinkState links,
+            FinalAnswerStore finals,
+            WindowExpiry expiry,
+            FinalPublisher publisher) {
+        this.finals = finals;
+        this.expiry = expiry;
+        this.publisher = publisher;
+        copier = new FinalsCopier(finals, links.peer());
+        totalsCopier =
+                new SiteTotalsCopier(windowStore, links.peer(), parts.capacity().heapBytes());
+        recovery = new FinalsRecovery(parts.store(), finals, copier, links);
+    }
+
+    FinalsCopier finals() {
+        return copier;
+    }
+
+    SiteTotalsCopier totals() {
+        return totalsCopier;
+    }
+
+    FinalsRecovery recovery() {
+        return recovery;
+    }
+
+    void onFleet(Fleet next) {
+        copier.onFleet(next);
+        totalsCopier.onFleetChanged();
+    }
+
+    void onPeerMessage(Message message, Now now) {
+        switch (message) {
+            case FinalWanted wanted -> copier.onWanted(wanted);
+            case FinalPart part -> copier.onPart(part, now);
+
+            case CopyMessage.HeldHours hours -> recovery.onHeldHours(hours);
+            case SiteTotalsWanted wanted -> totalsCopier.onWanted(wanted);
+            case SiteTotalsPart part -> totalsCopier.onPart(part, now);
+            default ->
+                throw new CorruptException(
+                        "a hub does not send " + message.getClass().getSimpleName());
+        }
+    }
+
+    /** @param onNews is told of the totals that have been learnt */
+    void poll(Consumer<WindowStore.News> onNews, Now now) {
+        totalsCopier.poll(onNews, now);
+        copier.poll(now).forEach(this::onCopyEnded);
+    }
+
+    private void onCopyEnded(FinalsCopier.Outcome outcome) {
+        recovery.onCopyEnded(outcome);
+        SharedPlan sharedPlan = outcome.sharedPlan();
+        sharedPlan.wake();
+        if (outcome.isCopied()) {
+            expiry.onCopied(sharedPlan, outcome.window());
+            sharedPlan.queries().stream()
+                    .filter(query -> query.windows().has(outcome.window()))
+                    .forEach(query -> query.onCopied(outcome.window()));
+        }
+        if (sharedPlan.pendingAnswers().get(outcome.window()) instanceof PendingAnswer pending) {
+            if (outcome.isCopied()) {
+                publisher.show(pending);
+            } else {
+                pending.onPeerLacksFinal();
+            }
+        } else if (outcome.isCopied() && sharedPlan.isFollowed(outcome.window())) {
+            sharedPlan
+                    .finalAnswer(outcome.window(), finals)
+                    .map(AnswerVersion::ofFinal)
+                    .ifPresent(sharedPlan::publish);
+        }
+    }
+}

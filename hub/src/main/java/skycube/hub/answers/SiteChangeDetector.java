@@ -1,0 +1,63 @@
+package skycube.hub.answers;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import skycube.cube.Now;
+import skycube.hub.links.SiteReceiver;
+import skycube.hub.links.SiteReceiverRegistry;
+import skycube.hub.model.SiteNumbers;
+import skycube.wire.FrameChainId;
+
+/** Finds the sites of which something has changed that answers depend on, and that no report tells of. */
+final class SiteChangeDetector {
+    private record State(
+            FrameChainId chain,
+            boolean isReachable,
+            boolean isSpeaking,
+            boolean isLed,
+            boolean hasFreshNews,
+            boolean hasSilentProducers) {}
+
+    private final SiteReceiverRegistry sites;
+    private final SiteNumbers numbers;
+    private final Map<String, State> states = new HashMap<>();
+    private final BitSet speaking = new BitSet();
+    private long changedAt = Now.LONG_AGO;
+
+    SiteChangeDetector(SiteReceiverRegistry sites, SiteNumbers numbers) {
+        this.sites = sites;
+        this.numbers = numbers;
+    }
+
+    /** The sites whose frames are coming. The caller must not change it. */
+    BitSet speaking() {
+        return speaking;
+    }
+
+    /** When any site last changed. */
+    long changedAt() {
+        return changedAt;
+    }
+
+    /** Those that have changed since the last call. */
+    BitSet take(Now now) {
+        var changed = new BitSet();
+        for (SiteReceiver site : sites.active()) {
+            var state = new State(
+                    site.chain(),
+                    site.isReachable(now),
+                    site.isSpeaking(now),
+                    site.leads(),
+                    site.recency().hasFreshNews(),
+                    site.progress().silentProducers() > 0);
+            if (!state.equals(states.get(site.site().name()))) {
+                states.put(site.site().name(), state);
+                changed.set(numbers.of(site.site().name()));
+                speaking.set(numbers.of(site.site().name()), state.isSpeaking);
+                changedAt = now.elapsed();
+            }
+        }
+        return changed;
+    }
+}

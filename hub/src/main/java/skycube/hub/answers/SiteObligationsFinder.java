@@ -1,0 +1,119 @@
+package skycube.hub.answers;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import skycube.cube.Now;
+import skycube.hub.links.BacklogForecast;
+import skycube.hub.links.LinkState;
+import skycube.hub.links.SiteReceiver;
+import skycube.hub.model.RetentionHold;
+import skycube.hub.model.SiteNumbers;
+import skycube.wire.ClusterLayout;
+import skycube.wire.FleetSite;
+
+/** Says what the windows that are not final still need of each site: what it must keep, and what it has yet to send. */
+final class SiteObligationsFinder {
+    /** Sites are told what is still needed in steps this coarse, so that it is seldom news. */
+    private static final long NEEDED_STEP_MILLIS = 600_000;
+
+    /** A window is promised to be final this long after its site could seal it, if nothing has failed. */
+    private static final long FINAL_WITHIN_MILLIS = 30_000;
+
+    private final SharedPlans sharedPlans;
+    private final SiteNumbers numbers;
+    private final LinkState links;
+    private final LargeFinals largeFinals;
+    private final Map<String, Long> latenessMillis;
+
+    private Map<String, Long> neededFrom = Map.of();
+
+    SiteObligationsFinder(SharedPlans sharedPlans, LinkState links, LargeFinals largeFinals, ClusterLayout file) {
+        this.sharedPlans = sharedPlans;
+        this.links = links;
+        this.largeFinals = largeFinals;
+        numbers = sharedPlans.siteNumbers();
+        latenessMillis = file.sites().stream()
+                .collect(Collectors.toMap(ClusterLayout.Site::name, ClusterLayout.Site::latenessMillis));
+    }
+
+    void refresh(long time) {
+        neededFrom = sharedPlans.unfinishedWindows().neededFrom(time);
+    }
+
+    /** As of the last {@link #refresh}. */
+    long neededFrom(String site) {
+        return Math.floorDiv(neededFrom.getOrDefault(site, 0L), NEEDED_STEP_MILLIS) * NEEDED_STEP_MILLIS;
+    }
+
+    /** Tells the sites that have yet to begin, or are out of service and in no window that is not final. Use it at once. */
+    Predicate<FleetSite> retiredSites(long time) {
+        boolean areAllInService = links.sites().all().stream()
+                .allMatch(receiver -> receiver.site().isInServiceAt(time));
+        BitSet waitedFor =
+                areAllInService ? new BitSet() : sharedPlans.unfinishedWindows().waitedFor();
+        return site -> time < site.since()
+                || (!site.isInServiceAt(time)
+                        && !links.sites().isVoter(site.name())
+                        && !waitedFor.get(numbers.of(site.name())));
+    }
+
+    /** Looks at each query and window once, and returns what they need of any site. Use it at once. */
+    Function<SiteReceiver, SiteObligations> survey(long time, Now now) {
+        Function<String, BacklogForecast.Debt> debts = debts(time, now);
+        Function<String, List<String>> awaited = awaited(time, now);
+        Predicate<FleetSite> isRetired = retiredSites(time);
+        boolean hasAllQueries = links.hasAllQueries(now);
+        return receiver -> {
+            String site = receiver.site().name();
+            boolean keepsRecords = !receiver.isReachable(now) || !hasAllQueries;
+            return new SiteObligations(
+                    debts.apply(site),
+                    new RetentionHold(neededFrom(site), awaited.apply(site), keepsRecords),
+                    isRetired.test(receiver.site()));
+        };
+    }
+
+    /** By site, the absent sites and hub for which it keeps something. */
+    private Function<String, List<String>> awaited(long time, Now now) {
+        BitSet absent = setOf(links.sites().active().stream().filter(site -> !site.isReachable(now)));
+        Map<Integer, BitSet> awaited =
+                absent.isEmpty() ? Map.of() : sharedPlans.unfinishedWindows().awaitedWithEach(absent, time);
+        var namesBySet = new HashMap<BitSet, List<String>>();
+        return site -> namesBySet.computeIfAbsent(
+                awaited.getOrDefault(numbers.of(site), new BitSet()),
+                set -> Stream.concat(
+                                numbers.namesOf(set).sorted().limit(RetentionHold.MOST_SITES),
+                                links.peer().name().filter(_ -> !links.peer().isUp()).stream())
+                        .toList());
+    }
+
+    private Function<String, BacklogForecast.Debt> debts(long time, Now now) {
+        List<PendingAnswer> all = sharedPlans.pendingAnswers().toList();
+        var owed = new OverdueWindowCounter(
+                all.stream().filter(pending -> pending.window().end() <= time).toList(),
+                end -> setOf(links.sites().all().stream().filter(site -> isDue(site, time - end, now))));
+        List<PendingAnswer> toMerge =
+                all.stream().filter(pending -> pending.merge().groups() > 0).toList();
+        return site -> new BacklogForecast.Debt(
+                owed.count(numbers.of(site)),
+                owed.unsent(numbers.of(site)),
+                largeFinals.millisToMerge(
+                        toMerge.stream().filter(pending -> pending.sharedPlan().restsOn(site, pending.window()))));
+    }
+
+    /** A healthy site always has some windows that have just ended, and it does not owe those yet. */
+    private boolean isDue(SiteReceiver site, long millisSinceEnd, Now now) {
+        long lateness = latenessMillis.getOrDefault(site.site().name(), ClusterLayout.Site.DEFAULT_LATENESS_MILLIS);
+        return !site.isReachable(now) || millisSinceEnd > lateness + FINAL_WITHIN_MILLIS;
+    }
+
+    private BitSet setOf(Stream<SiteReceiver> sites) {
+        return numbers.setOf(sites.map(receiver -> receiver.site().name()));
+    }
+}

@@ -1,0 +1,158 @@
+package skycube.hub.answers;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import skycube.cube.Now;
+import skycube.hub.asks.DecidingGroups.Blur;
+import skycube.hub.asks.OpenWindowSteering;
+import skycube.hub.asks.OpenWindowSteering.Haste;
+import skycube.hub.asks.PercentileBandPlanner;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.links.LinkState;
+import skycube.hub.links.SiteReceiver;
+import skycube.hub.model.WorkerPool;
+import skycube.wire.OrderMessage.Ask;
+
+/** Decides from an open answer what the sites should send, and whether that is worth waiting for before it is shown. */
+final class SiteSteeringPlanner {
+    private static final long NEW_CHAIN_MILLIS = 10_000;
+
+    /** The promise of use begins 15 s into a window, and refreshes are up to 7.5 s apart. */
+    private static final long YOUNG_MILLIS = 7_000;
+
+    /** The maps are by site. */
+    record Advice(
+            EvaluationResult on,
+            AnswerVersion result,
+            Haste haste,
+            Map<String, OpenWindowSteering.Wish> wishes,
+            Map<String, Ask> asks) {}
+
+    private final WindowStore windowStore;
+    private final LinkState links;
+    private final WorkerPool workerPool;
+    /** When a site that takes this hub's orders was last found to have none, as in a new chain. */
+    private long newestChainAt = Now.LONG_AGO;
+
+    private List<String> withBacklog = List.of();
+    private long clusterTime;
+
+    SiteSteeringPlanner(WindowStore windowStore, LinkState links, WorkerPool workerPool) {
+        this.windowStore = windowStore;
+        this.links = links;
+        this.workerPool = workerPool;
+    }
+
+    /** Comes before each round of advice. */
+    void noteSites(Now now) {
+        clusterTime = links.sites().time().now(now);
+        withBacklog = links.sites().all().stream()
+                .filter(site -> site.progress().backlogKilobytes() > 0)
+                .map(site -> site.site().name())
+                .toList();
+        for (SiteReceiver receiver : links.sites().active()) {
+            newestChainAt = receiver.leads() && receiver.orders().takeIsNew() ? now.elapsed() : newestChainAt;
+        }
+    }
+
+    /**
+     * Workers may call it while the hub's thread waits for them.
+     *
+     * @param mergeAsks by site; present if only a merge on disk can make the answer final
+     */
+    Advice advise(EvaluationResult one, Optional<Map<String, Ask>> mergeAsks, Now now) {
+        PendingAnswer pending = one.pending();
+        boolean overflows = pending.sharedPlan().plan().listsAll() && mergeAsks.isPresent();
+        Haste haste = hasteOf(one, now);
+        return new Advice(
+                one,
+                pending.answer().inSuccession(one.conclusion().shown()),
+                haste,
+                one.evaluation()
+                        .wishes(
+                                one.conclusion(),
+                                haste,
+                                (wishes, withholding) ->
+                                        pending.steering().passes(wishes, withholding, newestChainAt, now)),
+                one.evaluation().asks(one.conclusion(), pending.missedFrames().isSharpened(now), overflows, mergeAsks));
+    }
+
+    /** Passes the wishes on to the sites that take this hub's orders. */
+    void steer(List<Advice> advice, Now now) {
+        long time = links.sites().time().now(now);
+        advice.forEach(
+                one -> one.on.evaluation().bands(time, newestChainAt, now).forEach(this::tell));
+        List<Advice> news = advice.stream().filter(one -> !one.wishes.isEmpty()).toList();
+        workerPool.forEach(
+                links.sites().active().stream().filter(SiteReceiver::leads).toList(), receiver -> {
+                    for (Advice one : news) {
+                        if (one.wishes.get(receiver.site().name()) instanceof OpenWindowSteering.Wish wish) {
+                            receiver.orders().steer(wish, now);
+                        }
+                    }
+                });
+    }
+
+    /** How much the sites' replies would sharpen the answer. */
+    Blur blurOf(Advice advice, Now now) {
+        EvaluationResult one = advice.on;
+        Blur blur = advice.haste == Haste.LOWER_CAPS
+                ? Blur.WIDE
+                : one.conclusion().focus().blur();
+        if (blur == Blur.NONE
+                && one.pending().answer().wasExact()
+                && one.evaluation().isPressed()
+                && !one.conclusion().shown().answer().exact()) {
+            // A new chain sends its windows again, which presses a link for a moment however much room it has.
+            blur = hasNewChain(one.pending(), now) ? Blur.WIDE : Blur.SLIGHT;
+        }
+        return blur == Blur.WIDE && one.roll().hasSilentCaps() ? Blur.SLIGHT : blur;
+    }
+
+    boolean hasBacklog(PendingAnswer pending) {
+        return withBacklog.stream().anyMatch(site -> pending.sharedPlan().restsOn(site, pending.window()));
+    }
+
+    /** The other hub may have no reader, and then does not see that a band was missed. */
+    private void tell(PercentileBandPlanner.Order order) {
+        order.panel().stream()
+                .map(site -> links.sites().get(site.site()))
+                .filter(receiver -> order.isMissed() || receiver.leads())
+                .forEach(receiver -> receiver.orders().add(order.detail()));
+    }
+
+    private Haste hasteOf(EvaluationResult one, Now now) {
+        PendingAnswer pending = one.pending();
+        boolean lacksNames = one.evaluation().lacksOnlyNames(one.conclusion());
+        if (hasBacklog(pending)) {
+            return lacksNames && pending.answer().isRunningOut(now) ? Haste.MAKE_WAY : Haste.NONE;
+        }
+        if (isOwedUse(pending, clusterTime) && one.evaluation().mayLackRows(one.conclusion())) {
+            return Haste.LOWER_CAPS;
+        }
+        return (lacksNames || pending.haste() == Haste.SEND_AHEAD) && areLeadersChanging(pending, now)
+                ? Haste.SEND_AHEAD
+                : Haste.NONE;
+    }
+
+    /** Whether its window is open, and an answer made now may still be on show when the promise of use begins. */
+    private boolean isOwedUse(PendingAnswer pending, long time) {
+        return pending.window().contains(time)
+                && time - pending.window().start() >= YOUNG_MILLIS
+                && !windowStore.full().contains(pending.windowId());
+    }
+
+    private boolean hasNewChain(PendingAnswer pending, Now now) {
+        return pending.sharedPlan().sitesIn(pending.window()).stream()
+                .anyMatch(site -> now.since(links.sites().get(site.name()).chainBeganAt()) < NEW_CHAIN_MILLIS);
+    }
+
+    /** One election is short enough to hold an answer through. */
+    private boolean areLeadersChanging(PendingAnswer pending, Now now) {
+        return pending.sharedPlan().sitesIn(pending.window()).stream()
+                        .filter(site -> now.since(links.sites().get(site.name()).leaderChangedAt()) < NEW_CHAIN_MILLIS)
+                        .count()
+                > 1;
+    }
+}

@@ -1,0 +1,196 @@
+package skycube.hub.answers;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.cube.SiteLocation;
+import skycube.cube.Span;
+import skycube.cube.ViewShape;
+import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.SiteContributionReader;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.ledger.WindowTotals;
+import skycube.hub.links.LinkState;
+import skycube.hub.links.SiteReceiver;
+import skycube.hub.links.SiteRecency;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.KeptFrom;
+
+/** Finds out which sites a window is about, and what each has delivered. Workers may call it while the hub's thread waits for them. */
+final class WindowSitesFinder {
+    /** A site that has restarted gives receipts before its first frame comes, and the 15 s run from those. */
+    private static final long FIRST_FRAME_MILLIS = 2_000;
+
+    private final WindowStore windowStore;
+    private final LinkState links;
+    private Fleet fleet;
+    private List<Fleet> alternatives = List.of();
+
+    WindowSitesFinder(Fleet fleet, WindowStore windowStore, LinkState links) {
+        this.fleet = fleet;
+        this.windowStore = windowStore;
+        this.links = links;
+    }
+
+    Fleet fleet() {
+        return fleet;
+    }
+
+    void onFleet(Fleet next) {
+        fleet = next;
+    }
+
+    /** Returns whether that is news. */
+    boolean setAlternatives(List<Fleet> next) {
+        boolean isNews = !next.equals(alternatives);
+        alternatives = next;
+        return isNews;
+    }
+
+    @Nullable
+    WindowTotals totalsOf(PendingAnswer pending) {
+        return totalsOf(pending.windowId(), pending.sharedPlan().shape());
+    }
+
+    /** @param leftOut see {@link ChangedWindowPolicy#sitesToLeaveOut} */
+    WindowSites call(
+            PendingAnswer pending, WindowId id, @Nullable WindowTotals windowTotals, List<FleetSite> leftOut, Now now) {
+        SiteContributionReader reader = windowStore.reader(id, windowTotals);
+        return call(pending, reader, site -> contributionOf(site, pending, reader, leftOut), now);
+    }
+
+    /** Where the sites are whose totals count in the window. */
+    List<SiteLocation> placesIn(PendingAnswer pending, List<FleetSite> leftOut) {
+        return pending.sharedPlan().sitesIn(pending.window()).stream()
+                .filter(site -> site.countsIn(pending.window()) && !leftOut.contains(site))
+                .map(site -> site.placeAt(pending.window().start()))
+                .toList();
+    }
+
+    /** As {@link #call}, for a window that is made of those panes. The listener is given each site that is in the answer. */
+    WindowSites callPanes(
+            PendingAnswer pending,
+            List<PaneSnapshot> panes,
+            List<FleetSite> leftOut,
+            Consumer<SitePaneCoverage> listener,
+            Now now) {
+        WindowId last = panes.getLast().id();
+        SiteContributionReader reader =
+                windowStore.reader(last, totalsOf(last, pending.sharedPlan().shape()));
+        return call(
+                pending,
+                reader,
+                member -> {
+                    SiteLocation place = member.placeAt(pending.window().start());
+                    var site = new SitePaneCoverage(member.name(), panes);
+                    if (site.isHeard()) {
+                        listener.accept(site);
+                        return Optional.of(site.contribution(place, now));
+                    }
+                    Optional<SiteContribution> atStart = Optional.of(SiteContribution.atStartOfLog(place))
+                            .filter(_ -> leftOut.contains(member)
+                                    || pending.sharedPlan().startsOver(member.name(), pending.window()));
+                    atStart.ifPresent(_ -> listener.accept(new SitePaneCoverage(member.name(), List.of())));
+                    return atStart;
+                },
+                now);
+    }
+
+    private WindowSites call(
+            PendingAnswer pending,
+            SiteContributionReader reader,
+            Function<FleetSite, Optional<SiteContribution>> partOf,
+            Now now) {
+        Span window = pending.window();
+        List<FleetSite> sites = pending.sharedPlan().sitesIn(window);
+        var roll = new WindowSites(fleet.version(), new ArrayList<>(sites.size()));
+
+        Set<String> inDoubt = sitesInDoubt(pending);
+        // They count as out of reach, so the answer names them as missing and does not wait for them.
+        roll.unreachable().addAll(inDoubt);
+        for (FleetSite site : sites) {
+            if (!site.existsIn(window) || inDoubt.contains(site.name())) {
+                continue;
+            }
+            if (site.isWrittenOffIn(window)) {
+                roll.writtenOff().add(site.name());
+                continue;
+            }
+            Optional<SiteContribution> part = partOf.apply(site);
+            part.ifPresentOrElse(roll.contributions()::add, () -> roll.unheard().add(site.name()));
+            KeptFrom added = links.sites().keptFields().of(site.name());
+            KeptFrom kept =
+                    added.isEmpty() ? added : added.only(pending.sharedPlan().fieldNames());
+            if (!kept.isEmpty()) {
+                roll.keptFrom().put(site.name(), kept);
+            }
+            if (part.isEmpty() || !part.get().isComplete()) {
+                noteOpen(links.sites().get(site.name()), part.orElse(null), window, reader, roll, now);
+            }
+        }
+        return roll;
+    }
+
+    private Set<String> sitesInDoubt(PendingAnswer pending) {
+        return alternatives.stream()
+                .flatMap(other -> new PendingRegionChange(fleet, other)
+                        .sitesIn(pending.window(), pending.sharedPlan().plan()).stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** A site that starts over after a loss stays in the answer, so that its entry can carry the mark. */
+    private static Optional<SiteContribution> contributionOf(
+            FleetSite site, PendingAnswer pending, SiteContributionReader reader, List<FleetSite> leftOut) {
+        SiteLocation place = site.placeAt(pending.window().start());
+        Optional<SiteContribution> part = reader.contribution(place);
+        return leftOut.contains(site)
+                        || (part.isEmpty() && pending.sharedPlan().startsOver(site.name(), pending.window()))
+                ? Optional.of(SiteContribution.atStartOfLog(place))
+                : part;
+    }
+
+    private void noteOpen(
+            SiteReceiver receiver,
+            @Nullable SiteContribution part,
+            Span window,
+            SiteContributionReader reader,
+            WindowSites roll,
+            Now now) {
+        String site = receiver.site().name();
+        boolean isFollowed = part != null && reader.isFollowed(site, receiver.chain());
+        roll.open()
+                .add(
+                        site,
+                        windowStore.siteNumbers().of(site),
+                        isFollowed,
+                        receiver.progress().silentProducers());
+        SiteRecency recency = receiver.recency();
+        if (!recency.isReachable(now)) {
+            roll.unreachable().add(site);
+        } else if (part != null) {
+            roll.open().noteOwedSince(part.cutAt(), recency.returnedAt() - FIRST_FRAME_MILLIS);
+            // A part that starts over at position 0 bears its own mark, and the backlog of an outage is under no limit
+            // of 15 s.
+            if (part.through() > 0 && (isFollowed || !recency.isBacklog(window))) {
+                roll.open()
+                        .addCut(
+                                site,
+                                recency.cutTimeOf(
+                                        part, windowStore.knownLog(site).position()));
+            }
+        }
+    }
+
+    private @Nullable WindowTotals totalsOf(WindowId id, ViewShape shape) {
+        WindowTotals windowTotals = windowStore.totalsOf(id);
+        return windowTotals != null && windowTotals.shape().equals(shape) ? windowTotals : null;
+    }
+}

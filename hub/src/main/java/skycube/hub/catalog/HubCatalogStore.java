@@ -1,0 +1,149 @@
+package skycube.hub.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.hub.model.CatalogSigner;
+import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
+import skycube.hub.model.WorkerPool;
+import skycube.wire.Catalog;
+import skycube.wire.DeletedIds;
+import skycube.wire.EntryProof;
+import skycube.wire.QueryDefinition;
+import skycube.wire.SignedEntry;
+
+/**
+ * The hub's copy of the catalog. Besides standing queries it holds each look back while it lasts, under a name that no
+ * operator can give. Every entry has a proof under the present secrets: those of an earlier release, or from before the
+ * secrets were replaced, are signed anew at the start. The fleet in it is stored by {@link skycube.hub.fleet.ActiveFleet}.
+ */
+public final class HubCatalogStore {
+
+    private static final StoreTable DEFINITIONS = StoreTable.DEFINITIONS;
+    private static final StoreTable DELETED_IDS = StoreTable.DELETED_IDS;
+
+    private final Store store;
+    private final CatalogSigner keys;
+    private final WorkerPool workerPool;
+    private final CatalogQuota quota = new CatalogQuota();
+    private Catalog catalog;
+    private Catalog synced = Catalog.EMPTY;
+    /** Replaced whole, so that any thread may read it. */
+    private volatile NameIndex names = NameIndex.EMPTY;
+
+    public HubCatalogStore(Store store, CatalogSigner keys, WorkerPool workerPool) {
+        this.store = store;
+        this.keys = keys;
+        this.workerPool = workerPool;
+        var stored = new ArrayList<SignedEntry>();
+        store.scan(DEFINITIONS.prefix(), (_, value) -> stored.add(load(value, QueryDefinition::read)));
+        store.scan(DELETED_IDS.prefix(), (_, value) -> stored.add(load(value, DeletedIds::read)));
+        catalog = Catalog.EMPTY.with(stored);
+        account(List.of(), catalog.withoutFleet().toList());
+        replaceBy(catalog, Catalog.EMPTY);
+        sync();
+    }
+
+    CatalogQuota quota() {
+        return quota;
+    }
+
+    /** Its latest changes may not be on disk yet, so no other node may hear of it. */
+    Catalog catalog() {
+        return catalog;
+    }
+
+    /** The catalog as of the last {@link #sync}. */
+    public Catalog synced() {
+        return synced;
+    }
+
+    /** Puts all changes on disk together, however many requests have made them, and returns the catalog. */
+    public Catalog sync() {
+        if (synced != catalog) {
+            store.sync();
+            synced = catalog;
+        }
+        return synced;
+    }
+
+    public SortedMap<String, QueryDefinition> byName() {
+        return names.live();
+    }
+
+    NameIndex names() {
+        return names;
+    }
+
+    Stream<QueryDefinition> lookBacksBefore(long millis) {
+        return catalog.live().stream().filter(definition -> definition.isLookBack() && definition.createdAt() < millis);
+    }
+
+    /** Takes entries that are known to be genuine, with or without a proof.  */
+    void add(List<SignedEntry> entries) {
+        Catalog merged = catalog.with(
+                entries.stream().filter(one -> !catalog.has(one.entry())).toList());
+        if (merged == catalog) {
+            return;
+        }
+        replaceBy(merged, catalog);
+    }
+
+    /**
+     * Joins its ranges of deleted ids, signs what needs it, and stores the difference.
+     *
+     * @param signed a catalog whose entries need no new signature
+     */
+    private void replaceBy(Catalog merged, Catalog signed) {
+        Catalog joined = merged.with(SignedEntry.unsigned(merged.joinedRanges()));
+        List<SignedEntry> toSign = Stream.concat(joined.signedFleet().stream(), joined.addedSince(signed))
+                .filter(one -> one.proof().authority() != keys.authority())
+                .toList();
+        Catalog before = catalog;
+        catalog = joined.with(workerPool.map(toSign, one -> keys.sign(one.entry())));
+        List<SignedEntry> removed = catalog.removedSince(before).toList();
+        List<SignedEntry> added = catalog.addedSince(before).toList();
+        store.write(Stream.<Store.Change>concat(
+                        removed.stream().map(old -> new Store.Delete(key(old.entry()))),
+                        added.stream().map(HubCatalogStore::save))
+                .toList());
+        account(removed, added);
+    }
+
+    private void account(List<SignedEntry> removed, List<SignedEntry> added) {
+        NameIndex next = names;
+        for (SignedEntry old : removed) {
+            quota.remove(old.entry());
+            next = old.entry() instanceof QueryDefinition one ? next.after(one, false) : next;
+        }
+        for (SignedEntry news : added) {
+            quota.add(news.entry());
+            next = news.entry() instanceof QueryDefinition one ? next.after(one, true) : next;
+        }
+        names = next;
+    }
+
+    private static Store.Put save(SignedEntry signed) {
+        var out = new ByteWriter();
+        signed.entry().write(out);
+        signed.proof().write(out);
+        return new Store.Put(key(signed.entry()), out.toArray());
+    }
+
+    /** An earlier release stored no proof after the entry. */
+    private static SignedEntry load(byte[] value, Function<ByteReader, Catalog.Entry> readEntry) {
+        var in = new ByteReader(value);
+        return new SignedEntry(readEntry.apply(in), in.remaining() > 0 ? EntryProof.read(in) : EntryProof.NONE);
+    }
+
+    private static byte[] key(Catalog.Entry entry) {
+        return entry instanceof DeletedIds ids
+                ? DELETED_IDS.key().fixed(ids.first()).toArray()
+                : DEFINITIONS.key().fixed(((QueryDefinition) entry).id()).toArray();
+    }
+}

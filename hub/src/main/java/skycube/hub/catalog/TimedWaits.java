@@ -1,0 +1,31 @@
+package skycube.hub.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import skycube.cube.Now;
+
+/** Calls that wait for something to become true, but not for ever. */
+final class TimedWaits {
+    private record Wait(BooleanSupplier condition, long deadline, CompletableFuture<Boolean> outcome) {}
+
+    private final List<Wait> waits = new ArrayList<>();
+
+    /** Completes with whether it came true in time. */
+    CompletableFuture<Boolean> await(BooleanSupplier condition, long millis, Now now) {
+        var wait = new Wait(condition, now.elapsed() + millis, new CompletableFuture<>());
+        waits.add(wait);
+        return wait.outcome;
+    }
+
+    void poll(Now now) {
+        for (Wait wait : List.copyOf(waits)) {
+            boolean holds = wait.condition.getAsBoolean();
+            if (holds || now.elapsed() >= wait.deadline) {
+                waits.remove(wait);
+                wait.outcome.complete(holds);
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package skycube.hub.claims;
+
+import static java.util.Comparator.comparing;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.vote.FinalsFrontier;
+
+/** Gathers the windows that are ready to become final into one frontier, of a size that does not grow with the fleet. */
+final class ClaimFrontierBuilder {
+    /** Any further sites that are behind are claimed as far as the others. */
+    private static final int NAMED_SITES = 5;
+
+    private static final long RECENT_WRITE_OFF_MILLIS = Duration.ofDays(7).toMillis();
+
+    private final Map<String, Long> bySite = new HashMap<>();
+    private long end = FinalsFrontier.NEVER;
+
+    void add(Collection<String> sites, long windowEnd) {
+        end = Math.max(end, windowEnd);
+        sites.forEach(site -> bySite.merge(site, windowEnd, Math::max));
+    }
+
+    /** It names the sites that are furthest behind, of those that later windows still wait for. */
+    FinalsFrontier frontierUnder(Fleet fleet) {
+        var behind = new TreeMap<String, Long>();
+        fleet.sites().stream()
+                .filter(site -> site.since() < end && endOf(site) < site.until())
+                .filter(site ->
+                        site.writeOff().map(off -> mayMoveEarlier(off, site)).orElse(true))
+                .sorted(comparing((FleetSite site) -> site.writeOff().isPresent())
+                        .thenComparingLong(this::endOf))
+                .limit(NAMED_SITES)
+                .forEach(site -> behind.put(site.name(), endOf(site)));
+        return new FinalsFrontier(end, behind);
+    }
+
+    /** An operator moves a write-off earlier if windows before it still wait. Those must not count as claimed by then. */
+    private boolean mayMoveEarlier(FleetSite.WriteOff off, FleetSite site) {
+        return endOf(site) < off.from() && end - off.agreedBy() < RECENT_WRITE_OFF_MILLIS;
+    }
+
+    /** A site counts as claimed up to its {@code since}, because no earlier window has it. */
+    private long endOf(FleetSite site) {
+        return Math.max(site.since(), bySite.getOrDefault(site.name(), FinalsFrontier.NEVER));
+    }
+}

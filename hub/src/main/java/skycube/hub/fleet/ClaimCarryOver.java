@@ -1,0 +1,98 @@
+package skycube.hub.fleet;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.claims.SentClaims;
+import skycube.hub.links.LinkComponents;
+import skycube.wire.Fleet;
+import skycube.wire.FleetMessage.Consent;
+import skycube.wire.vote.FinalWindowClaims;
+import skycube.wire.vote.FinalsFrontier;
+import skycube.wire.vote.Quorum;
+
+/** Works out the claims that the next version of the fleet must carry: all that may have been granted so far. */
+final class ClaimCarryOver {
+    private final ActiveFleet active;
+    private final LinkComponents links;
+    private final SentClaims sent;
+    private final LegacyFinalClaims earlier;
+
+    ClaimCarryOver(ActiveFleet active, LinkComponents links, SentClaims sent, LegacyFinalClaims earlier) {
+        this.active = active;
+        this.links = links;
+        this.sent = sent;
+        this.earlier = earlier;
+    }
+
+    FinalWindowClaims ofThisHub(Now now) {
+        if (active.get().voting().isPresent()) {
+            return sent.all();
+        }
+        long lostAt = links.membership().diskLosses().atEitherHub();
+        return sent.all()
+                .with(earlier.claims(
+                        active.get(), sent.claimant(), links.sites().latestTime(now), lostAt));
+    }
+
+    /** Whether the voters that have granted the fence know of every claim, so that the hubs need not stand in for any. */
+    boolean areKnownTo(Map<String, FinalWindowClaims> byVoter) {
+        return active.get().voting().isPresent() && trusted(byVoter).size() >= quorum() && quorum() > 0;
+    }
+
+    /**
+     * @param byVoter what each voter that has granted the fence holds
+     * @param consent the other hub's, unless it has no say or the voters know of every claim
+     */
+    FinalWindowClaims collect(Map<String, FinalWindowClaims> byVoter, Optional<Consent> consent, Now now) {
+        FinalWindowClaims all = ofThisHub(now).with(consent.map(Consent::claims).orElse(FinalWindowClaims.NONE));
+        all = byVoter.values().stream().reduce(all, FinalWindowClaims::with);
+        if (active.get().voting().isPresent() && !areKnownTo(byVoter)) {
+            long lostAt = consent.map(Consent::diskLostAt).orElse(Long.MIN_VALUE);
+            all = all.with(
+                    ofLostDisks(Math.max(lostAt, links.membership().diskLosses().atEitherHub()), trusted(byVoter)));
+        }
+        // A claim for the future is forged, and would block every change.
+        return active.get()
+                .claims()
+                .with(all.limitedTo(links.sites().latestTime(now) + Span.SLICE_MILLIS, writeOffTimes()));
+    }
+
+    /** No final under the present version counts a site after its write-off, although a claim does not say so. */
+    private Map<String, Long> writeOffTimes() {
+        var times = new TreeMap<String, Long>();
+        if (active.get().voting().isPresent()) {
+            active.get().sites().forEach(site -> site.writeOff().ifPresent(off -> times.put(site.name(), off.from())));
+        }
+        return times;
+    }
+
+    /**
+     * A hub that lost its disk may have made claims that only the unheard voters have. But each of two voters has every claim of a
+     * window in which it counts.
+     */
+    private FinalWindowClaims ofLostDisks(long lostAt, List<String> trusted) {
+        Fleet fleet = active.get();
+
+        var spared = new TreeMap<String, Long>();
+        if (fleet.voters().size() == 2) {
+            trusted.forEach(voter -> spared.put(voter, FinalsFrontier.NEVER));
+        }
+        return FinalWindowClaims.of(FinalWindowClaims.UNKNOWN_CLAIMANT, new FinalsFrontier(lostAt, spared));
+    }
+
+    /** A site that has gone back to an earlier log has forgotten its votes too. */
+    private List<String> trusted(Map<String, FinalWindowClaims> byVoter) {
+        return byVoter.keySet().stream()
+                .filter(site -> links.sites().get(site).fork().isEmpty()
+                        && links.membership().finalsHeldAfter(site).isEmpty())
+                .toList();
+    }
+
+    private int quorum() {
+        return Quorum.of(active.get().voters().size());
+    }
+}

@@ -1,0 +1,231 @@
+package skycube.hub.fleet;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import skycube.cube.Now;
+import skycube.hub.fleet.ChangeOutcome.Made;
+import skycube.hub.fleet.ChangeOutcome.Refused;
+import skycube.hub.fleet.ChangeOutcome.Unsettled;
+import skycube.hub.links.LinkComponents;
+import skycube.wire.Fleet;
+import skycube.wire.Session;
+import skycube.wire.TopologyRefusedException;
+import skycube.wire.vote.Quorum;
+
+/**
+ * The changes that were asked of this hub. It proposes them one at a time, each as an edit of the present version. A proposal
+ * stops both hubs' claims until it is decided, so none is made unless all who must take part are in reach.
+ */
+final class FleetChangeQueue {
+    /** The time that the hubs give themselves to agree. It covers a vote and the tolerance of their clocks. */
+    private static final long AGREEMENT_MILLIS = 10_000;
+    /** Each turn of the hub looks at every change that waits. */
+    private static final int MAX_WAITING = 256;
+
+    private static final long COMMAND_MILLIS = 8_000;
+    private static final long ROLL_MILLIS = 500;
+
+    /** Returns the fleet unchanged if it already is as asked. It may throw a {@link TopologyRefusedException}. */
+    interface Edit {
+        Fleet apply(Fleet fleet, long agreedBy, Now now);
+    }
+
+    private static final class Change {
+        final Edit edit;
+        final long askedAt;
+        final boolean isCommand;
+        final CompletableFuture<ChangeOutcome> outcome = new CompletableFuture<>();
+        /** Whether this hub's latest proposal is for this change, so that a rejection is about it. */
+        boolean isProposed;
+        /** Whether it was ever proposed, or was found in force. */
+        boolean mayHold;
+        /** Why it was not proposed when it was last looked at. */
+        String obstacle = "another change of the fleet is being decided";
+
+        Change(Edit edit, long askedAt, boolean isCommand) {
+            this.edit = edit;
+            this.askedAt = askedAt;
+            this.isCommand = isCommand;
+        }
+    }
+
+    private final ActiveFleet active;
+    private final LinkComponents links;
+    private final OpenProposals open;
+    private final HubConsent consent;
+    private final FleetProposer proposer;
+    private final MissedChangeCheck check;
+    private final VoterEligibilityPolicy roll;
+    private final List<Change> changes = new ArrayList<>();
+    private long rolledAt = Now.LONG_AGO;
+    private boolean isUpdatingVoters;
+
+    FleetChangeQueue(
+            ActiveFleet active,
+            LinkComponents links,
+            OpenProposals open,
+            HubConsent consent,
+            FleetProposer proposer,
+            MissedChangeCheck check) {
+        this.active = active;
+        this.links = links;
+        this.open = open;
+        this.consent = consent;
+        this.proposer = proposer;
+        this.check = check;
+        roll = new VoterEligibilityPolicy(links);
+    }
+
+    /** An operator's command is answered within seconds. */
+    CompletableFuture<ChangeOutcome> askByCommand(Edit edit, Now now) {
+        if (changes.size() >= MAX_WAITING) {
+            return CompletableFuture.completedFuture(new Unsettled(
+                    "nothing has changed, because " + MAX_WAITING + " other changes are waiting; ask again"));
+        }
+        changes.add(new Change(edit, now.elapsed(), true));
+        return changes.getLast().outcome;
+    }
+
+    /** An edit of the topology waits until it is made or refused. */
+    CompletableFuture<ChangeOutcome> askByFile(Edit edit, Now now) {
+        changes.add(new Change(edit, now.elapsed(), false));
+        return changes.getLast().outcome;
+    }
+
+    /** Why this hub cannot have that version decided, for lack of sites. */
+    Optional<String> sitesLackedBy(Fleet next, Now now) {
+        List<String> awaited = check.sitesAwaitedUnder(next, now);
+        if (!awaited.isEmpty()) {
+            return Optional.of("the sites " + awaited + " may have a change of the fleet that this hub has missed");
+        }
+        List<String> voters = active.get().voters();
+        return proposer.canDecide(next, now)
+                ? Optional.empty()
+                : Optional.of("%d of the %d sites that vote must take part, and %s are out of reach"
+                        .formatted(
+                                Quorum.of(voters.size()),
+                                voters.size(),
+                                links.voters().outOfReach(voters, now)));
+    }
+
+    /** Empty if no edit of the topology is waiting. */
+    Optional<String> whyEditWaits() {
+        return changes.stream()
+                .filter(change -> !change.isCommand)
+                .map(change -> change.obstacle)
+                .reduce((_, last) -> last);
+    }
+
+    /** Whether an edit of the topology has been voted on, and no other node is known to go by the outcome yet. */
+    boolean isSpreadingEdit() {
+        return open.isEmpty() && changes.stream().anyMatch(change -> !change.isCommand && change.mayHold);
+    }
+
+    void poll(Now now) {
+        if (!active.get().isDraft() && active.hasSelf()) {
+            updateVoters(now);
+        }
+        for (Change change : List.copyOf(changes)) {
+            advance(change, now).or(() -> expire(change, now)).ifPresent(outcome -> {
+                changes.remove(change);
+                change.outcome.complete(outcome);
+            });
+        }
+    }
+
+    /** That also has the sites vote for the first time on the fleet of an earlier release. */
+    private void updateVoters(Now now) {
+        if (!isUpdatingVoters && now.since(rolledAt) >= ROLL_MILLIS) {
+            rolledAt = now.elapsed();
+            if (!roll.update(active.get(), now).equals(active.get())) {
+                isUpdatingVoters = true;
+                var _ = askByCommand((fleet, _, time) -> roll.update(fleet, time), now)
+                        .thenRun(() -> isUpdatingVoters = false);
+            }
+        }
+    }
+
+    private Optional<ChangeOutcome> advance(Change change, Now now) {
+        Fleet fleet = active.get();
+        // A proposal that cannot be decided gives way to a later one, which may be the write-off or the removal that
+        // ends it.
+        if (fleet.isDraft() || proposer.isUnderWay(now)) {
+            return Optional.empty();
+        }
+        long time = links.sites().latestTime(now);
+        try {
+            Fleet next = change.edit.apply(fleet, time + AGREEMENT_MILLIS, now);
+            if (next.equals(fleet)) {
+                change.mayHold = true;
+                return isStoredElsewhere(fleet) ? Optional.of(new Made()) : Optional.empty();
+            }
+            Optional<String> refusal = (change.isProposed ? consent.takeRejection() : Optional.<String>empty())
+                    .or(() -> check.sitesAwaitedUnder(next, now).isEmpty()
+                            ? consent.objectionTo(next, now)
+                            : Optional.empty());
+            if (refusal.isEmpty()) {
+                obstacleTo(next, change, now)
+                        .ifPresentOrElse(reason -> change.obstacle = reason, () -> propose(next, change, now));
+            }
+            return refusal.map(Refused::new);
+        } catch (TopologyRefusedException refusal) {
+            return Optional.of(new Refused(String.valueOf(refusal.getMessage())));
+        }
+    }
+
+    private Optional<String> obstacleTo(Fleet next, Change change, Now now) {
+        Fleet fleet = active.get();
+        boolean movesSite = next.regionChanges() > fleet.regionChanges();
+        if (consent.isNeededFor(next) && !links.catalogs().hasHeardPeerSince(change.askedAt)) {
+            return Optional.of(
+                    "both hubs must agree and the other is out of reach. Bring it back, or replace or remove it in the"
+                            + " topology. If this hub's topology has left it out already, the hub's status says why that has not removed it");
+        }
+        // A region holds from a time that this hub chooses, and one that lies far ahead would block all later changes.
+        if (movesSite && !links.sites().time().isVouchedFor(now)) {
+            return Optional.of("no other node has confirmed this hub's time");
+        }
+        // While a cluster's only voter is away no final can be made, so its new region may as well wait for the vote.
+        if (movesSite
+                && fleet.voters().size() == 1
+                && check.isSure()
+                && !next.changesTimesOf(fleet)
+                && open.isEmpty()) {
+            return Optional.empty();
+        }
+        return sitesLackedBy(next, now).map(reason -> reason + ". Bring them back, or write them off");
+    }
+
+    /**
+     * A site that is written off unheard may have later versions than this hub, and must not undo the write-off if it returns. No
+     * fleet has had more versions than seconds since it was founded.
+     */
+    private void propose(Fleet next, Change change, Now now) {
+        Fleet fleet = active.get();
+        long seconds = (links.sites().latestTime(now) - fleet.foundedAt()) / 1_000;
+        long version = Math.max(
+                fleet.version() + 1, check.sitesAwaitedUnder(fleet, now).isEmpty() ? 0 : seconds);
+        consent.propose(roll.update(next, now).succeeding(fleet, version), now);
+        changes.forEach(each -> each.isProposed = each == change);
+        change.mayHold = true;
+        change.obstacle = "the sites have yet to vote on it";
+    }
+
+    private boolean isStoredElsewhere(Fleet fleet) {
+        return links.peer().session() instanceof Session peer
+                ? peer.peerHasStored(fleet)
+                : links.catalogs().isStoredElsewhere(fleet);
+    }
+
+    private Optional<ChangeOutcome> expire(Change change, Now now) {
+        if (!change.isCommand || now.since(change.askedAt) < COMMAND_MILLIS) {
+            return Optional.empty();
+        }
+        return Optional.of(new Unsettled(
+                change.mayHold
+                        ? "the other hub or the sites did not confirm it in time. It may still take effect, and asking again is safe"
+                        : "nothing has changed, because " + change.obstacle));
+    }
+}

@@ -1,0 +1,128 @@
+package skycube.hub.fleet;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import skycube.cube.Now;
+import skycube.hub.links.VoterLinks;
+import skycube.hub.model.CatalogSigner;
+import skycube.wire.Fleet;
+import skycube.wire.FleetMotion;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
+import skycube.wire.vote.Ballot;
+import skycube.wire.vote.FinalWindowClaims;
+
+/**
+ * One ballot of Paxos on the successor of one version of the fleet. Its first phase fences that version, so that the voters
+ * grant no more claims under it, and collects the claims that they hold. Its second has them accept the successor.
+ */
+final class PaxosRound {
+    private static final long RESEND_MILLIS = 700;
+    /** A voter's own claims are worth this wait, since assuming the worst of them can cost windows their finals. */
+    private static final long PATIENCE_MILLIS = 2_000;
+
+    private final VoterLinks links;
+    private final CatalogSigner keys;
+    private final Electorate electorate;
+    private final Predicate<Map<String, FinalWindowClaims>> knowAllClaims;
+    private final FleetMotion fence;
+    private final long beganAt;
+    /** By voter, the claims that it held when it granted the fence. */
+    private final Map<String, FinalWindowClaims> fenced = new TreeMap<>();
+
+    private final Set<String> accepting = new TreeSet<>();
+    private Optional<FleetMotion> acceptedEarlier = Optional.empty();
+    private Optional<Fleet> chosen = Optional.empty();
+    private VoteRequest request;
+    private long sentAt = Now.LONG_AGO;
+
+    /** @param knowAllClaims whether the voters that hold those claims are enough to know of every claim */
+    PaxosRound(
+            long fleetDigest,
+            Ballot ballot,
+            Electorate electorate,
+            Predicate<Map<String, FinalWindowClaims>> knowAllClaims,
+            VoterLinks links,
+            CatalogSigner keys,
+            Now now) {
+        this.links = links;
+        this.keys = keys;
+        this.knowAllClaims = knowAllClaims;
+        this.electorate = electorate;
+        fence = keys.sign(FleetMotion.unsigned(fleetDigest, ballot, Optional.empty()));
+        request = new VoteRequest.Fence(ballot.nonce(), fence);
+        beganAt = now.elapsed();
+    }
+
+    Ballot ballot() {
+        return fence.ballot();
+    }
+
+    void onVote(String site, VoteReply.Vote vote) {
+        if (vote.id() != request.id()
+                || vote.verdict() != VoteReply.Verdict.GRANTED
+                || !electorate.voters().contains(site)) {
+            return;
+        }
+        if (chosen.isPresent()) {
+            accepting.add(site);
+        } else if (vote.accepted().map(this::isGenuine).orElse(true)) {
+            fenced.put(site, vote.claims());
+            acceptedEarlier = List.of(acceptedEarlier, vote.accepted()).stream()
+                    .flatMap(Optional::stream)
+                    .max(Comparator.comparing(FleetMotion::ballot));
+        }
+    }
+
+    /**
+     * Returns the successor once it is decided.
+     *
+     * @param choice gives a successor from the voters' claims. It is not asked if an earlier ballot may have decided one.
+     * @param mayOverride is asked once the voters that stay are fenced, if those are no quorum
+     */
+    Optional<Fleet> poll(Function<Map<String, FinalWindowClaims>, Fleet> choice, BooleanSupplier mayOverride, Now now) {
+        if (chosen.isEmpty() && hasHeardEnough(now) && isDecidedBy(fenced.keySet(), mayOverride)) {
+            chosen = acceptedEarlier.flatMap(FleetMotion::next).or(() -> Optional.of(choice.apply(fenced)));
+            request = new VoteRequest.Accept(
+                    request.id() + 1, keys.sign(FleetMotion.unsigned(fence.fleetDigest(), ballot(), chosen)));
+            sentAt = Now.LONG_AGO;
+        }
+        if (now.since(sentAt) >= RESEND_MILLIS) {
+            sentAt = now.elapsed();
+            awaited(now).forEach(voter -> links.send(voter, request, now));
+        }
+        return chosen.filter(_ -> isDecidedBy(accepting, mayOverride));
+    }
+
+    /** A voter that stays is waited for even if it is out of reach, since this hub may have only just started. */
+    private boolean hasHeardEnough(Now now) {
+        boolean hasHeardAll = awaited(now).isEmpty()
+                && electorate.voters().stream()
+                        .allMatch(voter -> fenced.containsKey(voter)
+                                || electorate.overridden().contains(voter));
+        return now.since(beganAt) >= PATIENCE_MILLIS || hasHeardAll || knowAllClaims.test(fenced);
+    }
+
+    private boolean isDecidedBy(Set<String> sites, BooleanSupplier mayOverride) {
+        return electorate.isQuorum(sites) || (electorate.decides(sites) && mayOverride.getAsBoolean());
+    }
+
+    private List<String> awaited(Now now) {
+        Set<String> replied = chosen.isPresent() ? accepting : fenced.keySet();
+        return electorate.voters().stream()
+                .filter(voter -> !replied.contains(voter) && links.isInReach(voter, now))
+                .toList();
+    }
+
+    private boolean isGenuine(FleetMotion accepted) {
+        return accepted.fleetDigest() == fence.fleetDigest() && accepted.next().isPresent() && keys.verifies(accepted);
+    }
+}

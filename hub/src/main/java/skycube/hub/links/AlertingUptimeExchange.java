@@ -1,0 +1,41 @@
+package skycube.hub.links;
+
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.wire.PeerMessage;
+import skycube.wire.Session;
+
+/**
+ * Lets the hubs tell each other since when they have judged their alert rules without a break, so that one which comes back knows
+ * what the other has paged for. It costs one message for each session and each change. The greatest long stands for "not now".
+ */
+public final class AlertingUptimeExchange {
+    private long own = Long.MAX_VALUE;
+    private long told = Long.MAX_VALUE;
+    private volatile long peers = Long.MAX_VALUE;
+
+    public void setOwn(long since) {
+        own = since;
+    }
+
+    /** What the other hub has said in the present session. Any thread may ask. */
+    public long peers() {
+        return peers;
+    }
+
+    void onMessage(PeerMessage.PresentSince message) {
+        peers = message.millis();
+    }
+
+    void onSessionChanged() {
+        told = Long.MAX_VALUE;
+        peers = Long.MAX_VALUE;
+    }
+
+    void poll(@Nullable Session session, Now now) {
+        if (session != null && told != own) {
+            told = own;
+            session.send(new PeerMessage.PresentSince(own), now);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package skycube.hub.links;
+
+import skycube.cube.Now;
+import skycube.wire.FleetSite;
+
+/**
+ * What one site holds the time to be, carried forward from its last frame. Its seal rests on two of its three clocks, and so
+ * is the surer, but it may be held. Its leader's clock is one clock.
+ *
+ * @param earlier the time by the frame before the last
+ * @param doubt the last frame may have taken this long to cross, so the site's times can be later by as much
+ */
+record SiteClockEstimate(long sealed, long clock, long earlier, long doubt) {
+    /** Two clocks that differ by no more than this agree. */
+    static final long TOLERANCE_MILLIS = 5_000;
+
+    /** A site that saves records trails the time by less than this with its seal: the greatest lateness, and a hold. */
+    static final long LONGEST_SEAL_LAG_MILLIS = 3_600_000 + FleetSite.MAX_AHEAD_MILLIS;
+
+    /** A seal usually trails the time by the lateness allowed and up to a slice. */
+    private static final long USUAL_SEAL_LAG_MILLIS = 10_000;
+
+    /** The site must have reported. */
+    static SiteClockEstimate of(SiteReceiver receiver, Now now) {
+        return new SiteClockEstimate(
+                receiver.progress().sealedBefore() + receiver.recency().progressAge(now),
+                receiver.progress().clock() + receiver.recency().progressAge(now),
+                receiver.recency().earlierOpinionOfTime(now),
+                receiver.recency().progressDoubtMillis());
+    }
+
+    /** A leap ahead counts only once a second frame repeats it. */
+    long time() {
+        long latest = Math.max(sealed, clock);
+        return latest - TOLERANCE_MILLIS > earlier ? earlier : latest;
+    }
+
+    /** A leader whose clock does not fit its own site's seal cannot outvote a clock that does. */
+    boolean bearsOut(long time) {
+        return (time >= clock - TOLERANCE_MILLIS && time <= clock + doubt + TOLERANCE_MILLIS)
+                || (time >= sealed && time <= sealed + USUAL_SEAL_LAG_MILLIS)
+                || (fitsSeal(time) && !fitsSeal(clock));
+    }
+
+    private boolean fitsSeal(long time) {
+        return time >= sealed && time <= sealed + LONGEST_SEAL_LAG_MILLIS;
+    }
+}

@@ -1,0 +1,215 @@
+package skycube.hub.links;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.HubDependencies;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+
+/** The receivers of all sites that the fleet has ever had, and the time that their reports show. */
+public final class SiteReceiverRegistry {
+    /** A chain does not outlast this much silence. */
+    private static final long STOPPED_MILLIS = 60_000;
+
+    private final WindowStore windowStore;
+    private final ClusterTime time;
+    private final FieldStartTimeStore keptFields;
+    private final SortedMap<String, SiteReceiver> all = new TreeMap<>();
+    /** The same, less the retired sites whose nodes have stopped. */
+    private final SortedMap<String, SiteReceiver> active = new TreeMap<>();
+    /** It also has the sites that only a draft had. An evaluation that is under way may still name them. */
+    private final Map<String, SiteReceiver> everKnown = new HashMap<>();
+
+    private final ViewMeters allMeters = new ViewMeters();
+    private Fleet fleet;
+    private volatile Set<String> voters = Set.of();
+    private volatile Set<String> leaving = Set.of();
+    private boolean hasCaughtUp;
+
+    SiteReceiverRegistry(HubDependencies parts, WindowStore windowStore, Now start) {
+        this.windowStore = windowStore;
+        time = new ClusterTime(parts.store(), active.values(), start);
+        fleet = parts.draft();
+        keptFields = new FieldStartTimeStore(parts.store());
+    }
+
+    /** @param newReceiver makes the receiver of a site that no earlier version had */
+    void onFleet(Fleet next, Function<FleetSite, SiteReceiver> newReceiver, Now now) {
+        fleet = next;
+        voters = Set.copyOf(next.voters());
+
+        all.clear();
+        for (FleetSite site : next.sites()) {
+            SiteReceiver receiver = everKnown.computeIfAbsent(site.name(), _ -> newReceiver.apply(site));
+            receiver.update(site);
+            if (hasCaughtUp) {
+                receiver.recency().expectReports(now);
+            }
+            all.put(site.name(), receiver);
+        }
+        active.clear();
+        active.putAll(all);
+    }
+
+    void onResumed(Now now) {
+        hasCaughtUp = false;
+        all().forEach(receiver -> receiver.recency().onHubResumed(now));
+    }
+
+    void onCaughtUp(Now now) {
+        hasCaughtUp = true;
+        all().forEach(receiver -> receiver.recency().expectReports(now));
+    }
+
+    /** Gives a view's bytes a minute from all sites together. Use it at once. */
+    public LongUnaryOperator bytesPerMinuteByView(Now now) {
+        all().forEach(site -> addUpTraffic(site, now));
+        return view -> allMeters.perMinute(view, now);
+    }
+
+    /** Different sites' traffic may be added at the same time. */
+    void addUpTraffic(SiteReceiver site, Now now) {
+        site.traffic().viewMeters().addEndedStepsTo(allMeters, now);
+    }
+
+    /** How long the frames of most sites have lately waited at this hub. */
+    public long usualWaitMillis(Now now) {
+        long[] waits = active().stream()
+                .filter(site -> site.isSpeaking(now))
+                .mapToLong(SiteReceiver::waitedMillis)
+                .sorted()
+                .toArray();
+        return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
+    }
+
+    public Fleet fleet() {
+        return fleet;
+    }
+
+    /** Work that is done in every turn uses {@link #active} instead. */
+    public Collection<SiteReceiver> all() {
+        return all.values();
+    }
+
+    /** All but the retired sites whose nodes have stopped. */
+    public Collection<SiteReceiver> active() {
+        return active.values();
+    }
+
+    public List<SiteReceiver> inService(Now now) {
+        long latest = latestTime(now);
+        return active().stream()
+                .filter(receiver -> receiver.site().isInServiceAt(latest))
+                .toList();
+    }
+
+    /** Some version of the fleet that this process has gone by must have had that site. */
+    public SiteReceiver get(String site) {
+        return requireNonNull(everKnown.get(site));
+    }
+
+    /** Empty if the present version of the fleet lacks that site. */
+    Optional<SiteReceiver> find(String site) {
+        return Optional.ofNullable(all.get(site));
+    }
+
+    void activate(SiteReceiver receiver) {
+        active.put(receiver.site().name(), receiver);
+    }
+
+    /** Leaves those of the long silent sites that have stopped for good out of all turns, until they send a frame again. */
+    void deactivateSilent(Predicate<FleetSite> hasStopped, Now now) {
+        leaving = all().stream()
+                .map(SiteReceiver::site)
+                .filter(site ->
+                        site.until() != Long.MAX_VALUE && site.writeOff().isEmpty() && !hasStopped.test(site))
+                .map(FleetSite::name)
+                .collect(Collectors.toUnmodifiableSet());
+        for (SiteReceiver receiver : List.copyOf(active())) {
+            if (receiver.recency().silentMillis(now) > STOPPED_MILLIS && hasStopped.test(receiver.site())) {
+                forgetReports(receiver.site().name());
+                active.remove(receiver.site().name());
+            }
+        }
+    }
+
+    /** Forgets how far the site has reported, and makes it begin a new chain if it reports again. */
+    public void forgetReports(String site) {
+        get(site).dropChain();
+        windowStore.dropCoverageMarks(site);
+    }
+
+    /** Whether this hub has ever taken a frame of that site, so that an answer may have shown it. */
+    public boolean hasReported(String site) {
+        return get(site).recency().hasBeenHeard()
+                || !windowStore.knownLog(site).history().epochs().isEmpty();
+    }
+
+    public boolean isWrittenOff(String site, Now now) {
+        return all.get(site) instanceof SiteReceiver receiver
+                && receiver.site().writeOff().isPresent()
+                && isWrittenOffAt(receiver.site(), latestTime(now));
+    }
+
+    /** A retired site votes until it has handed over its catalog. */
+    public boolean isVoter(String site) {
+        return voters.contains(site);
+    }
+
+    /** Whether the site still votes, or is retiring and owes a window. Any thread may ask. */
+    public boolean isStillNeeded(String site) {
+        return isVoter(site) || leaving.contains(site);
+    }
+
+    public boolean hasRetired(String site, Now now) {
+        return all.get(site) instanceof SiteReceiver receiver
+                && receiver.site().until() != Long.MAX_VALUE
+                && receiver.site().until() <= latestTime(now);
+    }
+
+    public boolean hasLeftBy(String site, Span window) {
+        return all.get(site) instanceof SiteReceiver receiver && receiver.site().hasLeftBy(window);
+    }
+
+    public FieldStartTimeStore keptFields() {
+        return keptFields;
+    }
+
+    public ClusterTime time() {
+        return time;
+    }
+
+    /** A time that has surely come, since a site has sealed it. It rests on no single clock. */
+    public long sealedTime(Now now) {
+        return time.newestCredible(
+                active().stream()
+                        .filter(receiver -> receiver.progress().sealedBefore() != Long.MIN_VALUE)
+                        .mapToLong(receiver -> receiver.progress().sealedBefore()
+                                + receiver.recency().progressAge(now)),
+                now);
+    }
+
+    /** This hub has made no window final that ends after this time. */
+    public long latestTime(Now now) {
+        return Math.max(time.now(now), sealedTime(now));
+    }
+
+    private static boolean isWrittenOffAt(FleetSite site, long time) {
+        return site.writeOff().filter(off -> off.from() <= time).isPresent();
+    }
+}

@@ -1,0 +1,10 @@
+package skycube.hub.model;
+
+/** How the deletion of a standing query ended. */
+public enum DeletionResult {
+    DELETED,
+    UNKNOWN,
+    UNCONFIRMED,
+    /** It came without an id, and may repeat the deletion of another query of that name. Nothing was changed. */
+    AMBIGUOUS
+}

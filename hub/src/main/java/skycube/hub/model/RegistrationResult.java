@@ -1,0 +1,18 @@
+package skycube.hub.model;
+
+/** How the registration of a standing query ended. */
+public sealed interface RegistrationResult {
+    /** It is stored on two machines. */
+    record Registered(StandingQuery query, boolean isNew) implements RegistrationResult {}
+
+    record NameTaken(StandingQuery holder) implements RegistrationResult {}
+
+    /** The catalog has no room for it. Nothing was changed. */
+    record CatalogFull(String detail) implements RegistrationResult {}
+
+    /**
+     * No second machine confirmed it in time, or the hub cannot rule out that the other has deleted it. It may still take
+     * effect, and putting it again is safe.
+     */
+    record Unconfirmed() implements RegistrationResult {}
+}

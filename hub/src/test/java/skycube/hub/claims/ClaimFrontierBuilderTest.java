@@ -1,0 +1,54 @@
+package skycube.hub.claims;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.ByteWriter;
+import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
+import skycube.wire.ClusterLayout;
+import skycube.wire.Fleet;
+import skycube.wire.vote.FinalWindowClaims;
+import skycube.wire.vote.FinalsFrontier;
+
+class ClaimFrontierBuilderTest {
+    @Test
+    void aClaimIsNoLargerWithThreeHundredSitesThanWithSix() {
+        assertThat(bytesOf(afterOneSiteWentAhead(300))).isEqualTo(bytesOf(afterOneSiteWentAhead(6)));
+    }
+
+    @Test
+    void aWindowOfAllSitesIsNotClaimedBecauseOneSitesIs() {
+        FinalsFrontier frontier = afterOneSiteWentAhead(300);
+
+        assertThat(frontier.covers(List.of("s100"), 65_000)).isTrue();
+        assertThat(frontier.covers(namesOf(300), 60_000)).isTrue();
+        assertThat(frontier.covers(namesOf(300), 65_000)).isFalse();
+    }
+
+    private static FinalsFrontier afterOneSiteWentAhead(int sites) {
+        var wanted = new ClaimFrontierBuilder();
+        wanted.add(namesOf(sites), 60_000);
+        wanted.add(List.of("s100"), 65_000);
+        List<ClusterLayout.Site> all = namesOf(sites).stream()
+                .map(name -> new ClusterLayout.Site(
+                        new SiteLocation(name, "europe"), "east", Long.MIN_VALUE, Long.MAX_VALUE))
+                .toList();
+        return wanted.frontierUnder(Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), all), 1)
+                .founded(0));
+    }
+
+    private static List<String> namesOf(int sites) {
+        return IntStream.range(100, 100 + sites)
+                .mapToObj(number -> "s" + number)
+                .toList();
+    }
+
+    private static int bytesOf(FinalsFrontier frontier) {
+        var out = new ByteWriter();
+        FinalWindowClaims.of(1, frontier).write(out);
+        return out.size();
+    }
+}

@@ -1,0 +1,111 @@
+package skycube.lab.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import skycube.cube.Span;
+import skycube.lab.client.NodeHttpClient;
+import skycube.lab.client.RegisteredQuery;
+import skycube.lab.client.Wait;
+
+/** Reads final answers from the hubs, waiting for them if it must, and checks that the hubs agree. */
+public final class FinalsReader {
+    private final List<NodeHttpClient> hubs;
+    private final long deadlineMillis;
+    private final Findings findings;
+
+    public interface Reader {
+        void accept(ClaimedFinal claim) throws IOException, SQLException;
+    }
+
+    public FinalsReader(List<NodeHttpClient> hubs, Duration patience, Findings findings) {
+        this.hubs = hubs;
+        this.findings = findings;
+        deadlineMillis = System.currentTimeMillis() + patience.toMillis();
+    }
+
+    /**
+     * Waits until every window inside the span is final at every hub, and returns those for which its patience ended.
+     */
+    public List<String> await(List<RegisteredQuery> queries, Span span) throws InterruptedException {
+        var failures = new ArrayList<String>();
+        for (RegisteredQuery query : queries) {
+            for (Span window : query.windowsWithin(span)) {
+                for (NodeHttpClient hub : hubs) {
+                    awaitFinal(hub, query, window).ifPresent(failures::add);
+                }
+            }
+        }
+        return failures;
+    }
+
+    /** The same, where each of those is a violation. */
+    public void require(List<RegisteredQuery> queries, Span span) throws InterruptedException {
+        await(queries, span).forEach(why -> findings.violation("never-final", why));
+    }
+
+    /** Hands over each final answer inside the span, whole. */
+    public void read(List<RegisteredQuery> queries, Span span, Reader reader)
+            throws IOException, SQLException, InterruptedException {
+        for (RegisteredQuery query : queries) {
+            for (Span window : query.windowsWithin(span)) {
+                var claims = new ArrayList<ClaimedFinal>();
+                for (FinalRowsReader rows : open(query, window)) {
+                    claims.add(ClaimedFinal.of(query, window, rows.page(), rows.next(Integer.MAX_VALUE)));
+                }
+                if (!claims.isEmpty()) {
+                    if (!claims.getFirst().equals(claims.getLast())) {
+                        findings.violation("hubs-differ", claims.getFirst().label());
+                    }
+                    reader.accept(claims.getFirst());
+                }
+            }
+        }
+    }
+
+    /** Hands over only the first page of each, from the first hub, and passes over those that are not final. */
+    public void readFirstPages(List<RegisteredQuery> queries, Span span, Reader reader)
+            throws IOException, SQLException, InterruptedException {
+        NodeHttpClient hub = hubs.getFirst();
+        for (RegisteredQuery query : queries) {
+            for (Span window : query.windowsWithin(span)) {
+                if (awaitFinal(hub, query, window).isEmpty()) {
+                    JsonNode page = hub.read(
+                            query.path(window.start(), GroupSample.pageRows(SelectClauses.parse(query.sql()))));
+                    reader.accept(ClaimedFinal.of(
+                            query, window, page, page.path("rows").valueStream().toList()));
+                }
+            }
+        }
+    }
+
+    /** Opens the answer at each hub where it becomes final. At any other, that is a violation. */
+    List<FinalRowsReader> open(RegisteredQuery query, Span window) throws IOException, InterruptedException {
+        var opened = new ArrayList<FinalRowsReader>();
+        for (NodeHttpClient hub : hubs) {
+            Optional<String> failure = awaitFinal(hub, query, window);
+            failure.ifPresent(why -> findings.violation("never-final", why));
+            if (failure.isEmpty()) {
+                opened.add(new FinalRowsReader(hub, query, window));
+            }
+        }
+        return opened;
+    }
+
+    private Optional<String> awaitFinal(NodeHttpClient hub, RegisteredQuery query, Span window)
+            throws InterruptedException {
+        try {
+            Wait.until(
+                    "%s@%d to be final at %s".formatted(query.name(), window.start(), hub.name()),
+                    Duration.ofMillis(Math.max(0, deadlineMillis - System.currentTimeMillis())),
+                    () -> hub.read(query.path(window.start(), 0)).path("final").asBoolean());
+            return Optional.empty();
+        } catch (IOException inVain) {
+            return Optional.of(String.valueOf(inVain.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,244 @@
+package skycube.lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import skycube.app.CommandFailure;
+import skycube.app.topology.Topology;
+import skycube.cube.Span;
+import skycube.lab.audit.FinalsReader;
+import skycube.lab.audit.Findings;
+import skycube.lab.audit.LightSiteAudit;
+import skycube.lab.audit.LightSiteRecords;
+import skycube.lab.client.Clients;
+import skycube.lab.client.Fault;
+import skycube.lab.client.RegisteredQuery;
+import skycube.lab.client.Wait;
+import skycube.lab.cluster.NodeLaunchSettings;
+import skycube.lab.light.LightOptions;
+import skycube.lab.light.LightTraffic;
+import skycube.lab.load.TrafficOptions;
+import skycube.lab.shaper.Link;
+import skycube.lab.traffic.Query;
+import skycube.lab.traffic.QueryMixGenerator;
+
+/** What a run asks of a cluster, as a picocli mixin. */
+public final class WorkloadOptions {
+    private static final long MINUTE_MILLIS = 60_000;
+
+    @Mixin
+    private TrafficOptions traffic = new TrafficOptions();
+
+    @Option(names = "--seconds", description = "How long traffic runs, a multiple of 5 (default: ${DEFAULT-VALUE}).")
+    private int seconds = 180;
+
+    @Option(
+            names = "--settle",
+            paramLabel = "SECONDS",
+            description = "How long to wait for final answers after that (default: ${DEFAULT-VALUE}).")
+    private int settleSeconds = 120;
+
+    @Option(
+            names = "--queries",
+            paramLabel = "N",
+            description = "The three headline queries, or more (default: ${DEFAULT-VALUE}).")
+    private int queries = 3;
+
+    @Option(names = "--refresh", paramLabel = "SECONDS", description = "Give every query this refresh.")
+    private int refreshSeconds;
+
+    @Option(
+            names = "--followed-refresh",
+            paramLabel = "SECONDS",
+            description = "Give the followed queries this refresh.")
+    private int followedRefreshSeconds;
+
+    @Option(
+            names = "--churn",
+            paramLabel = "N",
+            description = "Add or delete this many queries a second during the run.")
+    private int changesPerSecond;
+
+    // With it, three queries took 131 kB of a site's link a minute instead of 300 (journal/scaling.md). It is off
+    // because queries are exact by default. Turn it on to measure that saving.
+    @Option(names = "--bounded", description = "Register every query with \"live\": \"bounded\".")
+    private boolean isBounded;
+
+    @Option(
+            names = "--follow",
+            paramLabel = "N",
+            description = "Follow and audit only the first N queries (default: ${DEFAULT-VALUE}).")
+    private int follow = 400;
+
+    @Option(
+            names = "--audit",
+            paramLabel = "SECOND+SECONDS",
+            description = "Audit only the windows inside this part of the run.")
+    private @Nullable String audited;
+
+    @Option(names = "--mbit", description = "Each site's link (default: ${DEFAULT-VALUE}).")
+    private double megabits = 20;
+
+    @Option(names = "--hub-mbit", description = "The link between the hubs (default: ${DEFAULT-VALUE}).")
+    private double hubMegabits = 200;
+
+    @Option(
+            names = "--rtt-ms",
+            split = ",",
+            description = "The sites' round trips, taken in turn (default: 30,100,300).")
+    private long[] roundTripsMillis = {30, 100, 300};
+
+    @Option(names = "--site-heap-mb", description = "Default: ${DEFAULT-VALUE}.")
+    private int siteHeapMegabytes = 2_048;
+
+    @Option(names = "--hub-heap-mb", description = "Default: ${DEFAULT-VALUE}.")
+    private int hubHeapMegabytes = 6_144;
+
+    @Option(names = "--fault", paramLabel = "FAULT", description = Fault.HELP)
+    private List<String> faults = new ArrayList<>();
+
+    // Fits sixty sites' load on the hubs into one machine; the saving itself was not measured. It is off because such
+    // sites save no records. Turn it on to measure hubs. See journal/hub-capacity.md.
+    @Option(names = "--light", description = "Load the hubs with light sites, which have no processes and no log.")
+    private boolean isLight;
+
+    @Mixin
+    private LightOptions light = new LightOptions();
+
+    public boolean isLight() {
+        return isLight;
+    }
+
+    public TrafficOptions traffic() {
+        return traffic;
+    }
+
+    /** The faults, which must all name members of that cluster. */
+    public List<Fault> faults(Topology topology) {
+        List<Fault> parsed = faults.stream().map(Fault::parse).toList();
+        parsed.stream()
+                .flatMap(fault -> fault.targets().stream())
+                .filter(name -> !List.of("sites", "hubs").contains(name)
+                        && !topology.layout().hubs().contains(name))
+                .forEach(topology::site);
+        return parsed;
+    }
+
+    public Duration settling() {
+        return Duration.ofSeconds(settleSeconds);
+    }
+
+    /** The first time from now at which the usual windows all begin. */
+    public static long nextStartMillis() {
+        return Wait.next(MINUTE_MILLIS);
+    }
+
+    public Span span(long startMillis) {
+        return new Span(startMillis, startMillis + 1000L * seconds);
+    }
+
+    /**
+     * Where bytes and CPU are measured: after the first minute, in which names cross and code is compiled, if there is
+     * time.
+     */
+    public Span steadySpan(long startMillis) {
+        Span span = span(startMillis);
+        return span.length() >= 2 * MINUTE_MILLIS ? new Span(startMillis + MINUTE_MILLIS, span.end()) : span;
+    }
+
+    public Span auditedSpan(long startMillis) {
+        if (audited == null) {
+            return span(startMillis);
+        }
+        if (!audited.matches("\\d*[05]\\+\\d*[05]")) {
+            throw new CommandFailure("--audit: expected SECOND+SECONDS, both multiples of 5, such as 120+60");
+        }
+        long[] millis = Stream.of(audited.split("\\+"))
+                .mapToLong(part -> 1000 * Long.parseLong(part))
+                .toArray();
+        return new Span(startMillis + millis[0], startMillis + millis[0] + millis[1]);
+    }
+
+    public List<Query> queries(Clients clients) {
+        List<Query> mix = QueryMixGenerator.mix(queries, traffic.profile(), clients.places());
+        return IntStream.range(0, mix.size())
+                .mapToObj(place -> {
+                    int refresh =
+                            place < follow && followedRefreshSeconds > 0 ? followedRefreshSeconds : refreshSeconds;
+                    return refresh > 0 ? mix.get(place).withRefresh(refresh) : mix.get(place);
+                })
+                .map(query -> isBounded ? query.bounded() : query)
+                .toList();
+    }
+
+    int changesPerSecond() {
+        return changesPerSecond;
+    }
+
+    /** Those of the registered queries that are followed and audited. */
+    public List<RegisteredQuery> followed(Clients clients, List<RegisteredQuery> registered) {
+        Set<String> names =
+                queries(clients).stream().limit(follow).map(Query::name).collect(Collectors.toSet());
+        return registered.stream().filter(query -> names.contains(query.name())).toList();
+    }
+
+    public LightTraffic lightTraffic(Clients clients) {
+        return new LightTraffic(clients.topology(), traffic, light, queries(clients));
+    }
+
+    /** Writes the floods into the playlists. Inflicted by the clock, they would begin at seconds that no audit knows. */
+    public void scheduleFloods(LightTraffic played, Clients clients, long startMillis) {
+        List<Fault> floods = faults(clients.topology()).stream()
+                .filter(fault -> fault.kind() == Fault.Kind.FLOOD)
+                .sorted(Comparator.comparingLong(Fault::atMillis))
+                .toList();
+        for (Fault flood : floods) {
+            long second = (startMillis + flood.atMillis()) / 1000 + 1;
+            clients.siteNames().stream().filter(site -> flood.hits(site, false)).forEach(site -> {
+                played.playlist(site).floodFrom(second, flood.amount());
+                played.playlist(site).floodFrom(second + flood.forMillis() / 1000, 0);
+            });
+        }
+    }
+
+    /** Checks the recording in that folder, and the finals of all the queries, against what light sites played. */
+    public void auditLightSites(Clients clients, long startMillis, Path folder, Path scratch, Findings findings)
+            throws IOException, SQLException, InterruptedException {
+        if (!light.auditTime().isPositive()) {
+            return;
+        }
+        var finals = new FinalsReader(clients.hubs(), light.auditTime(), findings);
+        LightTraffic played = lightTraffic(clients);
+        scheduleFloods(played, clients, startMillis);
+        try (LightSiteRecords truth = played.truth(span(startMillis), scratch)) {
+            var audit = new LightSiteAudit(truth, light.auditTime(), findings);
+            audit.checkSamples(folder);
+            audit.checkFinals(finals, RegisteredQuery.list(clients.hubs().getFirst()), auditedSpan(startMillis));
+        }
+    }
+
+    public NodeLaunchSettings sized(NodeLaunchSettings launcher) {
+        return launcher.withHeaps(siteHeapMegabytes, hubHeapMegabytes);
+    }
+
+    /** Makes the link of a site or a hub. */
+    public Function<String, Link> links(Clients clients) {
+        List<String> sites = clients.siteNames();
+        return member -> sites.contains(member)
+                ? new Link(
+                        megabits, Duration.ofMillis(roundTripsMillis[sites.indexOf(member) % roundTripsMillis.length]))
+                : new Link(hubMegabits, Duration.ofMillis(100));
+    }
+}

@@ -1,4 +1,0 @@
-package skycube.lab.intake;
-
-/** Of one record, in one format. */
-record Cost(double bytes, double encodeNanos, double decodeNanos) {}

@@ -1,0 +1,143 @@
+package skycube.lab.light;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import skycube.cube.Batch;
+import skycube.cube.PartialTotals;
+import skycube.cube.PositionedBatch;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.cube.aggregate.Aggregator;
+import skycube.cube.aggregate.SliceAccumulator;
+import skycube.lab.traffic.Profile;
+import skycube.lab.traffic.RequestSource;
+import skycube.lab.traffic.Traffic;
+
+/** Some batches of traffic, totalled once for each view, for any number of sites and threads to read. */
+public final class TotalledBatches {
+    /** Enough that a minute's draw holds nearly every domain, and that no codec can learn the batches by heart. */
+    static final int BATCHES = 64;
+
+    private static final int SHARED_SECONDS = 10;
+
+    private final Profile profile;
+    private final String name;
+    private final int batchRecords;
+    private final Map<View, Track> tracks = new ConcurrentHashMap<>();
+    private final Map<Cut, Map<Track, PartialTotals>> cuts = new ConcurrentHashMap<>();
+
+    /**
+     * A view's totals for each batch of the reel and, if it has percentiles, the values that they count.
+     *
+     * @param floodShare how much of a flood it gets
+     */
+    record Track(View view, PartialTotals[] partials, byte[][] values, double floodShare) {
+        /** Hashing its view took a tenth of a light site's time. */
+        @Override
+        public int hashCode() {
+            return System.identityHashCode(partials);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Track track
+                    && partials == track.partials
+                    && view.equals(track.view)
+                    && floodShare == track.floodShare;
+        }
+    }
+
+    /** Some seconds in a row, as the sites with that order play them. */
+    record Cut(BatchSchedule.Order order, long firstSecond, int seconds) {
+        long end() {
+            return firstSecond + seconds;
+        }
+    }
+
+    /** Reels of different names weigh the domains differently, as sites do. */
+    public TotalledBatches(Profile profile, String name, int batchRecords) {
+        this.name = name;
+        this.profile = profile;
+        this.batchRecords = batchRecords;
+    }
+
+    int batchRecords() {
+        return batchRecords;
+    }
+
+    /** The view must be bound to a place. One that was not prepared takes seconds. */
+    Track track(View view) {
+        if (!tracks.containsKey(view)) {
+            prepare(List.of(view));
+        }
+        return requireNonNull(tracks.get(view));
+    }
+
+    public void prepare(List<View> views) {
+        prepare(views, _ -> 1);
+    }
+
+    synchronized void prepare(List<View> views, ToDoubleFunction<View> floodShares) {
+        List<Track> fresh = views.stream()
+                .distinct()
+                .filter(view -> !tracks.containsKey(view))
+                .map(view -> new Track(
+                        view, new PartialTotals[BATCHES], new byte[BATCHES][], floodShares.applyAsDouble(view)))
+                .toList();
+        IntStream.range(0, fresh.isEmpty() ? 0 : BATCHES).parallel().forEach(number -> {
+            Batch batch = source(number).batch(batchRecords, 0, 1_000);
+            List<Optional<SliceAccumulator>> tallies = tally(aggregator(fresh), batch);
+            for (int index = 0; index < fresh.size(); index++) {
+                Track track = fresh.get(index);
+                track.partials[number] = tallies.get(index)
+                        .map(SliceAccumulator::partial)
+                        .orElseGet(() -> PartialTotals.empty(track.view.shape()));
+                tallies.get(index)
+                        .filter(_ -> !track.view.distributions().isEmpty())
+                        .ifPresent(
+                                tally -> track.values[number] = tally.toChunk().values());
+            }
+        });
+        fresh.forEach(track -> tracks.put(track.view, track));
+    }
+
+    /** Those totals, worked out by the first site that needs them. Nobody may change them. */
+    PartialTotals shared(Cut cut, Track track, Supplier<PartialTotals> totals) {
+        if (!cuts.containsKey(cut)) {
+            cuts.keySet().removeIf(old -> Math.abs(cut.end() - old.end()) > SHARED_SECONDS);
+        }
+        return cuts.computeIfAbsent(cut, _ -> new ConcurrentHashMap<>()).computeIfAbsent(track, _ -> totals.get());
+    }
+
+    /** The records of the batch with that number. */
+    RequestSource source(int batch) {
+        return new Traffic(profile, name, batch);
+    }
+
+    /** One second of a flood. Its keys must be new at each site and time, so it cannot come from the reel. */
+    RequestSource flood(String site, long second) {
+        var traffic = new Traffic(profile.withDomains(1), site, (int) second);
+        traffic.flood(1);
+        return traffic;
+    }
+
+    static Aggregator aggregator(List<Track> tracks) {
+        return new Aggregator(tracks.stream().map(Track::view).toList(), Span.SLICE_MILLIS);
+    }
+
+    /** By the aggregator's views. */
+    static List<Optional<SliceAccumulator>> tally(Aggregator aggregator, Batch batch) {
+        aggregator.add(new PositionedBatch(0, 0, batch), Aggregator.ALL_TIME);
+        return Arrays.stream(aggregator.drain().getFirst().byView())
+                .map(Optional::ofNullable)
+                .toList();
+    }
+}

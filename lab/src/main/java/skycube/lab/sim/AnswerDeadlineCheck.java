@@ -1,0 +1,125 @@
+package skycube.lab.sim;
+
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Span;
+import skycube.lab.sim.judge.FullyReadAnswer;
+import skycube.lab.sim.judge.Promise;
+import skycube.lab.sim.judge.SiteReceiptHistory;
+import skycube.lab.sim.judge.Violation;
+import skycube.lab.sim.world.VirtualTimeScheduler;
+
+/** The contract's time limits, for one query at one hub. */
+record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
+    private static final long FRESH_MILLIS = 15_000;
+    private static final long FINAL_MILLIS = 30_000;
+    private static final long MISSING_MILLIS = 15_000;
+
+    /** What a fault left undone may still be in the way for this long. */
+    private static final long AFTERMATH_MILLIS = 45_000;
+
+    /** For the last bytes before a cut to arrive, and for a stream to be fed. */
+    private static final long SLACK_MILLIS = 2_000;
+
+    /** @param latest the newest answer as of {@code now}, or later */
+    void check(Span window, @Nullable FullyReadAnswer latest, long now) {
+        try {
+            watched.sitesOwing(window, hub).forEach(site -> {
+                checkFresh(window, latest, site, now);
+                if (latest != null) {
+                    checkMissing(latest, site, now);
+                }
+            });
+            checkCalm(window, latest, now);
+        } catch (Violation violation) {
+            throw violation.in(watched.describe(window, hub) + " " + summary(latest));
+        }
+    }
+
+    /** A hub that was away may refuse to answer, but an answer that it gives at that time is not stale for that reason. */
+    void checkGiven(FullyReadAnswer given, long now) {
+        Span window = given.answer().window();
+        watched.sitesOwing(window, hub)
+                .filter(site -> !given.answer().missing().contains(name(site)))
+                .forEach(site -> watched.simulation()
+                        .histories()
+                        .get(site)
+                        .newest(window, now - FRESH_MILLIS)
+                        .filter(batch -> batch.at() >= watched.acknowledgedAt() + FRESH_MILLIS
+                                && excuses().mustReachOnReturn(site, hub, batch.at(), now))
+                        .ifPresent(batch -> Promise.ANSWERS_ARE_FRESH.require(
+                                given.through(name(site)) >= batch.position(),
+                                "%s is not missing, and saved position %d at %s, but %s is %s",
+                                name(site),
+                                batch.position(),
+                                VirtualTimeScheduler.format(batch.at()),
+                                watched.describe(window, hub),
+                                summary(given))));
+    }
+
+    static String summary(@Nullable FullyReadAnswer revision) {
+        return revision == null
+                ? "no answer"
+                : (revision.answer().exact() ? "exact " : "degraded ")
+                        + revision.answer().sites() + ", missing "
+                        + revision.answer().missing();
+    }
+
+    private void checkFresh(Span window, @Nullable FullyReadAnswer latest, int site, long now) {
+        SiteReceiptHistory history = watched.simulation().histories().get(site);
+        history.newest(window, now - FRESH_MILLIS).ifPresent(batch -> {
+            boolean owed = batch.at() >= watched.acknowledgedAt() + FRESH_MILLIS
+                    && window.start() + SLACK_MILLIS <= now
+                    && excuses().mustReach(site, hub, batch.at(), now)
+                    && !awaitsRegions(batch.at(), now);
+            Promise.ANSWERS_ARE_FRESH.require(
+                    !owed || (latest != null && latest.through(name(site)) >= batch.position()),
+                    "%s saved position %d at %s",
+                    name(site),
+                    batch.position(),
+                    VirtualTimeScheduler.format(batch.at()));
+        });
+    }
+
+    /** Such a hub gives no open answer that uses {@code region} until it has heard the other hub, or every site. */
+    private boolean awaitsRegions(long from, long now) {
+        return watched.query().question().sql().contains("region")
+                && excuses().mayLackRegions(hub, now)
+                && IntStream.range(0, watched.simulation().histories().size())
+                        .anyMatch(site -> !excuses().mustReach(site, hub, from, now));
+    }
+
+    private void checkMissing(FullyReadAnswer latest, int site, long now) {
+        long start = latest.answer().window().start();
+        if (latest.answer().missing().contains(name(site))) {
+            boolean healthy = watched.acknowledgedAt() + FRESH_MILLIS <= start
+                    && excuses().isHealthy(site, start - AFTERMATH_MILLIS, now);
+            Promise.COVERAGE_IS_HONEST.require(!healthy, "%s is healthy, but missing", name(site));
+        } else if (!latest.isComplete(name(site))) {
+            boolean lost = excuses().isCutOff(site, hub, now - MISSING_MILLIS - SLACK_MILLIS, now);
+            Promise.COVERAGE_IS_HONEST.require(!lost, "%s has been cut off for 15 s, but is not missing", name(site));
+        }
+    }
+
+    private void checkCalm(Span window, @Nullable FullyReadAnswer latest, long now) {
+        if (!excuses().isCalm(window.start() - AFTERMATH_MILLIS, now)) {
+            return;
+        }
+        boolean due = now > Math.max(window.end(), watched.acknowledgedAt()) + FINAL_MILLIS;
+        Promise.WINDOWS_ARE_FINAL_SOON.require(
+                !due || (latest != null && latest.answer().isFinal()), "it ended 30 s ago");
+        boolean live = watched.query().question().isPlainListing()
+                && !watched.query().bounded()
+                && now > watched.acknowledgedAt() + FRESH_MILLIS;
+        Promise.LISTINGS_ARE_LIVE.require(
+                !live || latest == null || latest.answer().exact(), "nothing is wrong");
+    }
+
+    private DeadlineExemptions excuses() {
+        return watched.simulation().excuses();
+    }
+
+    private String name(int site) {
+        return watched.simulation().histories().get(site).name();
+    }
+}

@@ -1,0 +1,187 @@
+package skycube.lab.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.hub.model.DeletionResult;
+import skycube.hub.model.RegistrationResult;
+import skycube.lab.sim.judge.Oracle;
+import skycube.lab.sim.judge.Promise;
+import skycube.lab.sim.judge.Violation;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.lab.sim.world.World;
+import skycube.wire.QueryDefinition;
+
+/** Puts one query, trying either hub until it is acknowledged, has it read at both, and perhaps deletes it. */
+final class SimulatedQueryOwner {
+    private static final long RETRY_MILLIS = 1_000;
+    private static final long PATIENCE_MILLIS = 20_000;
+
+    private enum Stage {
+        PUTTING,
+        STANDING,
+        DELETING,
+        DELETED,
+        /** Two disks were lost before any site had its last change, so nothing is promised of it. */
+        FORFEIT
+    }
+
+    private final Simulation simulation;
+    private final World world;
+    private final SplittableRandom random;
+    private final String name;
+    private final StandingQuery query;
+    private final List<CheckingAnswerReader> readers = new ArrayList<>();
+    private @Nullable QueryDefinition definition;
+    private @Nullable AcknowledgedQuery watched;
+    private @Nullable HubSwitchingReader roamer;
+    private Stage stage = Stage.PUTTING;
+    private long nextTryAt;
+    private int tries;
+    private int copiesLost;
+
+    SimulatedQueryOwner(Simulation simulation, String name, StandingQuery query) {
+        this.simulation = simulation;
+        this.world = simulation.world();
+        this.random = world.random();
+        this.name = name;
+        this.query = query;
+        this.nextTryAt = query.putAt();
+        world.timeline().after(random.nextInt(1_000), () -> world.timeline().every(1_000, this::act));
+    }
+
+    /** What is still owed, if anything. */
+    Optional<Violation> unfinished() {
+        if (stage == Stage.FORFEIT) {
+            return Optional.empty();
+        }
+        for (SimulatedHub hub : world.hubs()) {
+            boolean settled = hub.serving()
+                    .filter(it -> stage == (isKnownAt(it) ? Stage.STANDING : Stage.DELETED))
+                    .isPresent();
+            if (!settled) {
+                return Optional.of(Promise.QUERIES_ARE_KEPT.broken("%s is %s, but not at %s", name, stage, hub.name()));
+            }
+        }
+        return readers.stream().flatMap(reader -> reader.unfinished().stream()).findFirst();
+    }
+
+    /** The query, from when it is acknowledged until it is deleted. */
+    Optional<AcknowledgedQuery> watched() {
+        return Optional.ofNullable(watched);
+    }
+
+    /** The windows that some hub has not shown final. */
+    Stream<Span> openWindows() {
+        return readers.stream().flatMap(CheckingAnswerReader::openWindows);
+    }
+
+    void onDiskLost() {
+        if (definition != null
+                && world.sites().stream().noneMatch(site -> site.catalog().has(lastChange()))
+                && ++copiesLost > 1) {
+            enter(Stage.FORFEIT);
+        }
+    }
+
+    /** A catalog that has any tombstone of a definition also has a later one. */
+    private QueryDefinition lastChange() {
+        return stage == Stage.STANDING
+                ? requireNonNull(definition)
+                : requireNonNull(definition).tombstone(name, QueryDefinition.NEVER - 1);
+    }
+
+    private boolean isKnownAt(Hub hub) {
+        return definition != null
+                && hub.queries().stream()
+                        .anyMatch(known -> known.definition().id()
+                                == requireNonNull(definition).id());
+    }
+
+    private void act() {
+        long now = world.timeline().now();
+        if (stage == Stage.STANDING && now >= query.deleteAt().orElse(Long.MAX_VALUE)) {
+            enter(Stage.DELETING);
+        }
+        SimulatedHub hub = world.hubs().get(random.nextInt(2));
+        if (now >= nextTryAt && (stage == Stage.PUTTING || stage == Stage.DELETING)) {
+            hub.serving().ifPresent(serving -> tryAt(serving, hub.machine().now()));
+        }
+        readers.forEach(CheckingAnswerReader::act);
+        if (roamer != null) {
+            roamer.act();
+        }
+    }
+
+    /** Each try to put has a name of its own, since two hubs that cannot talk may each take one and later rename it. */
+    private void tryAt(Hub hub, Now now) {
+        int attempt = ++tries;
+        nextTryAt = world.timeline().now() + PATIENCE_MILLIS;
+        CompletableFuture<?> reply = definition == null
+                ? hub.register(query.request(attempt == 1 ? name : name + "_" + attempt), now)
+                : hub.delete(definition.name(), OptionalLong.empty(), now);
+        simulation.whenDone(reply, result -> {
+            if (attempt == tries && stage != Stage.FORFEIT) {
+                onReply(result);
+            }
+        });
+    }
+
+    private void onReply(Object reply) {
+        nextTryAt = world.timeline().now() + RETRY_MILLIS;
+        if (reply instanceof RegistrationResult.Registered registered) {
+            enter(Stage.STANDING);
+            definition = registered.query().definition();
+            requirePrompt(definition);
+            var standing = new AcknowledgedQuery(
+                    simulation,
+                    query,
+                    definition,
+                    new Oracle(query.question(), simulation.histories(), simulation.judge()),
+                    world.timeline().now());
+            IntStream.range(0, 2).forEach(hub -> readers.add(new CheckingAnswerReader(standing, hub)));
+            roamer = new HubSwitchingReader(standing);
+            watched = standing;
+        } else if (reply == DeletionResult.DELETED) {
+            enter(Stage.DELETED);
+        } else if (reply == DeletionResult.UNKNOWN
+                && (simulation.judge().hasNoSiteLeft()
+                        || world.sites().stream()
+                                .anyMatch(site -> site.catalog().has(lastChange())))) {
+            // An earlier try took effect, though it was never confirmed.
+            enter(Stage.DELETED);
+        }
+    }
+
+    /** At the latest, the first window is the next to begin. A wrong clock may cost time. */
+    private void requirePrompt(QueryDefinition registered) {
+        long now = world.timeline().now();
+        boolean prompt = registered.windows().first() <= now + query.slideMillis();
+        Promise.QUERIES_ARE_KEPT.require(
+                prompt || !simulation.excuses().isCalm(VirtualTimeScheduler.EPOCH, now),
+                "%s begins only at %s",
+                name,
+                VirtualTimeScheduler.format(registered.windows().first()));
+    }
+
+    private void enter(Stage next) {
+        stage = next;
+        copiesLost = 0;
+        readers.forEach(CheckingAnswerReader::stop);
+        readers.clear();
+        roamer = null;
+        watched = null;
+    }
+}

@@ -1,0 +1,110 @@
+package skycube.lab.sim.judge;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The values that simulated queries select, as SQL and as Java. NaN stands for null. */
+public enum SelectedValue {
+    HITS("count(*)", List::size),
+    ERRORS("count(*) FILTER (WHERE status >= 500)", hits -> errors(hits).count()),
+    TOTAL_BYTES("sum(bytes)", hits -> sum(hits.stream().mapToLong(LoggedRequest::bytes))),
+    ERROR_BYTES(
+            "sum(bytes) FILTER (WHERE status >= 500)", hits -> sum(errors(hits).mapToLong(LoggedRequest::bytes))),
+    ERROR_RATE(
+            "count(*) FILTER (WHERE status >= 500) / count(*)",
+            hits -> (double) errors(hits).count() / hits.size()),
+    MARGIN(
+            "count(*) - 3 * count(*) FILTER (WHERE status >= 500)",
+            hits -> hits.size() - 3 * errors(hits).count()),
+    MEAN("avg(latency_us)", hits -> mean(latencies(hits.stream()).sum(), hits.size())),
+    SLOWEST("max(latency_us)", hits -> percentile(100, latencies(hits.stream()))),
+    FASTEST("min(latency_us)", hits -> percentile(0, latencies(hits.stream()))),
+    FASTEST_ERROR("min(latency_us) FILTER (WHERE status >= 500)", hits -> percentile(0, latencies(errors(hits)))),
+    P50("percentile_disc(0.5) WITHIN GROUP (ORDER BY latency_us)", hits -> percentile(50, latencies(hits.stream()))),
+    P99("percentile_disc(0.99) WITHIN GROUP (ORDER BY latency_us)", hits -> percentile(99, latencies(hits.stream()))),
+    P90_ERROR_BYTES(
+            "percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes) FILTER (WHERE status >= 500)",
+            hits -> percentile(90, errors(hits).mapToLong(LoggedRequest::bytes))),
+    MEDIAN("median(latency_us)", hits -> interpolated(0.5, latencies(hits.stream()))),
+    SMOOTH_P95_ERROR_BYTES(
+            "quantile_cont(bytes, 0.95) FILTER (WHERE status >= 500)",
+            hits -> interpolated(0.95, errors(hits).mapToLong(LoggedRequest::bytes))),
+    NEWEST("max(ts)", hits -> percentile(100, hits.stream().mapToLong(LoggedRequest::booked))),
+    OLDEST_EVENT("min(event_ts)", hits -> percentile(0, hits.stream().mapToLong(LoggedRequest::time)));
+
+    /** What the usual seeds draw from. One more would give each of them other queries, and lose the bugs that they pin. */
+    public static final List<SelectedValue> USUAL = List.of(values()).subList(0, MEDIAN.ordinal());
+
+    private final String sql;
+    private final ToDoubleFunction<List<LoggedRequest>> function;
+
+    SelectedValue(String sql, ToDoubleFunction<List<LoggedRequest>> function) {
+        this.sql = sql;
+        this.function = function;
+    }
+
+    String sql() {
+        return sql;
+    }
+
+    String alias() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    double of(List<LoggedRequest> hits) {
+        return function.applyAsDouble(hits);
+    }
+
+    /** Whether it is a count or a sum, whose lower bound may never fall. */
+    boolean rises() {
+        return compareTo(ERROR_BYTES) <= 0;
+    }
+
+    boolean isPercentile() {
+        return sql.matches("(percentile|quantile|median).*");
+    }
+
+    private static Stream<LoggedRequest> errors(List<LoggedRequest> hits) {
+        return hits.stream().filter(hit -> hit.status() >= 500);
+    }
+
+    private static LongStream latencies(Stream<LoggedRequest> hits) {
+        return hits.mapToLong(LoggedRequest::latency);
+    }
+
+    private static double sum(LongStream values) {
+        return values.asDoubleStream().reduce(Double::sum).orElse(Double.NaN);
+    }
+
+    /** As in DuckDB, the quotient is rounded to 64 bits and then to a double. */
+    private static double mean(long sum, int count) {
+        if (count == 0) {
+            return Double.NaN;
+        }
+        int shift = Long.SIZE - 1 - Math.getExponent(sum == 0 ? 1 : (double) sum / count);
+        BigDecimal quotient = new BigDecimal(BigInteger.valueOf(sum).shiftLeft(shift))
+                .divide(BigDecimal.valueOf(count), 0, RoundingMode.HALF_EVEN);
+        return Math.scalb(quotient.toBigInteger().doubleValue(), -shift);
+    }
+
+    private static double interpolated(double fraction, LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        if (sorted.length == 0) {
+            return Double.NaN;
+        }
+        double place = fraction * (sorted.length - 1);
+        double weight = place - Math.floor(place);
+        return sorted[(int) place] * (1 - weight) + sorted[(int) Math.ceil(place)] * weight;
+    }
+
+    private static double percentile(int percent, LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        return sorted.length == 0 ? Double.NaN : sorted[Math.max(1, Math.ceilDiv(percent * sorted.length, 100)) - 1];
+    }
+}

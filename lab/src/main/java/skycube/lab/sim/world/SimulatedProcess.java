@@ -1,0 +1,139 @@
+package skycube.lab.sim.world;
+
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.wire.Endpoint;
+
+/** A process and its clocks. Work that is posted to it waits while it is paused, and is lost when it dies. */
+public final class SimulatedProcess {
+    private static final long POLL_MILLIS = 50;
+
+    private final VirtualTimeScheduler timeline;
+    private final SplittableRandom random;
+    private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
+    private Executor turns = Runnable::run;
+    private String name;
+    private @Nullable Endpoint endpoint;
+    private int life;
+    private long bornAt;
+    private long skewMillis;
+    private boolean paused;
+    private boolean dark;
+
+    /** @param name as its certificate has it: the hub's, or the site's */
+    SimulatedProcess(String name, VirtualTimeScheduler timeline, SplittableRandom random) {
+        this.name = name;
+        this.timeline = timeline;
+        this.random = random;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public Now now() {
+        return new Now(timeline.now() - bornAt, timeline.now() + skewMillis);
+    }
+
+    /** Changes whenever the process dies. */
+    public int life() {
+        return life;
+    }
+
+    public boolean isUp() {
+        return endpoint != null;
+    }
+
+    public boolean isRunning() {
+        return isUp() && !paused;
+    }
+
+    /** Whether it is without power, so that it does not even refuse connections. */
+    boolean isDark() {
+        return dark;
+    }
+
+    public void setClockOff(long millis) {
+        skewMillis = millis;
+    }
+
+    /** Each turn of the endpoint is given to the meter, which must run it at once. */
+    public void meterTurns(Executor meter) {
+        turns = meter;
+    }
+
+    public void pause() {
+        paused = true;
+    }
+
+    /** Resumes as a machine does that was suspended for that long: its elapsed time has stood still. */
+    public void resumeUnaware(long suspendedMillis) {
+        bornAt += suspendedMillis;
+        resume();
+    }
+
+    public void resume() {
+        paused = false;
+        while (!paused && !overdue.isEmpty()) {
+            overdue.remove().run();
+        }
+    }
+
+    void rename(String newName) {
+        name = newName;
+    }
+
+    void boot(Supplier<Endpoint> program) {
+        bornAt = timeline.now();
+        dark = false;
+        endpoint = program.get();
+        tick();
+    }
+
+    void kill(boolean byPowerLoss) {
+        life++;
+        endpoint = null;
+        paused = false;
+        dark = byPowerLoss;
+        overdue.clear();
+    }
+
+    /** Stands for other threads: most tasks start soon, a few much later, and so not in order. */
+    Executor executor() {
+        return task -> post(random.nextInt(random.nextInt(50) == 0 ? 300 : 10), task);
+    }
+
+    /** One turn of the endpoint's loop: the call, then a poll. */
+    void turn(long delayMillis, Consumer<Endpoint> call) {
+        post(delayMillis, () -> {
+            if (endpoint instanceof Endpoint running) {
+                turns.execute(() -> {
+                    call.accept(running);
+                    do {
+                        running.poll(now());
+                    } while (!paused && running.hasWork());
+                });
+            }
+        });
+    }
+
+    void post(long delayMillis, Runnable task) {
+        int postedIn = life;
+        timeline.after(delayMillis, () -> {
+            if (life == postedIn && paused) {
+                overdue.add(task);
+            } else if (life == postedIn) {
+                task.run();
+            }
+        });
+    }
+
+    private void tick() {
+        turn(POLL_MILLIS, _ -> tick());
+    }
+}

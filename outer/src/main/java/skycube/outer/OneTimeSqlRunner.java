@@ -1,0 +1,127 @@
+package skycube.outer;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.Table;
+import skycube.duckdb.TypedColumn;
+import skycube.hub.model.Answer;
+import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.QueryCutter;
+import skycube.outer.cut.TableCatalog;
+import skycube.sql.Plan;
+import skycube.sql.SqlException;
+
+/**
+ * Answers one-time questions in the whole of the SQL. It is safe for any thread. Its methods throw an {@link SqlException}
+ * for a question that is refused or fails, a {@link DuckDbException} for one that is too costly or finds no child, and
+ * whatever the {@link PartAnswerSource} throws.
+ */
+public final class OneTimeSqlRunner {
+    /** @param columns the answer's, with DuckDB's types */
+    public record TypedAnswer(Answer answer, List<TypedColumn> columns) {}
+
+    private final Schema schema;
+    private final DuckDbPool pool;
+    private final PartAnswerSource source;
+    private final TableCatalog catalog;
+    private final ReaderScope scope;
+
+    public OneTimeSqlRunner(Schema schema, DuckDbPool pool, PartAnswerSource source, TableCatalog catalog) {
+        this(schema, pool, source, catalog, ReaderScope.EVERYTHING);
+    }
+
+    /** @param catalog only the tables that are in the scope */
+    public OneTimeSqlRunner(
+            Schema schema, DuckDbPool pool, PartAnswerSource source, TableCatalog catalog, ReaderScope scope) {
+        this.scope = scope;
+        this.schema = schema;
+        this.pool = pool;
+        this.source = source;
+        this.catalog = catalog;
+    }
+
+    /** The same with those tables too. They come first. */
+    public OneTimeSqlRunner offering(TableCatalog tables) {
+        return new OneTimeSqlRunner(schema, pool, source, tables.or(catalog), scope);
+    }
+
+    /** How the question would be run, and its columns. It asks no site, and needs no limit on {@code ts}. */
+    public CutQuery describe(OneTimeQuestion question, BooleanSupplier isAbandoned) throws InterruptedException {
+        Optional<Plan> plan = SiteDialectCheck.planOf(schema, question.sql());
+        CutQuery cut = plan.isPresent()
+                ? CutQuery.of(plan.get())
+                : cut(question, question.to().orElseGet(source::newestSealed), isAbandoned)
+                        .cut();
+        return scope.restrict(cut, schema);
+    }
+
+    /** @param isAbandoned any thread may test it. Once it holds, the work is stopped */
+    public TypedAnswer answer(OneTimeQuestion question, BooleanSupplier isAbandoned) throws InterruptedException {
+        long to = question.to().orElseGet(source::newestSealed);
+        Optional<Plan> plan = SiteDialectCheck.planOf(schema, question.sql());
+        QueryCutter.Result result = plan.isPresent() && question.from().isPresent()
+                ? new QueryCutter.Result(
+                        CutQuery.of(plan.get()), List.of(), List.of(Optional.empty()), Long.MIN_VALUE, Long.MAX_VALUE)
+                : cut(question, to, isAbandoned);
+        CutQuery cut = scope.restrict(plan.map(CutQuery::of).orElse(result.cut()), schema);
+        Span span = spanOf(question, result, to);
+        List<Plan> plans =
+                cut.parts().stream().map(sql -> Plan.compile(schema, sql)).toList();
+        List<Answer> parts = new QueryPartFetcher(schema, pool, source, new OuterSqlRunner(cut, plans), isAbandoned)
+                .answer(
+                        result.keyLists(),
+                        question.to().isPresent() ? span : narrowed(span, result),
+                        question.timeoutMillis());
+        if (!cut.hasOuter()) {
+            return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns());
+        }
+        try (DuckDbSession session = pool.open(SiteDialectCheck.outerMillis(question.timeoutMillis()), isAbandoned)) {
+            result.tables().forEach(use -> session.load(tableOf(use, question)));
+            Answer answer = new OuterSqlRunner(cut, plans).answer(session, span, parts);
+            boolean areTablesFinal =
+                    result.tables().stream().allMatch(use -> use.table().isFinal());
+            return new TypedAnswer(areTablesFinal ? answer : answer.notFinal(), cut.typedColumns());
+        }
+    }
+
+    private static Table tableOf(QueryCutter.TableUse use, OneTimeQuestion question) {
+        return use.table()
+                .asTable(
+                        use.name(),
+                        LongStream.concat(use.from().stream(), question.from().stream())
+                                .max(),
+                        LongStream.concat(use.to().stream(), question.to().stream())
+                                .min());
+    }
+
+    private QueryCutter.Result cut(OneTimeQuestion question, long to, BooleanSupplier isAbandoned)
+            throws InterruptedException {
+        try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, isAbandoned)) {
+            return QueryCutter.oneTime(session, schema, catalog, question.sql(), question.from(), to);
+        }
+    }
+
+    /** A question that reads no records, or that none can pass, gets the shortest span. */
+    private Span spanOf(OneTimeQuestion question, QueryCutter.Result result, long to) {
+        if (question.from().isEmpty() && result.from() == Long.MIN_VALUE) {
+            throw new SqlException(
+                    "the question needs a beginning. Give \"from\", or limit ts in WHERE, as in ts >= now() - INTERVAL 5 MINUTE",
+                    1,
+                    1);
+        }
+        long from = question.from().orElseGet(() -> Span.sliceOf(Math.min(result.from(), to - 1)));
+        return new Span(from, Math.max(to, from + Span.SLICE_MILLIS));
+    }
+
+    /** Sites need not read, or wait for, the times after the end that WHERE sets. */
+    private static Span narrowed(Span span, QueryCutter.Result result) {
+        long end = Math.clamp(result.to(), span.start() + 1, span.end());
+        return new Span(span.start(), Span.sliceOf(end - 1) + Span.SLICE_MILLIS);
+    }
+}

@@ -1,0 +1,161 @@
+package skycube.outer;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Span;
+import skycube.duckdb.DuckDbException;
+import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.ResultTable;
+import skycube.duckdb.Table;
+import skycube.duckdb.TypedColumn;
+import skycube.hub.model.Answer;
+import skycube.outer.cut.CutQuery;
+import skycube.sql.Plan;
+import skycube.sql.Row;
+import skycube.sql.SqlException;
+
+/**
+ * Makes a query's answer from those of its parts. Equal parts give equal bytes on every machine: their rows are loaded in their
+ * own order, which is total, and DuckDB runs on one thread.
+ */
+public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
+    /** It stands between the parts' revisions in that of the whole, and in none of theirs. */
+    public static final String BETWEEN_REVISIONS = ".";
+
+    /** The revision of an answer that reads only lookups or stored answers. */
+    public static final String REVISION_WITHOUT_RECORDS = "no-records";
+    /** A page is rendered a row at a time at least, and as JSON a row can be six times as long. */
+    private static final long MAX_ROW_BYTES = 1 << 20;
+
+    public static boolean coverOnePosition(List<Answer> parts) {
+        return new CombinedPartCoverage(parts).isShared();
+    }
+
+    /** @param session it has the cut's other tables */
+    Answer answer(DuckDbSession session, Span window, List<Answer> parts) {
+        return answer(window, parts, rows(session, window, parts));
+    }
+
+    /** SQL that fails on estimates may well succeed on the truth, so it then gives no rows instead of an error. */
+    public OuterRows rows(DuckDbSession session, Span window, List<Answer> parts) {
+        if (isExact(parts)) {
+            return OuterRows.exact(run(session, window, parts, cut.outer()), cut);
+        }
+        try {
+            String sql = cut.boundedOuter().isEmpty() ? cut.outer() : cut.boundedOuter();
+            return OuterRows.bounded(
+                    run(session, window, parts, sql),
+                    cut,
+                    coverOnePosition(parts) ? mainOf(parts).rows() : null);
+        } catch (SqlException _) {
+            return OuterRows.unknown(cut);
+        }
+    }
+
+    /** @param rows what {@link #rows} has made of those parts */
+    public Answer answer(Span window, List<Answer> parts, OuterRows rows) {
+        var coverage = new CombinedPartCoverage(parts);
+        boolean isExact = isExact(parts);
+        return new Answer(
+                window,
+                parts.isEmpty()
+                        ? REVISION_WITHOUT_RECORDS
+                        : parts.stream().map(Answer::revision).collect(joining(BETWEEN_REVISIONS)),
+                isExact && parts.stream().allMatch(Answer::isFinal),
+                isExact,
+                coverage.sites(),
+                coverage.missing(),
+                coverage.writtenOff(),
+                cut.names(),
+                rows,
+                isExact ? null : unlisted(mainOf(parts), rows.followsPart()),
+                List.of(),
+                List.of(),
+                coverage.missingBecause());
+    }
+
+    private static boolean isExact(List<Answer> parts) {
+        return coverOnePosition(parts) && parts.stream().allMatch(Answer::exact);
+    }
+
+    void load(DuckDbSession session, int part, Answer answer) {
+        Iterable<List<?>> values =
+                () -> new PartRows(answer.rows(), cut.merges().get(part));
+        session.load(new Table("", CutQuery.tableOfPart(part), CutQuery.columnsOfPart(plans.get(part)), values));
+    }
+
+    private Answer mainOf(List<Answer> parts) {
+        return parts.get(cut.membership().part());
+    }
+
+    private ResultTable run(DuckDbSession session, Span window, List<Answer> parts, String sql) {
+        if (sql.contains(CutQuery.NOW_TABLE)) {
+            session.load(new Table(
+                    "",
+                    CutQuery.NOW_TABLE,
+                    List.of(new TypedColumn("now", "TIMESTAMP")),
+                    List.of(List.of(window.end()))));
+        }
+        for (int part = 0; part < parts.size(); part++) {
+            load(session, part, parts.get(part));
+            if (sql.contains(CutQuery.tableOfWithheld(part))) {
+                // A part that is behind the others says nothing of the records that it has yet to cover.
+                session.load(new Table(
+                        "",
+                        CutQuery.tableOfWithheld(part),
+                        CutQuery.columnsOfPart(plans.get(part)),
+                        coverOnePosition(parts) ? List.of(withheldOf(parts.get(part), plans.get(part))) : List.of()));
+            }
+        }
+        try {
+            return session.query(sql, MAX_ROW_BYTES);
+        } catch (DuckDbException e) {
+            throw e.kind() == DuckDbException.Kind.INVALID
+                    ? new SqlException(
+                            "the SQL above the aggregation fails: " + e.getMessage()
+                                    + ". try(x) gives null where x fails",
+                            1,
+                            1)
+                    : e;
+        }
+    }
+
+    /** See {@link CutQuery#tableOfWithheld}. */
+    private static List<?> withheldOf(Answer part, Plan plan) {
+        var values = new ArrayList<@Nullable Long>();
+        for (Plan.OutputType type : plan.outputTypes()) {
+            OptionalLong withheld = part.exact() && type == Plan.OutputType.INTEGER
+                    ? OptionalLong.of(0)
+                    : part.rows()
+                            .listing()
+                            .map(listing -> listing.withheld(values.size()))
+                            .orElse(OptionalLong.empty());
+            values.add(withheld.isPresent() ? withheld.getAsLong() : null);
+        }
+        values.add(null); // The row has no place.
+        return values;
+    }
+
+    private @Nullable Map<String, Row.Bounded> unlisted(Answer part, boolean followsPart) {
+        Map<String, Row.Bounded> ofPart = part.unlisted();
+        if (followsPart && ofPart == null) {
+            return null;
+        }
+        var unlisted = new LinkedHashMap<String, Row.Bounded>();
+        for (CutQuery.Output column : cut.columns()) {
+            boolean isKnown = followsPart && column.bounds() == CutQuery.Bounds.OF_PART;
+            Row.Bounded known =
+                    isKnown && ofPart != null ? ofPart.get(part.columns().get(column.partColumn())) : null;
+            if (column.bounds() != CutQuery.Bounds.KEY) {
+                unlisted.put(column.name(), known != null ? known : new Row.Bounded(null, null, null));
+            }
+        }
+        return unlisted;
+    }
+}

@@ -1,0 +1,246 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.NodeFactory.integer;
+import static skycube.outer.tree.NodeFactory.with;
+import static skycube.outer.tree.Trees.castTypeOf;
+import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.contains;
+import static skycube.outer.tree.Trees.functionOf;
+import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.member;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Optional;
+import skycube.cube.Column;
+import skycube.outer.cut.PiecewiseSplitter.Piece;
+import skycube.outer.cut.PiecewiseSplitter.Split;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.DuckDbSyntaxService;
+
+/** Spells an aggregate over records as a formula over the {@link SiteAggregate}s that sites keep. */
+final class AggregateFormulas {
+    private final RecordsRead read;
+    private final DuckDbSyntaxService engine;
+    private final RecordPredicateTranslator tests;
+    private final MonotoneExpressions monotone;
+    private final boolean mustMerge;
+    private final boolean hasRecords;
+
+    /**
+     * @param mustMerge whether the hub joins several of the part's groups into one, which it cannot do with percentiles
+     * @param hasRecords whether each group has at least one record
+     */
+    AggregateFormulas(RecordsRead read, RecordPredicateTranslator tests, boolean mustMerge, boolean hasRecords) {
+        this.read = read;
+        this.tests = tests;
+        this.mustMerge = mustMerge;
+        this.hasRecords = hasRecords;
+        engine = read.engine();
+        monotone = new MonotoneExpressions(read);
+    }
+
+    /** The formula has the aggregate's type. It is empty if the sites' totals do not suffice. */
+    Optional<JsonNode> of(JsonNode call) {
+        if (call.get("distinct").asBoolean() || call.get("export_state").asBoolean() || !skipsRowsWithoutRecord(call)) {
+            return Optional.empty();
+        }
+        return member(call, "filter")
+                .map(tests::passing)
+                .orElse(Optional.of(RecordPredicate.TRUE))
+                .flatMap(filter -> childrenOf(call).isEmpty()
+                        ? Optional.of(SiteAggregate.count(filter).node())
+                        : withArguments(call, filter));
+    }
+
+    /**
+     * A call that picks the record with the extreme of some value, as {@code arg_max(path, ts)} does, needs only that extreme for each of
+     * its other arguments' values. Any other call stays as it is.
+     */
+    JsonNode withExtremeAsTotal(JsonNode call) {
+        RecordPredicate filter =
+                member(call, "filter").flatMap(tests::passingOnlyRecords).orElse(RecordPredicate.TRUE);
+        return ArgMinMaxAggregate.of(call)
+                .filter(_ -> !read.records().areOptional())
+                .flatMap(pick -> split(pick.value(), filter)
+                        .filter(split ->
+                                !pick.prefersNull() || split.whereDefined().equals(filter))
+                        .flatMap(split -> extreme(pick.isGreatest() ? "max" : "min", split))
+                        .map(pick.withValue()))
+                .orElse(call);
+    }
+
+    /** Totals know nothing of the rows that a join adds. */
+    private boolean skipsRowsWithoutRecord(JsonNode call) {
+        return !read.records().areOptional()
+                || member(call, "filter").flatMap(tests::passingOnlyRecords).isPresent()
+                || childrenOf(call).stream().limit(1).anyMatch(read::isNullWithoutRecord);
+    }
+
+    private Optional<JsonNode> withArguments(JsonNode call, RecordPredicate filter) {
+        String name = functionOf(call);
+        JsonNode argument = childrenOf(call).getFirst();
+        if (name.equals("count")) {
+            return split(argument, filter)
+                    .map(split -> SiteAggregate.count(split.whereDefined()).node());
+        }
+        return read.typeOf(call)
+                .flatMap(type -> (switch (name) {
+                            case "sum" -> split(asNumber(argument), filter).flatMap(this::sum);
+                            case "countif" ->
+                                split(asNumber(engine.cast(argument, "BOOLEAN")), filter)
+                                        .flatMap(this::sum);
+                            case "avg" ->
+                                type.equals("DOUBLE")
+                                        ? split(argument, filter).flatMap(this::average)
+                                        : Optional.<JsonNode>empty();
+                            case "min", "max" ->
+                                childrenOf(call).size() > 1
+                                        ? Optional.<JsonNode>empty()
+                                        : split(argument, filter).flatMap(split -> extreme(name, split));
+                            case "bool_or" ->
+                                split(asNumber(argument), filter)
+                                        .flatMap(this::sum)
+                                        .map(sum -> engine.template("_0 > 0", sum));
+                            case "bool_and" ->
+                                split(asNumber(engine.template("NOT _0", argument)), filter)
+                                        .flatMap(this::sum)
+                                        .map(sum -> engine.template("_0 = 0", sum));
+                            case "median", "quantile_disc", "quantile_cont" ->
+                                mustMerge ? Optional.<JsonNode>empty() : percentiles(call, filter);
+                            default -> Optional.<JsonNode>empty();
+                        })
+                        .map(formula -> SiteAggregate.of(formula)
+                                        .filter(total -> total.type().equals(type))
+                                        .isPresent()
+                                ? formula
+                                : engine.cast(formula, type)));
+    }
+
+    private JsonNode asNumber(JsonNode value) {
+        return read.typeOf(value).equals(Optional.of("BOOLEAN")) ? engine.cast(value, "INTEGER") : value;
+    }
+
+    private Optional<Split> split(JsonNode value, RecordPredicate filter) {
+        return tests.pieces()
+                .of(value)
+                .map(split -> new Split(
+                        split.pieces().stream()
+                                .map(piece -> new Piece(filter.and(piece.when()), piece.value()))
+                                .toList(),
+                        filter.and(split.whereDefined())));
+    }
+
+    private Optional<JsonNode> sum(Split split) {
+        var terms = new ArrayList<JsonNode>();
+        boolean isNullWhenItShouldBe = hasRecords && split.isWhole();
+        for (Piece piece : split.pieces()) {
+            if (!(LinearSum.of(piece.value(), read).orElse(null) instanceof LinearSum sum)) {
+                return Optional.empty();
+            }
+            for (LinearSum.Term term : sum.terms()) {
+                JsonNode total = term.column()
+                        .map(column -> SiteAggregate.sum(column, piece.when()))
+                        .orElse(SiteAggregate.count(piece.when()))
+                        .node();
+                // The sum of the only piece is null just when the whole is. One among several counts as 0.
+                boolean mayStayNull =
+                        term.column().isPresent() && split.pieces().size() == 1;
+                isNullWhenItShouldBe |= mayStayNull;
+                terms.add(term.scale()
+                        .apply(
+                                term.column().isEmpty() || mayStayNull
+                                        ? total
+                                        : engine.template("coalesce(_0, 0)", total)));
+            }
+        }
+        JsonNode sum = terms.stream()
+                .reduce((left, right) -> engine.template("_0 + _1", left, right))
+                .orElse(integer(0));
+        return Optional.of(isNullWhenItShouldBe ? sum : ifAny(split.whereDefined(), sum));
+    }
+
+    private JsonNode ifAny(RecordPredicate test, JsonNode value) {
+        return engine.template(
+                "CASE WHEN _0 > 0 THEN _1 END", SiteAggregate.count(test).node(), value);
+    }
+
+    private Optional<JsonNode> average(Split split) {
+        if (!mustMerge
+                && split.pieces().size() == 1
+                && read.columnOf(split.pieces().getFirst().value()).orElse(null) instanceof Column column) {
+            return Optional.of(new SiteAggregate(
+                            "avg(" + RecordColumns.spelled(column) + ")"
+                                    + split.whereDefined().asFilter(),
+                            OutputMergeRule.NONE,
+                            "DOUBLE")
+                    .node());
+        }
+        // Dividing by a count of 0 gives null, so the sum need not be null itself.
+        return sum(split)
+                .map(sum -> is(sum, "CASE_EXPR") ? sum.at("/case_checks/0/then_expr") : sum)
+                .map(sum -> engine.template(
+                        "_0 / _1",
+                        sum,
+                        SiteAggregate.count(split.whereDefined()).node()));
+    }
+
+    private Optional<JsonNode> extreme(String name, Split split) {
+        String pick = name.equals("min") ? "least(_0, _1)" : "greatest(_0, _1)";
+        return Lists.eachOrNone(split.pieces(), piece -> extreme(name, piece))
+                .flatMap(extremes -> extremes.stream().reduce((left, right) -> engine.template(pick, left, right)));
+    }
+
+    private Optional<JsonNode> extreme(String name, Piece piece) {
+        if (Constant.isConstant(piece.value())) {
+            return Optional.of(ifAny(piece.when(), piece.value()));
+        }
+        return monotone.columnOf(piece.value())
+                .filter(_ -> monotone.rises(piece.value()))
+                .map(column -> read.replacing(
+                        piece.value(),
+                        _ -> SiteAggregate.extreme(name, column, piece.when()).node()));
+    }
+
+    private Optional<JsonNode> percentiles(JsonNode call, RecordPredicate filter) {
+        return Percentile.of(call, read)
+                .flatMap(percentile -> split(percentile.value(), filter)
+                        .filter(split -> split.pieces().size() == 1)
+                        .map(split -> split.pieces().getFirst())
+                        .flatMap(piece -> Lists.eachOrNone(
+                                        percentile.fractions(), fraction -> percentile(percentile, fraction, piece))
+                                .map(values -> percentile.isList()
+                                        ? ifAny(piece.when(), with(engine.template("list_value()"), "children", values))
+                                        : values.getFirst())));
+    }
+
+    /** A value that rises with its column has the same record at each rank. Between two ranks it must be linear too. */
+    private Optional<JsonNode> percentile(Percentile percentile, BigDecimal fraction, Piece piece) {
+        JsonNode value = piece.value();
+        boolean staysExact = read.columnOf(value).isPresent()
+                || (LinearSum.of(value, read).isPresent()
+                        && read.typeOf(value).equals(Optional.of("DOUBLE"))
+                        && !contains(
+                                value,
+                                node -> is(node, "OPERATOR_CAST")
+                                        && !Constant.isConstant(node)
+                                        && !castTypeOf(node).equals("DOUBLE")));
+        return monotone.columnOf(value)
+                .filter(column -> !(column instanceof Column.Time)
+                        && monotone.rises(value)
+                        && (staysExact || !percentile.isContinuous()))
+                .map(column -> "percentile_%s(%s) WITHIN GROUP (ORDER BY %s%s)%s"
+                        .formatted(
+                                percentile.isContinuous() ? "cont" : "disc",
+                                fraction.abs().toPlainString(),
+                                RecordColumns.spelled(column),
+                                fraction.signum() < 0 ? " DESC" : "",
+                                piece.when().asFilter()))
+                .map(sql -> read.replacing(
+                        value,
+                        _ -> new SiteAggregate(
+                                        sql, OutputMergeRule.NONE, percentile.isContinuous() ? "DOUBLE" : "BIGINT")
+                                .node()));
+    }
+}

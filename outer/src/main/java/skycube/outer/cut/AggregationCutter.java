@@ -1,0 +1,230 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.NodeFactory.array;
+import static skycube.outer.tree.Trees.contains;
+import static skycube.outer.tree.Trees.containsOwn;
+import static skycube.outer.tree.Trees.functionOf;
+import static skycube.outer.tree.Trees.isQuery;
+import static skycube.outer.tree.Trees.rewrite;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import skycube.duckdb.Quoting;
+import skycube.outer.cut.OuterSqlFragment.ColumnBounds;
+import skycube.outer.cut.RecordsRelation.Join;
+import skycube.outer.cut.RecordsRelation.Selection;
+import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.NodeFactory;
+import skycube.outer.tree.Trees;
+
+/** Cuts one aggregation over the records. If it has one aligned part, that takes HAVING, ORDER BY and LIMIT, and may be the whole query. */
+final class AggregationCutter {
+    private final RecordsRead read;
+    private final DuckDbSyntaxService engine;
+    private final SiteQueryCollector parts;
+    private final UnaryOperator<JsonNode> cutSubqueries;
+    private final RecordPredicateTranslator tests;
+    /** The conditions on records that are left to the hub. */
+    private final List<JsonNode> filters;
+
+    private final AggregationPartPlanner layout;
+    private final Selection selection;
+    private final PartKeys keys;
+    private final boolean isAligned;
+    private final SiteQueryDraft plainPart;
+    private final GroupExpressionPrinter printer;
+
+    /** @param cutSubqueries cuts the queries within an expression or table */
+    AggregationCutter(
+            PredicatePushdown pushdown,
+            Selection written,
+            SiteQueryCollector parts,
+            UnaryOperator<JsonNode> cutSubqueries) {
+        this.read = pushdown.read();
+        this.parts = parts;
+        this.cutSubqueries = cutSubqueries;
+        engine = read.engine();
+        tests = new RecordPredicateTranslator(read);
+        filters = read.records().filters();
+
+        layout = new AggregationPartPlanner(read, tests, withGrandTotalsApart(written, pushdown), parts.spare());
+        isAligned = layout.isMainPartAligned();
+        selection = layout.selection();
+        keys = layout.shares().getFirst().keys();
+        plainPart = SiteQueryDraft.plain(read.columns().schema(), pushdown.where(), keys);
+        printer = new GroupExpressionPrinter(
+                engine, keys, value -> plainPart.takes(value, List.of()), test -> plainPart.takes("1", List.of(test)));
+    }
+
+    /** @param names the columns' names if the selection is the whole query */
+    OuterSqlFragment cut(Optional<List<String>> names) {
+        ClausePushdown folding = isAligned && layout.shares().size() == 1
+                ? ClausePushdown.of(plainPart, selection, printer, dropsGroups())
+                : ClausePushdown.none(plainPart, selection.having());
+        Optional<List<String>> whole = names.flatMap(known -> outputsOfWhole(folding, known));
+        if (whole.isPresent()) {
+            parts.add(folding.part(), whole.get(), read.records().place());
+            return new OuterSqlFragment(Optional.empty(), List.of(), CutQuery.Membership.UNKNOWN);
+        }
+        // Without keys there is nothing to prune, and the outer SQL would make a row of no rows.
+        return withOuterSql(
+                keys.all().isEmpty() ? ClausePushdown.none(plainPart, selection.having()) : folding, names.isPresent());
+    }
+
+    /** A top list takes a total of all groups from a part without keys, and so needs only its own groups. */
+    private Selection withGrandTotalsApart(Selection written, PredicatePushdown pushdown) {
+        if (written.limit().isEmpty()
+                || dropsGroups()
+                || parts.spare() == 1
+                || read.columnsIn(array(written.groups())).stream().noneMatch(RecordColumns::isText)) {
+            return written;
+        }
+        var rankings = new RankingWindowFunctions(engine, written);
+        return written.rewritten(tree -> rewrite(
+                tree,
+                node -> isQuery(node)
+                        ? node
+                        : rankings.grandTotalOf(node)
+                                .flatMap(call -> read.typeOf(node)
+                                        .map(type -> Selection.ofAll(read.records(), engine.cast(call, type))))
+                                .flatMap(all -> new AggregationCutter(pushdown, all, parts, cutSubqueries)
+                                        .cut(Optional.empty())
+                                        .query())
+                                .map(NodeFactory::scalarSubquery)
+                                .orElse(null)));
+    }
+
+    private boolean dropsGroups() {
+        return !filters.isEmpty() || !read.records().joins().stream().allMatch(Join::keepsEveryRecord);
+    }
+
+    /** The part's outputs, if it can be the whole query. */
+    private Optional<List<String>> outputsOfWhole(ClausePushdown folding, List<String> names) {
+        boolean isAllFolded = folding.isOrdered()
+                && folding.having().isEmpty()
+                && !dropsGroups()
+                && selection.treatsGroupsApart()
+                && selection.laterOrder().isEmpty()
+                && (selection.limit().isEmpty() || keepsPartsRows(folding));
+        return !isAllFolded
+                ? Optional.empty()
+                : Lists.eachOrNone(Field.values(selection.items()), printer::value)
+                        .map(values -> IntStream.range(0, values.size())
+                                .mapToObj(place -> values.get(place) + " AS " + Quoting.identifier(names.get(place)))
+                                .toList())
+                        .filter(outputs -> !hidesKey(outputs, names))
+                        .filter(outputs -> folding.part().compile(outputs).isPresent());
+    }
+
+    /** Whether another value has a key's name, and so would be taken for that key in ORDER BY. */
+    private boolean hidesKey(List<String> outputs, List<String> names) {
+        return keys.all().stream()
+                .anyMatch(key -> IntStream.range(0, names.size())
+                        .anyMatch(place -> key.sql().equalsIgnoreCase(Quoting.identifier(names.get(place)))
+                                && !outputs.get(place).startsWith(key.sql() + " AS ")));
+    }
+
+    private boolean keepsPartsRows(ClausePushdown folding) {
+        return folding.part().limit().isPresent()
+                && !selection.limit().orElseThrow().hasNonNull("offset");
+    }
+
+    private OuterSqlFragment withOuterSql(ClausePushdown folding, boolean isWhole) {
+        var tables = new GroupTableUnion(read, tests, layout, cutSubqueries);
+        var writer = new OuterAggregationWriter(engine, tables, selection, cutSubqueries);
+        selection.calls().forEach(call -> warnOf(call, tables.repeatRowsFor(call)));
+        boolean hasBounds = isWhole && !dependsOnOtherReads();
+        boolean hasRowColumn = hasBounds && isAligned && selection.distinct().isEmpty();
+        boolean dropsLimit = hasRowColumn && keepsPartsRows(folding);
+        List<JsonNode> items = isWhole ? Field.values(selection.items()) : List.of();
+        var bounds = new ArrayList<>(items.stream()
+                .map(item -> boundsOf(item, hasRowColumn, tables.mainTable()))
+                .toList());
+        JsonNode draft = writer.draft(folding, dropsLimit, hasRowColumn);
+        JsonNode table = tables.finish(
+                own -> own.equals(keys)
+                        ? folding.part()
+                        : SiteQueryDraft.plain(plainPart.schema(), plainPart.where(), own),
+                parts);
+        List<JsonNode> ends = hasBounds ? addEnds(bounds, items.size() + (hasRowColumn ? 1 : 0), tables) : List.of();
+        return new OuterSqlFragment(
+                Optional.of(writer.complete(draft, table, List.of())),
+                ends.isEmpty() ? Optional.empty() : Optional.of(writer.complete(draft, table, ends)),
+                bounds,
+                new CutQuery.Membership(
+                        tables.mainTable().partNumber(),
+                        hasRowColumn,
+                        hasBounds && followsPart(folding, dropsLimit),
+                        true));
+    }
+
+    private void warnOf(JsonNode call, boolean needsEachRecord) {
+        if (needsEachRecord) {
+            parts.warn("the hub computes " + functionOf(call)
+                    + "() once for each record, so it suits only a narrow WHERE");
+        }
+        parts.warn("sites keep no totals for this " + functionOf(call) + "(), so its arguments cross as further keys");
+    }
+
+    /** Whether another read decides which records count, or how. The totals of this one then bound nothing. */
+    private boolean dependsOnOtherReads() {
+        return Stream.of(
+                        filters,
+                        read.records().joins().stream()
+                                .map(join -> join.node().get("right"))
+                                .toList(),
+                        read.records().joins().stream()
+                                .map(join -> join.node().path("condition"))
+                                .toList(),
+                        selection.groups(),
+                        selection.calls())
+                .anyMatch(trees -> contains(array(trees), Normalizer::isRecords));
+    }
+
+    private boolean followsPart(ClausePushdown folding, boolean dropsLimit) {
+        return !read.records().areOptional()
+                && folding.having().stream().allMatch(BoundsSqlWriter::isOfKeysOnly)
+                && selection.qualify().isEmpty()
+                && selection.distinct().isEmpty()
+                && (selection.limit().isEmpty() || dropsLimit)
+                && Field.values(selection.items()).stream().noneMatch(item -> containsOwn(item, Trees::isUnnest));
+    }
+
+    private ColumnBounds boundsOf(JsonNode item, boolean hasRowColumn, GroupTable table) {
+        if (BoundsSqlWriter.isOfKeysOnly(item)) {
+            return ColumnBounds.of(CutQuery.Bounds.KEY);
+        }
+        return printer.value(item)
+                .filter(_ -> hasRowColumn)
+                .map(sql -> table.output(
+                        sql, SiteAggregate.of(item).map(SiteAggregate::merge).orElse(OutputMergeRule.NONE)))
+                .map(place -> new ColumnBounds(CutQuery.Bounds.OF_PART, place, -1))
+                .orElse(ColumnBounds.of(CutQuery.Bounds.NONE));
+    }
+
+    /** Returns the ends of the values that have some, and notes in their bounds where those are, from that column on. */
+    private List<JsonNode> addEnds(List<ColumnBounds> bounds, int firstColumn, GroupTableUnion tables) {
+        var ends = new ArrayList<JsonNode>();
+        for (int place = 0; place < bounds.size(); place++) {
+            ColumnBounds known = bounds.get(place);
+            boolean needsEnds = known.kind() == CutQuery.Bounds.NONE
+                    || (known.kind() == CutQuery.Bounds.OF_PART && parts.texts().size() > 1);
+            if (needsEnds
+                    && !read.records().areOptional()
+                    && selection.distinct().isEmpty()
+                    && new BoundsSqlWriter(engine, tables::withheld)
+                                    .of(selection.items().get(place).value())
+                                    .orElse(null)
+                            instanceof BoundsSqlWriter.Ends own) {
+                bounds.set(place, new ColumnBounds(known.kind(), known.partColumn(), firstColumn + ends.size()));
+                ends.addAll(List.of(own.low(), own.high()));
+            }
+        }
+        return ends;
+    }
+}

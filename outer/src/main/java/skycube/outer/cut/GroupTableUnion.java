@@ -1,0 +1,158 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.NodeFactory.columnRef;
+import static skycube.outer.tree.NodeFactory.subqueryTable;
+import static skycube.outer.tree.Trees.same;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import skycube.outer.cut.RecordsRelation.Selection;
+import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.NodeFactory;
+
+/**
+ * The rows of all parts of one aggregation, one below the other. They share the columns of the groups, and each aggregate reads only
+ * the other columns of its own part, which are null in all other rows.
+ */
+final class GroupTableUnion {
+    private final RecordsRead read;
+    private final DuckDbSyntaxService engine;
+    private final RecordPredicateTranslator tests;
+    private final AggregationPartPlanner layout;
+    private final Selection selection;
+    private final List<GroupTable> tables = new ArrayList<>();
+
+    GroupTableUnion(
+            RecordsRead read,
+            RecordPredicateTranslator tests,
+            AggregationPartPlanner layout,
+            UnaryOperator<JsonNode> cutSubqueries) {
+        this.read = read;
+        this.tests = tests;
+        this.layout = layout;
+        engine = read.engine();
+        selection = layout.selection();
+        for (AggregationPartPlanner.Share share : layout.shares()) {
+            var table = new GroupTable(read, share.keys(), tables.size(), cutSubqueries);
+            share.groups().stream()
+                    .map(this::placeOf)
+                    .distinct()
+                    .forEach(place -> table.addGroup(
+                            nameOfGroup(place), selection.groups().get(place)));
+            tables.add(table);
+        }
+    }
+
+    GroupTable mainTable() {
+        return tables.getFirst();
+    }
+
+    /** The column of each term of GROUP BY. */
+    List<JsonNode> groups() {
+        return selection.groups().stream()
+                .map(group -> groupOf(group).orElseThrow())
+                .toList();
+    }
+
+    Optional<JsonNode> groupOf(JsonNode expression) {
+        return Optional.of(placeOf(expression)).filter(place -> place >= 0).map(place -> columnRef(nameOfGroup(place)));
+    }
+
+    /** Gives that call a row for each record if it needs one, and says whether it does. It comes before any {@link #aggregate}. */
+    boolean repeatRowsFor(JsonNode call) {
+        boolean needsEach = weighted(call).needsEachRecord(call);
+        if (needsEach) {
+            tables.get(shareOf(call)).repeatRows();
+        }
+        return needsEach;
+    }
+
+    /** A {@link SiteAggregate} or a call without a formula, as an aggregate over the tables. */
+    JsonNode aggregate(JsonNode node) {
+        if (SiteAggregate.of(node).orElse(null) instanceof SiteAggregate total) {
+            return total.merge() == OutputMergeRule.NONE && !selection.hasPlainGroups()
+                    ? ofEachSet(total)
+                    : mainTable().merged(total);
+        }
+        return asTotal(node)
+                .map(tables.get(shareOf(node))::merged)
+                .orElseGet(() -> weighted(node).of(node));
+    }
+
+    /** The most that withheld records can add to a count or sum. The tables must be finished. */
+    Optional<JsonNode> withheld(JsonNode node) {
+        if (!read.records().keepsRecordsOnce()) {
+            return Optional.empty();
+        }
+        return SiteAggregate.of(node)
+                .map(mainTable()::withheld)
+                .or(() -> Optional.of(tables.get(shareOf(node))
+                        .withheld(asTotal(node).orElseGet(() -> weighted(node).recordsOf(node)))));
+    }
+
+    /**
+     * The condition that a group is one of the query's. The rows of a coarser set's part would otherwise make groups of their own
+     * in the finer sets. As HAVING it also makes a SELECT of constants an aggregation.
+     */
+    JsonNode isRealGroup() {
+        return selection.hasPlainGroups() || selection.groups().isEmpty() || tables.size() == 1
+                ? engine.template("count(*) >= 0")
+                : engine.template("count(_0) > 0 OR _1", mainTable().weight(), isSet(List.of()));
+    }
+
+    /** Adds the parts, once all columns have been asked for, and returns the table of all their rows. */
+    JsonNode finish(Function<PartKeys, SiteQueryDraft> partOf, SiteQueryCollector parts) {
+        JsonNode all = tables.stream()
+                .map(table -> table.finish(
+                        partOf.apply(table.keys()), table.keys().all().isEmpty() && !layout.isMainPartAligned(), parts))
+                .reduce(NodeFactory::unionByName)
+                .orElseThrow();
+        return subqueryTable(all, "_groups", List.of());
+    }
+
+    /** Each grouping set takes the total from its own part. */
+    private JsonNode ofEachSet(SiteAggregate total) {
+        JsonNode choice = engine.template("NULL");
+        for (List<JsonNode> set : selection.groupingSets()) {
+            choice = engine.template(
+                    "if(_0, _1, _2)",
+                    isSet(set),
+                    tables.get(layout.shareOfSet(set)).merged(total),
+                    choice);
+        }
+        return choice;
+    }
+
+    private JsonNode isSet(List<JsonNode> set) {
+        return selection.groups().stream()
+                .map(group -> engine.template(
+                        set.stream().anyMatch(member -> same(member, group)) ? "grouping(_0) = 0" : "grouping(_0) = 1",
+                        groupOf(group).orElseThrow()))
+                .reduce(engine.template("true"), (left, right) -> engine.template("_0 AND _1", left, right));
+    }
+
+    private Optional<SiteAggregate> asTotal(JsonNode call) {
+        return layout.asTotal(call, layout.shares().get(shareOf(call)));
+    }
+
+    private WeightedAggregates weighted(JsonNode call) {
+        return new WeightedAggregates(
+                read, tests, tables.get(shareOf(call)), Optional.of(groups()).filter(_ -> selection.hasPlainGroups()));
+    }
+
+    private int shareOf(JsonNode call) {
+        return Lists.placeWhere(layout.shares(), share -> share.calls().stream().anyMatch(own -> same(own, call)));
+    }
+
+    private int placeOf(JsonNode expression) {
+        return Lists.placeWhere(selection.groups(), group -> same(group, expression));
+    }
+
+    private String nameOfGroup(int place) {
+        return read.records().alias() + "_g" + place;
+    }
+}

@@ -1,0 +1,257 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.NodeFactory.aliased;
+import static skycube.outer.tree.NodeFactory.with;
+import static skycube.outer.tree.Trees.aliasOf;
+import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.containsOwn;
+import static skycube.outer.tree.Trees.findOwn;
+import static skycube.outer.tree.Trees.functionOf;
+import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.isExpression;
+import static skycube.outer.tree.Trees.isSubquery;
+import static skycube.outer.tree.Trees.lower;
+import static skycube.outer.tree.Trees.namesOf;
+import static skycube.outer.tree.Trees.ofBoundedSize;
+import static skycube.outer.tree.Trees.rewrite;
+import static skycube.outer.tree.Trees.rewriteChildren;
+import static skycube.outer.tree.Trees.same;
+import static skycube.outer.tree.Trees.sortsOf;
+import static skycube.outer.tree.Trees.tableAliasOf;
+import static skycube.outer.tree.Trees.visit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import skycube.duckdb.Quoting;
+import skycube.duckdb.TypedColumn;
+import skycube.outer.tree.Builtins;
+import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.Trees;
+
+/**
+ * Resolves the names in one SELECT's expressions as DuckDB does. A name that it does not know stays, since it belongs to an
+ * outer query. DuckDB has accepted the query by then, so no name is wrong or ambiguous.
+ *
+ * @param aliases the items of SELECT that are known so far
+ */
+record NameScope(DuckDbSyntaxService engine, List<Field> columns, List<Field> aliases) {
+    /** In any other function's arguments, an arrow extracts from JSON. */
+    private static final Pattern TAKES_LAMBDA = Pattern.compile("((list|array)_)?(transform|apply|filter|reduce)");
+
+    /** The items of a SELECT over those columns, with stars expanded. The scope's aliases are those items. */
+    static NameScope ofSelect(DuckDbSyntaxService engine, List<Field> columns, JsonNode select) {
+        var scope = new NameScope(engine, columns, new ArrayList<>());
+        for (JsonNode item : select.get("select_list")) {
+            if (isPlainStar(item)) {
+                scope.expand(item)
+                        .forEach(
+                                field -> scope.aliases.add(new Field("", field.name(), engine.counted(field.value()))));
+            } else {
+                scope.aliases.add(new Field("", scope.nameOf(item), scope.bind(aliased(item, ""))));
+            }
+        }
+        return scope;
+    }
+
+    /** A COLUMNS or another star that {@link #ofSelect} cannot expand. */
+    static Optional<JsonNode> findOddStar(JsonNode select) {
+        Stream<JsonNode> items = select.get("select_list").valueStream().filter(item -> !isPlainStar(item));
+        Stream<JsonNode> sorts = isOrderByAll(sortsOf(select)) ? Stream.empty() : sortsOf(select).stream();
+        Stream<JsonNode> clauses = Stream.of("where_clause", "group_expressions", "having", "qualify")
+                .map(select::path);
+        return Stream.of(items, sorts, clauses)
+                .flatMap(Function.identity())
+                .flatMap(tree -> findOwn(tree, node -> is(node, "STAR") || is(node, "POSITIONAL_REFERENCE")).stream())
+                .findFirst();
+    }
+
+    static boolean isOrderByAll(List<JsonNode> sorts) {
+        return sorts.size() == 1
+                && sorts.getFirst().at("/expression/columns").asBoolean()
+                && !sorts.getFirst().get("expression").hasNonNull("expr");
+    }
+
+    /** A column comes before an alias. */
+    JsonNode bind(JsonNode expression) {
+        return engine.counted(resolve(
+                expression,
+                Stream.concat(columns.stream(), aliases.reversed().stream()).toList()));
+    }
+
+    /** For what is computed from groups: an alias comes before a column that is not grouped by. */
+    JsonNode bindAbove(JsonNode expression, List<JsonNode> groups) {
+        var aliasesFirst = new NameScope(engine, aliases.reversed(), columns.reversed());
+        return ofBoundedSize(rewrite(expression, node -> {
+            if (!isExpression(node)) {
+                return null;
+            }
+            JsonNode bound = bind(node);
+            if (Builtins.isAggregate(node)
+                    || isSubquery(node)
+                    || groups.stream().anyMatch(group -> same(group, bound))) {
+                return bound;
+            }
+            return is(node, "COLUMN_REF") || takesLambda(node) ? aliasesFirst.bind(node) : null;
+        }));
+    }
+
+    /** A term of GROUP BY, ORDER BY or DISTINCT ON that is the place of an item. */
+    Optional<JsonNode> itemAt(JsonNode term) {
+        JsonNode place = term.at("/value/value");
+        return is(term, "VALUE_CONSTANT") && place.isInt() && place.asInt() >= 1 && place.asInt() <= aliases.size()
+                ? Optional.of(engine.counted(aliases.get(place.asInt() - 1).value()))
+                : Optional.empty();
+    }
+
+    /** A term of ORDER BY or DISTINCT ON. If it is just a name, an alias comes first. */
+    JsonNode bindSortTerm(JsonNode term, UnaryOperator<JsonNode> otherwise) {
+        if (is(term, "COLLATE")) {
+            return with(term, "child", bindSortTerm(term.get("child"), otherwise));
+        }
+        return itemAt(term)
+                .or(() -> namesOf(term).size() == 1
+                        ? lookUp(namesOf(term), aliases.reversed()).map(engine::counted)
+                        : Optional.empty())
+                .orElseGet(() -> otherwise.apply(term));
+    }
+
+    List<JsonNode> bindSorts(JsonNode select, UnaryOperator<JsonNode> otherwise) {
+        List<JsonNode> sorts = sortsOf(select);
+        Stream<JsonNode> bound = isOrderByAll(sorts)
+                ? aliases.stream().map(item -> with(sorts.getFirst(), "expression", item.value()))
+                : sorts.stream().map(sort -> with(sort, "expression", bindSortTerm(sort.get("expression"), otherwise)));
+        return bound.toList();
+    }
+
+    private static boolean isPlainStar(JsonNode item) {
+        return is(item, "STAR")
+                && !item.get("columns").asBoolean()
+                && !item.hasNonNull("expr")
+                && item.path("rename_list").isEmpty();
+    }
+
+    private String nameOf(JsonNode item) {
+        if (!aliasOf(item).isEmpty()) {
+            return aliasOf(item);
+        }
+        return is(item, "COLUMN_REF") ? namesOf(item).getLast() : engine.printExpression(item);
+    }
+
+    private List<Field> expand(JsonNode star) {
+        String table = star.get("relation_name").asText();
+        var fields = new ArrayList<>(columns);
+        fields.removeIf(field -> !field.isCalled(table, field.name()));
+        star.get("exclude_list")
+                .forEach(name -> fields.removeIf(field -> field.name().equalsIgnoreCase(name.asText())));
+        star.path("qualified_exclude_list")
+                .forEach(name -> fields.removeIf(field -> field.isCalled(
+                        name.path("table").asText(), name.path("column").asText())));
+        for (JsonNode replaced : star.get("replace_list")) {
+            fields.replaceAll(
+                    field -> field.name().equalsIgnoreCase(replaced.get("key").asText())
+                            ? new Field("", field.name(), bind(replaced.get("value")))
+                            : field);
+        }
+        return fields;
+    }
+
+    private JsonNode resolve(JsonNode tree, List<Field> visible) {
+        return rewrite(tree, node -> {
+            if (is(node, "SELECT_NODE")) {
+                List<Field> unshadowed = visibleWithin(node, visible);
+                return rewriteChildren(node, child -> resolve(child, unshadowed));
+            }
+            if (takesLambda(node)) {
+                return with(
+                        node,
+                        "children",
+                        childrenOf(node).stream()
+                                .map(child -> resolveArgument(child, visible))
+                                .toList());
+            }
+            return is(node, "COLUMN_REF")
+                    ? lookUp(namesOf(node), visible)
+                            .map(value -> placed(value, node))
+                            .orElse(node)
+                    : null;
+        });
+    }
+
+    private static JsonNode placed(JsonNode value, JsonNode reference) {
+        return is(value, "COLUMN_REF") && reference.has("query_location")
+                ? with(value, "query_location", reference.get("query_location"))
+                : value;
+    }
+
+    private static boolean takesLambda(JsonNode node) {
+        return TAKES_LAMBDA.matcher(functionOf(node)).matches();
+    }
+
+    private JsonNode resolveArgument(JsonNode argument, List<Field> visible) {
+        if (!is(argument, "LAMBDA")) {
+            return resolve(argument, visible);
+        }
+        var parameters = new HashSet<String>();
+        visit(argument.get("lhs"), node -> namesOf(node).forEach(name -> parameters.add(lower(name))));
+        return with(argument, "expr", resolve(argument.get("expr"), shadowed(visible, parameters)));
+    }
+
+    /** An aggregate stays outside a subquery, where it would total the subquery's rows. Its alias still finds it. */
+    private List<Field> visibleWithin(JsonNode select, List<Field> visible) {
+        JsonNode from = select.get("from_table");
+        Set<String> tables = aliasesIn(from).collect(Collectors.toSet());
+        Stream<String> own = is(from, "EMPTY")
+                ? Stream.empty()
+                : engine.columnsOf(from)
+                        .map(columns -> columns.stream().map(TypedColumn::name))
+                        .orElseGet(() -> visible.stream().map(Field::name));
+        Set<String> names = Stream.concat(
+                        own, select.get("select_list").valueStream().map(Trees::aliasOf))
+                .map(Trees::lower)
+                .collect(Collectors.toSet());
+        return shadowed(visible, names).stream()
+                .filter(field -> !containsOwn(field.value(), Builtins::isAggregate))
+                .map(field -> tables.contains(lower(field.table()))
+                        ? new Field("", field.name(), field.value(), field.isHidden())
+                        : field)
+                .toList();
+    }
+
+    private static Stream<String> aliasesIn(JsonNode table) {
+        return is(table, "JOIN")
+                ? Stream.concat(aliasesIn(table.get("left")), aliasesIn(table.get("right")))
+                : Stream.of(lower(tableAliasOf(table)));
+    }
+
+    private static List<Field> shadowed(List<Field> visible, Set<String> names) {
+        return visible.stream()
+                .map(field -> names.contains(lower(field.name()))
+                        ? new Field(field.table(), field.name(), field.value(), true)
+                        : field)
+                .toList();
+    }
+
+    /** Two names are a table and its column, or else a column and its struct's field. */
+    private Optional<JsonNode> lookUp(List<String> names, List<Field> visible) {
+        String qualifier = names.size() == 1 ? "" : names.get(names.size() - 2);
+        return visible.stream()
+                .filter(field -> field.isCalled(qualifier, names.getLast()))
+                .map(Field::value)
+                .findFirst()
+                .or(() -> names.size() == 1
+                        ? Optional.empty()
+                        : lookUp(names.subList(0, names.size() - 1), visible)
+                                .filter(value -> !is(value, "COLUMN_REF"))
+                                .map(struct -> engine.template(
+                                        "struct_extract(_0, " + Quoting.literal(names.getLast()) + ")", struct)));
+    }
+}

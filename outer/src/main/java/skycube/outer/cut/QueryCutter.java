@@ -1,0 +1,316 @@
+package skycube.outer.cut;
+
+import static java.util.Objects.requireNonNull;
+import static skycube.outer.tree.Trees.find;
+import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.isQuery;
+import static skycube.outer.tree.Trees.rewrite;
+import static skycube.outer.tree.Trees.rewriteChildren;
+import static skycube.outer.tree.Trees.visit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import skycube.cube.Schema;
+import skycube.cube.View;
+import skycube.duckdb.DuckDbException;
+import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.TypedColumn;
+import skycube.outer.cut.OuterSqlFragment.ColumnBounds;
+import skycube.outer.cut.RecordsRelation.Records;
+import skycube.outer.cut.RecordsRelation.Selection;
+import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.UnsupportedQueryException;
+import skycube.sql.Plan;
+import skycube.sql.SqlException;
+
+/** Cuts one query. An instance is used once. */
+public final class QueryCutter {
+    /**
+     * @param tables those of {@link CutQuery#tables}, as they were when the query was cut
+     * @param keyLists one for each part
+     * @param from no record that is booked earlier can matter. Likewise none from {@code to} on
+     */
+    public record Result(
+            CutQuery cut, List<TableUse> tables, List<Optional<SemiJoinKeyFilter>> keyLists, long from, long to) {}
+
+    /** @param from no row with an earlier time is needed. Likewise none from {@code to} on */
+    public record TableUse(TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to) {}
+
+    private static final int MAX_CHARACTERS = 65_536;
+    private static final Set<String> RESERVED_NAMES = Set.of("_bounds", "_maybe");
+
+    private static final String UNSERVED =
+            "this form of query is not served. Aggregate the records in a plain subquery, and write the rest above it";
+
+    private final DuckDbSession session;
+    private final DuckDbSyntaxService engine;
+    private final RecordColumns columns;
+    private final RecordPredicate.Times span;
+    private final boolean isStanding;
+    private final Normalizer normalizer;
+    private final RecordQueryFinder analyzer;
+    private SiteQueryCollector parts;
+    private boolean sitesCompute;
+
+    private QueryCutter(
+            DuckDbSession session, Schema schema, TableCatalog catalog, OptionalLong from, OptionalLong to) {
+        this.session = session;
+        engine = new DuckDbSyntaxService(session);
+        columns = new RecordColumns(schema);
+        span = new RecordPredicate.Times(from.orElse(Long.MIN_VALUE), to.orElse(Long.MAX_VALUE));
+        isStanding = to.isEmpty();
+        JsonNode now = isStanding
+                ? engine.template("(FROM " + CutQuery.NOW_TABLE + ")")
+                : engine.template("epoch_ms(" + to.getAsLong() + ")");
+        normalizer = new Normalizer(engine, schema, catalog, now);
+        analyzer = new RecordQueryFinder(engine, columns, normalizer.tables());
+        parts = new SiteQueryCollector(schema);
+    }
+
+    /**
+     * @param hasRoom whether the sites can work out the expressions of those views. If not, the hub does
+     * @throws SqlException if it is refused
+     */
+    public static Result standing(
+            DuckDbSession session, Schema schema, TableCatalog catalog, String sql, Predicate<List<View>> hasRoom) {
+        return new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty()).cut(sql, hasRoom);
+    }
+
+    /** @throws SqlException if it is refused */
+    public static Result oneTime(
+            DuckDbSession session, Schema schema, TableCatalog catalog, String sql, OptionalLong from, long to) {
+        return new QueryCutter(session, schema, catalog, from, OptionalLong.of(to)).cut(sql, _ -> true);
+    }
+
+    private Result cut(String sql, Predicate<List<View>> hasRoom) {
+        try {
+            if (sql.length() > MAX_CHARACTERS || sql.indexOf('\0') >= 0) {
+                throw new UnsupportedQueryException(
+                        0, "a query may have " + MAX_CHARACTERS + " characters at most, and no NUL");
+            }
+            JsonNode query = normalizer.normalize(engine.parse(sql));
+            createEmptyTables();
+            List<String> names = describe(sql);
+            CutQuery cut = cutForSitesToCompute(query, names, hasRoom).orElseGet(() -> cutWhole(query, names, false));
+            return new Result(
+                    cut,
+                    normalizer.tables().entrySet().stream()
+                            .map(table -> useOf(table.getKey(), table.getValue(), query))
+                            .toList(),
+                    parts.keyLists(),
+                    parts.times().from(),
+                    parts.times().to());
+        } catch (UnsupportedQueryException refusal) {
+            throw refusal.in(sql);
+        } catch (StackOverflowError _) {
+            throw new UnsupportedQueryException(0, "the query is nested too deeply; split it").in(sql);
+        }
+    }
+
+    private TableUse useOf(TableName name, TableCatalog.Entry table, JsonNode query) {
+        RecordPredicate.Times times = new TableTimeRangeFinder(engine, name, table.timeColumns()).neededBy(query);
+        return new TableUse(
+                name,
+                table,
+                times.from() == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(times.from()),
+                times.to() == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(times.to()));
+    }
+
+    private void createEmptyTables() {
+        var names = new ArrayList<>(normalizer.namesOfRecords());
+        names.add(new TableName(Normalizer.RECORDS, columns.schema().table()));
+        names.forEach(name -> createEmpty(name, columns.typed()));
+        normalizer.tables().forEach((name, table) -> createEmpty(name, table.columns()));
+        createEmpty(new TableName("", CutQuery.NOW_TABLE), List.of(new TypedColumn("now", "TIMESTAMP")));
+    }
+
+    private void createEmpty(TableName name, List<TypedColumn> typed) {
+        session.declare(name.schema(), name.name(), typed);
+    }
+
+    /** DuckDB's own binder checks the names and types, and says what the columns are called. */
+    private List<String> describe(String sql) {
+        try {
+            var taken = new HashSet<>(RESERVED_NAMES);
+            return session.describe(sql).stream()
+                    .map(column -> CutQuery.freeName(column.name(), taken))
+                    .toList();
+        } catch (DuckDbException e) {
+            if (e.kind() != DuckDbException.Kind.INVALID) {
+                throw e;
+            }
+            throw new UnsupportedQueryException(
+                    e.position().orElse(0),
+                    ErrorMessageRewriter.on(String.valueOf(e.getMessage()).strip(), columns));
+        }
+    }
+
+    /** It is empty if that gives the sites more expressions than they take. */
+    private Optional<CutQuery> cutForSitesToCompute(JsonNode query, List<String> names, Predicate<List<View>> hasRoom) {
+        try {
+            CutQuery cut = cutWhole(query, names, true);
+            List<View> views = cut.parts().stream()
+                    .map(part -> Plan.compile(columns.schema(), part).view())
+                    .filter(view -> view.computedColumns().findAny().isPresent())
+                    .toList();
+            return Optional.of(cut).filter(_ -> views.isEmpty() || hasRoom.test(views));
+        } catch (SqlException e) {
+            if (!e.isOverLimit()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private CutQuery cutWhole(JsonNode query, List<String> names, boolean withSiteExpressions) {
+        sitesCompute = withSiteExpressions;
+        parts = new SiteQueryCollector(columns.schema());
+
+        if (!sitesCompute) {
+            parts.warn("the sites have no room for this query's expressions, so their arguments cross as further keys");
+        }
+        OuterSqlFragment whole = analyzer.query(query)
+                .map(relation -> replace(relation, Optional.of(names)))
+                .orElse(null);
+        List<TypedColumn> typed =
+                engine.describe(query).orElseThrow(() -> new UnsupportedQueryException(query, UNSERVED));
+        if (whole != null && whole.query().isEmpty()) {
+            CutQuery plain =
+                    CutQuery.of(Plan.compile(columns.schema(), parts.texts().getFirst()));
+            List<ColumnBounds> bounds = plain.columns().stream()
+                    .map(column -> new ColumnBounds(column.bounds(), column.partColumn(), -1))
+                    .toList();
+            return plain.withColumns(outputs(names, typed, bounds));
+        }
+        JsonNode outer = whole != null
+                ? whole.query().orElseThrow()
+                : new TieBreaker(engine).broken(query, cutWithin(query), true);
+
+        List<ColumnBounds> bounds = whole != null
+                ? whole.bounds()
+                : new KeyColumnClassifier(query)
+                        .of(query, typed).stream()
+                                .map(isKey -> ColumnBounds.of(isKey ? CutQuery.Bounds.KEY : CutQuery.Bounds.NONE))
+                                .toList();
+        CutQuery.Membership rows = whole != null ? whole.membership() : CutQuery.Membership.UNKNOWN;
+        return new CutQuery(
+                parts.texts(),
+                checked(outer, query),
+                Optional.ofNullable(whole)
+                        .flatMap(OuterSqlFragment::bounded)
+                        .map(engine::print)
+                        .orElse(""),
+                parts.merges(),
+                outputs(names, typed, bounds),
+                new CutQuery.Membership(
+                        rows.part(), rows.hasRowColumn(), rows.followsPart(), UpperLimitDetector.areIn(query)),
+                List.copyOf(normalizer.tables().keySet()),
+                parts.warnings());
+    }
+
+    private static List<CutQuery.Output> outputs(
+            List<String> names, List<TypedColumn> typed, List<ColumnBounds> bounds) {
+        if (bounds.size() != names.size()) {
+            throw new UnsupportedQueryException(
+                    0, "a value that gives several columns needs a subquery of its own around the aggregation");
+        }
+        return IntStream.range(0, names.size())
+                .mapToObj(place -> new CutQuery.Output(
+                        names.get(place),
+                        typed.get(place).type(),
+                        bounds.get(place).kind(),
+                        bounds.get(place).partColumn(),
+                        bounds.get(place).endsColumn()))
+                .toList();
+    }
+
+    /** The outer SQL as text, once DuckDB has found it sound. A query that would fail at every window is refused now. */
+    private String checked(JsonNode outer, JsonNode query) {
+        find(outer, Normalizer::isRecords).ifPresent(table -> {
+            throw new UnsupportedQueryException(table, RecordListingCutter.NEEDS_LIMIT);
+        });
+        List<String> texts = parts.texts();
+        IntStream.range(0, texts.size())
+                .forEach(part -> createEmpty(
+                        new TableName("", CutQuery.tableOfPart(part)),
+                        CutQuery.columnsOfPart(Plan.compile(columns.schema(), texts.get(part)))));
+        String sql = engine.print(outer);
+        try {
+            session.describe(sql);
+        } catch (DuckDbException e) {
+            throw e.kind() == DuckDbException.Kind.INVALID
+                    ? new UnsupportedQueryException(query, UNSERVED + ". DuckDB says: " + e.getMessage())
+                    : e;
+        }
+        return sql;
+    }
+
+    /** Cuts each query within the tree. */
+    private JsonNode cutQueries(JsonNode tree) {
+        return rewrite(
+                tree,
+                node -> !isQuery(node)
+                        ? null
+                        : analyzer.query(node)
+                                .map(relation -> replace(relation, Optional.empty())
+                                        .query()
+                                        .orElseThrow())
+                                .orElseGet(() -> new TieBreaker(engine).broken(node, cutWithin(node), false)));
+    }
+
+    private JsonNode cutWithin(JsonNode query) {
+        return rewriteChildren(query, child -> isQuery(child) ? cutQueries(child) : null);
+    }
+
+    /** Gives the query's tables their rows, if those can never change. Otherwise it returns false. */
+    private boolean loadLookups(JsonNode query) {
+        var names = new LinkedHashSet<TableName>();
+        visit(query, node -> {
+            if (is(node, "BASE_TABLE")) {
+                names.add(Normalizer.nameOf(node));
+            }
+        });
+        Map<TableName, TableCatalog.Entry> tables = normalizer.tables();
+        if (!names.stream()
+                .allMatch(name -> tables.get(name) instanceof TableCatalog.Entry table
+                        && table.version().isPresent())) {
+            return false;
+        }
+        names.forEach(name -> session.load(
+                requireNonNull(tables.get(name)).asTable(name, OptionalLong.empty(), OptionalLong.empty())));
+        return true;
+    }
+
+    private OuterSqlFragment replace(RecordsRelation relation, Optional<List<String>> names) {
+        if (!(relation instanceof Selection written)) {
+            throw new UnsupportedQueryException(((Records) relation).place(), RecordListingCutter.NEEDS_LIMIT);
+        }
+
+        Selection selection = new Simplifier(engine).simplify(written);
+        var read = new RecordsRead(
+                engine,
+                columns,
+                new LookupFilters(engine, columns, this::loadLookups).applyTo(selection.records()),
+                span,
+                sitesCompute && selection.aggregates());
+        if (isStanding) {
+            StandingQueryCheck.check(selection);
+        }
+        Optional<Selection> inlined = InlinedLookups.of(selection, read, this::loadLookups);
+        RecordsRead source = inlined.map(Selection::records).map(read::of).orElse(read);
+        return selection.aggregates()
+                ? new AggregationCutter(
+                                PredicatePushdown.of(source), inlined.orElse(selection), parts, this::cutQueries)
+                        .cut(names)
+                : new RecordListingCutter(source, inlined.orElse(selection), this::cutQueries).cut(parts);
+    }
+}

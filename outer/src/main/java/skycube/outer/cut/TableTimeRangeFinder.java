@@ -1,0 +1,88 @@
+package skycube.outer.cut;
+
+import static java.util.Objects.requireNonNull;
+import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.lower;
+import static skycube.outer.tree.Trees.member;
+import static skycube.outer.tree.Trees.namesOf;
+import static skycube.outer.tree.Trees.tableAliasOf;
+import static skycube.outer.tree.Trees.visit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.Trees;
+
+/**
+ * Finds the times that a query needs of a table with {@linkplain TableCatalog.Entry#timeColumns time columns}, from the WHERE
+ * right above each read of it. A chart of the last hour then loads an hour, and not all that is kept.
+ */
+record TableTimeRangeFinder(DuckDbSyntaxService engine, TableName name, Map<String, Long> columns) {
+    RecordPredicate.Times neededBy(JsonNode query) {
+        var reads = new ArrayList<JsonNode>();
+        var limited = new ArrayList<RecordPredicate.Times>();
+        visit(query, node -> {
+            if (isRead(node)) {
+                reads.add(node);
+            }
+            if (is(node, "SELECT_NODE")) {
+                keptRead(node.get("from_table")).ifPresent(table -> limited.add(limitsOf(node, table)));
+            }
+        });
+        return limited.size() < reads.size()
+                ? RecordPredicate.Times.ALL
+                : limited.stream().reduce(RecordPredicate.Times::or).orElse(RecordPredicate.Times.ALL);
+    }
+
+    private boolean isRead(JsonNode table) {
+        return is(table, "BASE_TABLE") && Normalizer.nameOf(table).equals(name);
+    }
+
+    /** The table at the left end of a FROM, if a test of its rows may be made before the joins. */
+    private Optional<JsonNode> keptRead(JsonNode from) {
+        if (is(from, "JOIN")
+                && from.get("join_type").asText().matches("INNER|LEFT")
+                && from.get("ref_type").asText().matches("REGULAR|CROSS")) {
+            return keptRead(from.get("left"));
+        }
+        return Optional.of(from)
+                .filter(table -> isRead(table) && table.get("column_name_alias").isEmpty());
+    }
+
+    private RecordPredicate.Times limitsOf(JsonNode select, JsonNode table) {
+        return member(select, "where_clause").map(Trees::conjuncts).orElse(List.of()).stream()
+                .flatMap(term -> is(term, "COMPARE_BETWEEN")
+                        ? RecordPredicateTranslator.between(term).stream()
+                        : Stream.of(term))
+                .filter(term -> RecordPredicateTranslator.COMPARISONS.containsKey(
+                        term.get("type").asText()))
+                .map(term -> limitOf(term, true, table).and(limitOf(term, false, table)))
+                .reduce(RecordPredicate.Times.ALL, RecordPredicate.Times::and);
+    }
+
+    /** The limits hold the constant itself even where the comparison is strict, since WHERE still tests each row. */
+    private RecordPredicate.Times limitOf(JsonNode comparison, boolean isColumnLeft, JsonNode table) {
+        List<String> names = namesOf(comparison.get(isColumnLeft ? "left" : "right"));
+        boolean isOwn = names.size() == 1
+                || (names.size() > 1 && names.get(names.size() - 2).equalsIgnoreCase(tableAliasOf(table)));
+        if (!isOwn || !(columns.get(lower(names.getLast())) instanceof Long offset)) {
+            return RecordPredicate.Times.ALL;
+        }
+        String operator = requireNonNull(
+                RecordPredicateTranslator.COMPARISONS.get(comparison.get("type").asText()));
+        JsonNode millis =
+                engine.template("epoch_ms(CAST(_0 AS TIMESTAMP))", comparison.get(isColumnLeft ? "right" : "left"));
+        return engine.evaluate(millis)
+                .flatMap(Constant::number)
+                .filter(_ -> !operator.equals("<>"))
+                .map(time -> new RecordPredicate.Times(
+                        operator.startsWith(isColumnLeft ? "<" : ">") ? Long.MIN_VALUE : time.longValue() - offset,
+                        operator.startsWith(isColumnLeft ? ">" : "<") ? Long.MAX_VALUE : time.longValue() - offset + 1))
+                .orElse(RecordPredicate.Times.ALL);
+    }
+}

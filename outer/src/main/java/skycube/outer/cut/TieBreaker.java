@@ -1,0 +1,56 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.NodeFactory.ascending;
+import static skycube.outer.tree.NodeFactory.integer;
+import static skycube.outer.tree.NodeFactory.modified;
+import static skycube.outer.tree.Trees.containsOwn;
+import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.isQuery;
+import static skycube.outer.tree.Trees.isSubquery;
+import static skycube.outer.tree.Trees.isWindow;
+import static skycube.outer.tree.Trees.limitOf;
+import static skycube.outer.tree.Trees.modifier;
+import static skycube.outer.tree.Trees.sortsOf;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.stream.IntStream;
+import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.Trees;
+
+/** Gives the rows of a query above the aggregations one order, so that both hubs show the same: ties go by all columns. */
+record TieBreaker(DuckDbSyntaxService engine) {
+    static List<JsonNode> byPlace(int columns) {
+        return IntStream.rangeClosed(1, columns)
+                .mapToObj(place -> ascending(integer(place)))
+                .toList();
+    }
+
+    /**
+     * @param written the query as the user wrote it
+     * @param cut the same over its parts
+     * @param isWhole whether its rows are shown, so that their order matters even without ORDER BY or LIMIT
+     */
+    JsonNode broken(JsonNode written, JsonNode cut, boolean isWhole) {
+        List<JsonNode> sorts = sortsOf(cut);
+        boolean needsOrder = !sorts.isEmpty() || ((isWhole || limitOf(cut).isPresent()) && !isOrdered(written));
+        if (!needsOrder || NameScope.isOrderByAll(sorts) || is(cut, "RECURSIVE_CTE_NODE")) {
+            return cut;
+        }
+        int columns = engine.describe(written).map(List::size).orElse(0);
+        return modified(cut, modifier(cut, "DISTINCT_MODIFIER"), Lists.concat(sorts, byPlace(columns)), limitOf(cut));
+    }
+
+    /** DuckDB keeps a subquery's order through a plain SELECT. */
+    private static boolean isOrdered(JsonNode query) {
+        JsonNode inner = query.at("/from_table/subquery/node");
+        return !sortsOf(query).isEmpty()
+                || (isQuery(inner)
+                        && !RecordQueryFinder.aggregates(query)
+                        && modifier(query, "DISTINCT_MODIFIER").isEmpty()
+                        && !query.hasNonNull("qualify")
+                        && !containsOwn(query.get("select_list"), node -> isWindow(node) || isSubquery(node))
+                        && !containsOwn(query.path("where_clause"), Trees::isSubquery)
+                        && isOrdered(inner));
+    }
+}

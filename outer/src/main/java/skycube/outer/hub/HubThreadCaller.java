@@ -1,0 +1,27 @@
+package skycube.outer.hub;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import skycube.cube.Now;
+import skycube.hub.Hub;
+
+/** Puts calls to a hub on the hub's own thread, and waits for their results. Any other thread may use it. */
+public interface HubThreadCaller {
+    interface Call<T> {
+        T put(Hub hub, Now now);
+    }
+
+    /** @param expectedMillis how long the hub may take by design */
+    <T> T await(long expectedMillis, Call<CompletableFuture<T>> call);
+
+    /** For what the hub answers at once. */
+    default <T> T ask(Call<T> call) {
+        return await(0, (hub, now) -> CompletableFuture.completedFuture(call.put(hub, now)));
+    }
+
+    /** The results of all those, once each has one. */
+    static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    }
+}

@@ -1,0 +1,104 @@
+package skycube.outer.hub;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Span;
+import skycube.hub.model.Answer;
+import skycube.hub.model.ResultStore;
+import skycube.outer.OuterRows;
+import skycube.sql.Rows;
+
+/**
+ * Keeps the rows that outer SQL has given: the newest of each window in memory, and final ones on the disk too. So a final answer
+ * is computed once, and does not change with DuckDB's version. Equal queries share their rows. It is safe for any thread.
+ */
+final class OuterResultCache {
+    private static final int ENTRY_BYTES = 512;
+
+    private record Window(long query, Span span) {}
+
+    /** @param inputs for each part, what decides its rows */
+    private record Result(List<Object> inputs, OuterRows rows) {}
+
+    private final ResultStore finals;
+    private final Cache<Window, Result> recent;
+
+    OuterResultCache(ResultStore finals, long memoryBytes) {
+        this.finals = finals;
+        recent = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(memoryBytes)
+                .weigher((Window _, Result result) -> (int)
+                        Math.min(Integer.MAX_VALUE, ENTRY_BYTES + result.rows().memoryBytes()))
+                .build();
+    }
+
+    Optional<OuterRows> get(CompiledQuery query, List<Answer> parts) {
+        return Optional.ofNullable(recent.getIfPresent(windowOf(query, parts)))
+                .filter(result -> result.inputs().equals(inputsOf(parts)))
+                .map(Result::rows)
+                .or(() -> addressOf(query, parts)
+                        .flatMap(finals::get)
+                        .map(blocks -> remember(query, parts, OuterRows.ofBlocks(blocks, query.cut()))));
+    }
+
+    OuterRows put(CompiledQuery query, List<Answer> parts, OuterRows rows) {
+        addressOf(query, parts).ifPresent(address -> finals.put(address, rows.blocks()));
+        return remember(query, parts, rows);
+    }
+
+    private OuterRows remember(CompiledQuery query, List<Answer> parts, OuterRows rows) {
+        recent.put(windowOf(query, parts), new Result(inputsOf(parts), rows));
+        return rows;
+    }
+
+    private static Window windowOf(CompiledQuery query, List<Answer> parts) {
+        return new Window(query.fingerprint(), parts.getFirst().window());
+    }
+
+    /** It is empty unless all parts are final. A hub that discards its finals may make them again over other sites, so it names their positions. */
+    private static Optional<ResultStore.Address> addressOf(CompiledQuery query, List<Answer> parts) {
+        return parts.stream().allMatch(Answer::isFinal)
+                ? Optional.of(new ResultStore.Address(
+                        query.plans().getFirst().fingerprint(),
+                        parts.getFirst().window(),
+                        query.fingerprint()
+                                + parts.stream()
+                                        .mapToLong(OuterResultCache::positionsOf)
+                                        .sum()))
+                : Optional.empty();
+    }
+
+    /** A final answer's rows follow from what it covers. An open one's are known by their identity, and are not kept alive by it. */
+    private static List<Object> inputsOf(List<Answer> parts) {
+        return parts.stream()
+                .<Object>map(part -> part.isFinal()
+                        ? positionsOf(part)
+                        : List.of(part.sites(), part.missing(), new SameRows(part.rows())))
+                .toList();
+    }
+
+    private static long positionsOf(Answer part) {
+        return part.sites().stream().mapToLong(Answer.Coverage::through).sum();
+    }
+
+    private static final class SameRows extends WeakReference<Rows> {
+        SameRows(Rows rows) {
+            super(rows);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof SameRows same && get() != null && get() == same.get();
+        }
+
+        @Override
+        public int hashCode() {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package skycube.postgres;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import skycube.duckdb.TypedColumn;
+import skycube.postgres.catalog.Relation;
+import skycube.postgres.protocol.PostgresError;
+
+/** What one client may ask. Its methods refuse with a {@link PostgresError}, and are safe for any thread. */
+public interface QueryBackend {
+    interface Login {
+        /** Empty unless the token may ask questions. It is called again for each statement, so that a revoked token ends its sessions. */
+        Optional<QueryBackend> open(String token);
+    }
+
+    /**
+     * @param rows they are read once. Their values are those of a {@link skycube.duckdb.ResultTable}
+     * @param memoryBytes about what it costs to keep the rows until the client has read them
+     * @param shortfall why the rows are not the whole truth, if they are not
+     * @param remark what else the client should know of them
+     */
+    record Answer(
+            List<TypedColumn> columns,
+            Iterable<? extends List<?>> rows,
+            long memoryBytes,
+            Optional<String> shortfall,
+            Optional<String> remark) {}
+
+    List<Relation> relations();
+
+    /** The columns that a question would have. No site is asked. */
+    List<TypedColumn> describe(String sql, BooleanSupplier isCancelled) throws InterruptedException;
+
+    /** @param timeoutMillis how long the sites may take */
+    Answer answer(String sql, long timeoutMillis, BooleanSupplier isCancelled) throws InterruptedException;
+}

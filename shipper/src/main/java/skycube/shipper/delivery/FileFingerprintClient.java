@@ -1,0 +1,100 @@
+package skycube.shipper.delivery;
+
+import com.github.luben.zstd.Zstd;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Has the site remember how each file begins whose lines it is sent. A shipper with a new state asks for those marks, so
+ * it notices lines that were sent before, under whatever path and from whatever machine.
+ */
+public final class FileFingerprintClient {
+    /** A site takes a producer whose name begins like this for a mark. */
+    public static final String PREFIX = "skycube-mark:";
+
+    /** A node counts half a megabyte for each request under way. */
+    private static final int MOST_TOGETHER = 64;
+
+    /** The caller notes the answers after this many, so that a restart does not begin anew. */
+    private static final int ROUNDS_OF_ASKING = 16;
+
+    private static final byte[] NO_RECORDS = Zstd.compress(new byte[] {'\n'});
+
+    private final RetryingSender courier;
+
+    /**
+     * It doubles while all are answered, and otherwise halves. On a thin way, too many handshakes at once would all
+     * time out.
+     */
+    private int together = 4;
+
+    public FileFingerprintClient(RetryingSender courier) {
+        this.courier = courier;
+    }
+
+    /** Sets the marks at that site, or returns the other site that answered. */
+    public Optional<BatchVerdict> set(List<Long> marks, String site) throws InterruptedException {
+        var left = new LinkedHashSet<>(marks);
+        while (!left.isEmpty()) {
+            if (courier.deliver(request(left.removeFirst(), 1, site)) instanceof BatchVerdict.OtherSite other) {
+                return Optional.of(other);
+            }
+            tryTogether(left, 1, site).forEach((mark, reply) -> {
+                if (reply.hasReceipt()) {
+                    left.remove(mark);
+                }
+            });
+        }
+        return Optional.empty();
+    }
+
+    /** Says for some of the marks, and at least one, whether the site has them, whichever site answers. */
+    public Map<Long, Boolean> askForSome(Collection<Long> marks) throws InterruptedException {
+        var isKnown = new HashMap<Long, Boolean>();
+        var left = new LinkedHashSet<>(marks);
+        String site = Batch.NO_SITE;
+        for (int round = 0; round < ROUNDS_OF_ASKING && !left.isEmpty(); round++) {
+            long first = left.removeFirst();
+            try {
+                while (courier.deliver(request(first, 0, site)) instanceof BatchVerdict.OtherSite other) {
+                    site = other.name();
+                }
+                isKnown.put(first, false);
+            } catch (RetryingSender.SequenceConflict _) {
+                isKnown.put(first, true);
+            }
+            tryTogether(left, 0, site).forEach((mark, reply) -> {
+                if (reply.hasReceipt() || reply.status() == 409) {
+                    isKnown.put(mark, !reply.hasReceipt());
+                    left.remove(mark);
+                }
+            });
+        }
+        return isKnown;
+    }
+
+    /** Each request waits for a commit of the site's log, so thousands of them would take minutes one by one. */
+    private Map<Long, RetryingSender.Reply> tryTogether(Collection<Long> marks, long sequence, String site)
+            throws InterruptedException {
+        List<Long> some = marks.stream().limit(together).toList();
+        List<RetryingSender.Reply> replies = courier.tryTogether(
+                some.stream().map(mark -> request(mark, sequence, site)).toList());
+        if (replies.stream().anyMatch(RetryingSender.Reply::mayPass)) {
+            together = Math.ceilDiv(together, 2);
+        } else if (replies.size() == together) {
+            together = Math.min(MOST_TOGETHER, 2 * together);
+        }
+        return IntStream.range(0, replies.size()).boxed().collect(Collectors.toMap(some::get, replies::get));
+    }
+
+    private static Batch request(long mark, long sequence, String site) {
+        return new Batch(PREFIX + HexFormat.of().toHexDigits(mark), sequence, site, NO_RECORDS);
+    }
+}

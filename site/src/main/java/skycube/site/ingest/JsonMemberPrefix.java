@@ -1,0 +1,50 @@
+package skycube.site.ingest;
+
+/**
+ * The bytes that lead from one value of a line to the next, or to the line's end, as an earlier line had them in the same place. A
+ * producer writes every line alike, so a comparison or two usually stand in for reading a comma, a name and a colon.
+ */
+final class JsonMemberPrefix {
+    private static final int MAX_BYTES = 4 * Long.BYTES;
+
+    private final long[] wholeWords = new long[MAX_BYTES / Long.BYTES];
+    private int wholeWordCount;
+    /** Until something is remembered, no masked word can equal it. */
+    private long lastWord = -1;
+
+    private long lastMask;
+    private int length;
+    private int index;
+
+    /** The bytes must end as {@link JsonGrammar} asks. A lead holds no line feed, so after each of its whole words another follows. */
+    boolean isAt(byte[] bytes, int at) {
+        for (int word = 0; word < wholeWordCount; word++) {
+            if (JsonGrammar.word(bytes, at + Long.BYTES * word) != wholeWords[word]) {
+                return false;
+            }
+        }
+        return (JsonGrammar.word(bytes, at + Long.BYTES * wholeWordCount) & lastMask) == lastWord;
+    }
+
+    int length() {
+        return length;
+    }
+
+    /** What follows the lead, as it was remembered. */
+    int index() {
+        return index;
+    }
+
+    /** One that is too long keeps its length and index, but is found nowhere. */
+    void remember(byte[] bytes, int from, int to, int whatFollows) {
+        length = to - from;
+        index = whatFollows;
+        boolean fits = length <= MAX_BYTES;
+        wholeWordCount = fits ? (length - 1) / Long.BYTES : 0;
+        for (int word = 0; word < wholeWordCount; word++) {
+            wholeWords[word] = JsonGrammar.word(bytes, from + Long.BYTES * word);
+        }
+        lastMask = fits ? -1L >>> (-Byte.SIZE * length & (Long.SIZE - 1)) : 0;
+        lastWord = fits ? JsonGrammar.word(bytes, from + Long.BYTES * wholeWordCount) & lastMask : -1;
+    }
+}

@@ -1,0 +1,210 @@
+package skycube.site.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.site.ingest.OtlpMessageReader.Member;
+
+/**
+ * Turns an OpenTelemetry {@code ExportLogsServiceRequest} into lines, one for each log record. A field comes from the
+ * record's attribute of that name, or else from its body's map, or else from its resource. A record that has no field
+ * itself but a string for a body is taken to carry a line there, as collectors that follow files send it.
+ *
+ * <p>Every line repeats its resource's fields, so the lines can be far larger than the request. It pays for what it becomes.
+ */
+final class OtlpLogsConverter {
+    /** An empty record takes two bytes to send and a hundred to hold. Collectors send 8,192 at a time. */
+    private static final int MAX_RECORDS = 100_000;
+
+    /** What a record, and each field of it, takes while it waits, beside the text that was paid for with the body. */
+    private static final int RECORD_BYTES = 192;
+
+    private static final int FIELD_BYTES = 64;
+
+    /** No exporter's lines come near so many times the size of its request. */
+    private static final int MAX_EXPANSION = 500;
+
+    private static final int MAX_MAP_DEPTH = 4;
+    private static final long NANOS_PER_MILLI = 1_000_000;
+    private static final List<String> OTHER_TIMES =
+            LenientValueParser.TIME_MEMBERS.stream().skip(1).toList();
+    private static final JsonFactory JSON = new JsonFactory();
+
+    private final OtlpMessageReader in;
+    private final List<String> names;
+    /** The names, and each one's ends after a dot, which the entries of nested maps may have. */
+    private final Map<String, String> wanted = new HashMap<>();
+
+    private final RequestMemoryBudget.Share share;
+    private final BudgetedBytes lines;
+    private int recordCount;
+
+    /** What an {@code AnyValue} held: a Long, a Double, the bytes of a string, or null for any other kind. */
+    private static final class Value {
+        @Nullable
+        Object held;
+    }
+
+    private static final class LogRecord {
+        final Map<String, Object> fields = new HashMap<>();
+        final Value body = new Value();
+        long timeNanos;
+        long observedNanos;
+
+        /** It is 0 if the record has no time. */
+        long millis() {
+            return (timeNanos != 0 ? timeNanos : observedNanos) / NANOS_PER_MILLI;
+        }
+    }
+
+    private OtlpLogsConverter(OtlpMessageReader in, Set<String> members, RequestMemoryBudget.Share share) {
+        this.share = share;
+        this.lines = new BudgetedBytes(share);
+        this.in = in;
+        this.names = members.stream().sorted().toList();
+        for (String name : names) {
+            Stream.iterate(
+                            name,
+                            end -> !end.isEmpty(),
+                            end -> end.contains(".") ? end.substring(end.indexOf('.') + 1) : "")
+                    .forEach(end -> wanted.put(end, end));
+        }
+    }
+
+    static InputStream toLines(OtlpMessageReader in, Set<String> members, RequestMemoryBudget.Share share)
+            throws IOException {
+        var logs = new OtlpLogsConverter(in, members, share);
+        in.request(new Member(1, "resourceLogs", logs::readResourceLogs));
+        share.growFor((int) logs.lines.length()); // They are parsed like a body of that length.
+        return logs.lines.replay();
+    }
+
+    /** The resource may come after its records, so they wait for it. */
+    private void readResourceLogs() throws IOException {
+        var resource = new HashMap<String, Object>();
+        var records = new ArrayList<LogRecord>();
+        var attributes = new Member(1, "attributes", () -> readAttribute(resource, 0));
+        var logRecords = new Member(2, "logRecords", () -> records.add(readRecord()));
+        in.message(
+                new Member(1, "resource", () -> in.message(attributes)),
+                new Member(2, "scopeLogs", () -> in.message(logRecords)));
+        for (LogRecord record : records) {
+            if (OTHER_TIMES.containsAll(record.fields.keySet()) && record.body.held instanceof byte[] line) {
+                writeCarried(line, record.millis());
+            } else {
+                resource.forEach(record.fields::putIfAbsent);
+                writeFields(record);
+            }
+            lines.write('\n');
+            if (lines.length() > MAX_EXPANSION * in.bytesRead()) {
+                throw new BodyException(
+                        BodyException.Reason.TOO_LARGE,
+                        "with their resource's fields, the records are over %d times as large as the request"
+                                .formatted(MAX_EXPANSION));
+            }
+        }
+    }
+
+    private LogRecord readRecord() throws IOException {
+        if (++recordCount > MAX_RECORDS) {
+            throw new BodyException(
+                    BodyException.Reason.TOO_LARGE, "a request may hold " + MAX_RECORDS + " log records at most");
+        }
+        share.growBy(RECORD_BYTES);
+        var record = new LogRecord();
+        var inBody = new HashMap<String, Object>();
+        var entries = new Member(1, "values", () -> readAttribute(inBody, 0));
+        in.message(
+                new Member(1, "timeUnixNano", () -> record.timeNanos = in.fixedInteger()),
+                new Member(11, "observedTimeUnixNano", () -> record.observedNanos = in.fixedInteger()),
+                new Member(6, "attributes", () -> readAttribute(record.fields, 0)),
+                new Member(
+                        5,
+                        "body",
+                        () -> in.message(
+                                new Member(1, "stringValue", () -> record.body.held = in.text()),
+                                new Member(6, "kvlistValue", () -> in.message(entries)))));
+        inBody.forEach(record.fields::putIfAbsent);
+        return record;
+    }
+
+    /** The entries of a map get the map's name and a dot before their own. */
+    private void readAttribute(Map<String, Object> into, int depth) throws IOException {
+        var key = new Value();
+        var value = new Value();
+        var nested = new HashMap<String, Object>();
+        var entries =
+                new Member(1, "values", depth < MAX_MAP_DEPTH ? () -> readAttribute(nested, depth + 1) : in::message);
+        in.message(
+                new Member(1, "key", () -> key.held = new String(in.text(), UTF_8)),
+                new Member(
+                        2,
+                        "value",
+                        () -> in.message(
+                                new Member(1, "stringValue", () -> value.held = in.text()),
+                                new Member(3, "intValue", () -> value.held = in.integer()),
+                                new Member(4, "doubleValue", () -> value.held = in.real()),
+                                new Member(6, "kvlistValue", () -> in.message(entries)))));
+        if (key.held instanceof String name) {
+            keep(name, value.held, into, depth);
+            for (Map.Entry<String, Object> entry : nested.entrySet()) {
+                keep(name + "." + entry.getKey(), entry.getValue(), into, depth);
+            }
+        }
+    }
+
+    /** All records share one copy of a name. */
+    private void keep(String name, @Nullable Object value, Map<String, Object> into, int depth) throws BodyException {
+        if (value != null && wanted.get(name) instanceof String shared && (depth > 0 || names.contains(name))) {
+            share.growBy(FIELD_BYTES);
+            into.put(shared, value);
+        }
+    }
+
+    /** To JSON, a carriage return is the same as a line feed. A blank body must still count as a bad record. */
+    private void writeCarried(byte[] body, long millis) throws IOException {
+        String line = new String(body, ISO_8859_1).stripTrailing().replace('\n', '\r');
+        boolean takesTime =
+                millis != 0 && names.contains(LenientValueParser.OTLP_TIME) && line.endsWith("}") && line.contains(":");
+        if (takesTime) {
+            line = line.substring(0, line.length() - 1) + ",\"" + LenientValueParser.OTLP_TIME + "\":" + millis + "}";
+        }
+        lines.write((line.isEmpty() ? "{}" : line).getBytes(ISO_8859_1));
+    }
+
+    private void writeFields(LogRecord record) throws IOException {
+        if (record.millis() != 0) {
+            record.fields.putIfAbsent(LineLimits.TIME_FIELD, record.millis());
+        }
+        try (JsonGenerator json = JSON.createGenerator(lines)) {
+            json.writeStartObject();
+            for (String name : names) {
+                if (record.fields.get(name) instanceof Object value) {
+                    json.writeFieldName(name);
+                    writeValue(value, json);
+                }
+            }
+            json.writeEndObject();
+        }
+    }
+
+    /** Some languages have no numbers but doubles, so a whole one passes for an integer. */
+    private static void writeValue(Object value, JsonGenerator json) throws IOException {
+        switch (value) {
+            case byte[] text -> json.writeUTF8String(text, 0, text.length);
+            case Double real when real != real.longValue() -> json.writeNumber(real);
+            default -> json.writeNumber(((Number) value).longValue());
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package skycube.site.ingest;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.site.SiteLog.Attempt;
+
+/**
+ * How the requests of producers without a name have ended. Only the node that took a request knows whether it sent a 200, so
+ * an attempt's id names that node, and the others ask it. A node that restarts forgets, and whatever is not known to have
+ * failed counts as answered. Safe for any thread.
+ */
+public final class UnsequencedRequestOutcomes {
+    /** A little longer than a node waits for the log, so that a request which is still in hand ends first. */
+    public static final Duration PATIENCE = Duration.ofSeconds(6);
+
+    /** At 40 bytes each. Beyond this many, the oldest is forgotten early. */
+    static final int MAX_FAILURES = 200_000;
+
+    /** An id's lowest bits are its node's place among the site's nodes, by name. */
+    private static final int NODE_BITS = 2;
+
+    private final String node;
+    private final List<String> nodes;
+    private final Map<String, LongFunction<CompletableFuture<Boolean>>> peers;
+    private final LongSupplier elapsedMillis;
+
+    /** Each completes with whether its request has failed. */
+    private final Map<Long, CompletableFuture<Boolean>> inHand = new HashMap<>();
+
+    /** When each failed, the oldest first. */
+    private final Long2LongLinkedOpenHashMap failures = new Long2LongLinkedOpenHashMap();
+
+    /** It begins at random, so that the ids of two runs of a node do not meet. */
+    private long serial = new SecureRandom().nextLong(1L << 60);
+
+    /** @param peers by the name of each other node, its {@link #hasFailedHere}, which fails after {@link #PATIENCE} */
+    public UnsequencedRequestOutcomes(
+            String node, Map<String, LongFunction<CompletableFuture<Boolean>>> peers, LongSupplier elapsedMillis) {
+        this.node = node;
+        this.peers = Map.copyOf(peers);
+        this.elapsedMillis = elapsedMillis;
+        nodes = Stream.concat(Stream.of(node), peers.keySet().stream()).sorted().toList();
+    }
+
+    /** Completes once the request has ended, or at once if this node does not have it in hand. */
+    public synchronized CompletableFuture<Boolean> hasFailedHere(long id) {
+        return inHand.get(id) instanceof CompletableFuture<Boolean> end
+                ? end.copy()
+                : CompletableFuture.completedFuture(failures.containsKey(id));
+    }
+
+    /** Asks whichever node took it. It completes with false if that gives no answer. */
+    CompletableFuture<Boolean> hasFailed(long id) {
+        String owner = nodes.get((int) (id & ((1 << NODE_BITS) - 1)) % nodes.size());
+        return peers.getOrDefault(owner, this::hasFailedHere).apply(id).exceptionally(_ -> false);
+    }
+
+    /** Returns the new attempt's id, which must be passed to {@link #end}. */
+    synchronized long begin() {
+        long id = ++serial << NODE_BITS | nodes.indexOf(node);
+        inHand.put(id, new CompletableFuture<>());
+        return id;
+    }
+
+    void end(long id, boolean hasFailed) {
+        if (note(id, hasFailed) instanceof CompletableFuture<Boolean> end) {
+            end.complete(hasFailed);
+        }
+    }
+
+    private synchronized @Nullable CompletableFuture<Boolean> note(long id, boolean hasFailed) {
+        long now = elapsedMillis.getAsLong();
+        if (hasFailed) {
+            failures.put(id, now);
+        }
+        while (failures.size() > MAX_FAILURES
+                || (!failures.isEmpty() && now - failures.get(failures.firstLongKey()) > Attempt.RETRY_WITHIN_MILLIS)) {
+            failures.removeFirstLong();
+        }
+        return inHand.remove(id);
+    }
+}

@@ -1,0 +1,60 @@
+package skycube.site.log;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import skycube.site.SiteLog.Refusal;
+import skycube.site.SiteLog.Trouble;
+import skycube.site.log.state.OutcomeCodec;
+
+/** Bounds the memory of the batches that are on their way into the log, and the time that their senders wait. */
+final class BatchAdmissionControl {
+
+    /** Futures, a call to the leader and the like. */
+    private static final int OVERHEAD_BYTES = 2_048;
+
+    static final Refusal UNCONFIRMED =
+            new Refusal(Trouble.UNAVAILABLE, "the leader did not confirm the batch; send it again");
+
+    private final long maxBytes;
+    private final PolledTimeouts deadlines;
+    private final AtomicLong bytes = new AtomicLong();
+
+    BatchAdmissionControl(long maxBytes, PolledTimeouts deadlines) {
+        this.deadlines = deadlines;
+        this.maxBytes = maxBytes;
+    }
+
+    /**
+     * Completes with the encoded outcome. A batch counts until its route has let go of it, even if its sender has long
+     * been told to try again.
+     */
+    CompletableFuture<byte[]> admit(byte[] command, Function<byte[], CompletableFuture<byte[]>> route) {
+        long weight = command.length + OVERHEAD_BYTES;
+        long before = bytes.getAndUpdate(held -> fits(held, weight) ? held + weight : held);
+        if (!fits(before, weight)) {
+            return refuse(Trouble.OVERLOADED, before + " bytes of records are waiting for the log; send again shortly");
+        }
+        var outcome = route.apply(command).whenComplete((_, _) -> bytes.addAndGet(-weight));
+        return deadlines.limit(outcome.copy(), patience(command)).exceptionally(_ -> OutcomeCodec.encode(UNCONFIRMED));
+    }
+
+    /** Five seconds, and two for each megabyte: a slow site would otherwise be sent a large batch again and again. */
+    static Duration patience(byte[] command) {
+        return Duration.ofSeconds(5).plusMillis(command.length / 500);
+    }
+
+    long waitingBytes() {
+        return bytes.get();
+    }
+
+    static CompletableFuture<byte[]> refuse(Trouble trouble, String detail) {
+        return CompletableFuture.completedFuture(OutcomeCodec.encode(new Refusal(trouble, detail)));
+    }
+
+    /** However large a batch is, it may go alone. */
+    private boolean fits(long held, long weight) {
+        return held == 0 || held + weight <= maxBytes;
+    }
+}

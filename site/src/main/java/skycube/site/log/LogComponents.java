@@ -1,0 +1,130 @@
+package skycube.site.log;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import skycube.cube.Now;
+import skycube.site.ingest.UnsequencedRequestOutcomes;
+import skycube.site.log.port.ConnectionPurpose;
+import skycube.site.log.port.LogPort;
+import skycube.site.log.port.NodeTls;
+import skycube.site.log.port.Tunnel;
+import skycube.site.log.raft.NodeIncarnationTable;
+import skycube.site.log.raft.RollbackGuard;
+import skycube.site.log.raft.RunningRatisServer;
+import skycube.site.log.raft.SharedMemoryMark;
+import skycube.site.log.state.SiteClock;
+import skycube.site.log.store.CheckpointFile;
+import skycube.site.log.store.SegmentFolder;
+import skycube.site.log.store.SegmentRepairer;
+import skycube.site.log.store.SegmentStore;
+
+/** The parts of a node's log that its jobs share, put together. Nothing runs until {@link ReplicatedLog} starts those jobs. */
+final class LogComponents {
+    static final Duration TICK = Duration.ofMillis(100);
+
+    /** Callers hold memory until a proposal ends, so none may hang for ever, whatever Ratis does. */
+    private static final Duration PROPOSAL_LIFE = Duration.ofMinutes(2);
+
+    final LogConfig config;
+    final LogEnvironment surroundings;
+    final PendingRequests arrivals = new PendingRequests();
+    final PolledTimeouts deadlines = new PolledTimeouts();
+    final SiteClock clock = new SiteClock();
+    final Proposer proposer = new Proposer(this::proposeEntry);
+    /** It gets a permit for each epoch that is applied, whose checkpoint is due at once. */
+    final Semaphore epochsBegun = new Semaphore(0);
+
+    final LogPort port;
+    final Peers peers;
+    final UnsequencedRequestOutcomes attempts;
+    final SegmentFolder segments;
+    final SegmentStore store;
+    final SegmentRepairer segmentRepairer;
+    final Sealer sealer;
+    final Replica replica;
+    final SharedMemoryMark hint;
+    final RestoredFolderDetector copies;
+    final RollbackGuard gate;
+    final IncarnationCheck membership;
+    final RaftSupervisor engine;
+    final Recovery recovery;
+
+    LogComponents(LogConfig config, LogEnvironment surroundings, PeerCall.Handler calls, Consumer<Tunnel> tunnels) {
+        this.config = config;
+        this.surroundings = surroundings;
+        long fieldsDigest = SchemaFieldsCheck.digest(config.schema());
+        var tls = new NodeTls(config.keys(), config.trust());
+        port = new LogPort(tls, config.node());
+        port.offer(ConnectionPurpose.TUNNEL, Tunnel.service(tunnels));
+        peers = new Peers(config.others().stream()
+                .map(member -> new PeerNode(member.dialer(tls), fieldsDigest, deadlines, clock, surroundings::now))
+                .toList());
+        attempts = new UnsequencedRequestOutcomes(
+                config.node(),
+                peers.all().stream().collect(Collectors.toMap(PeerNode::name, peer -> peer::hasAttemptFailed)),
+                () -> surroundings.now().elapsed());
+
+        segments = new SegmentFolder(config.folder().resolve("records"));
+        store = new SegmentStore(segments, config.schema());
+        segmentRepairer = new SegmentRepairer(store, segments, peers::sourcesOfRecords, peers::keptFrom);
+        sealer = new Sealer(config, proposer, TICK);
+        replica = new Replica(
+                config.schema(), (producer, batch) -> sealer.onBatch(producer, batch, siteNow()), sealedBefore -> {
+                    config.listener().discardFrom(sealedBefore);
+                    epochsBegun.release();
+                });
+
+        hint = new SharedMemoryMark(surroundings.hints(), config.folder());
+        copies = new RestoredFolderDetector(config.folder());
+        if (copies.isCopy()) {
+            segments.suspectAllAtNextLoad();
+        }
+        gate = new RollbackGuard(hint, () -> segments.suspectCount() == 0);
+        var incarnations = new NodeIncarnationTable(config.node(), hint);
+        if (incarnations.recalled() == NodeIncarnationTable.NONE) {
+            copies.onStartWithoutHint();
+        }
+        membership = new IncarnationCheck(config.node(), incarnations, gate, peers.all(), surroundings::now);
+
+        engine = new RaftSupervisor(
+                replica,
+                new CheckpointFile(config.checkpointFile(), store, segments),
+                surroundings,
+                user -> new RunningRatisServer.Parts(
+                        config.self(),
+                        config.members(),
+                        config.raftFolder(),
+                        tls,
+                        gate,
+                        incarnations,
+                        port,
+                        PeerCall.service(calls),
+                        user),
+                new ReservedDiskSpace(config.folder()),
+                config.onFatal());
+        recovery = new Recovery(config, engine, replica, gate, membership, segments, segmentRepairer, peers.all());
+    }
+
+    /** The term, while this node leads, has caught up and has begun its epoch. */
+    OptionalLong leadingTerm() {
+        OptionalLong term =
+                recovery.caughtUp().map(RunningRatisServer::leadingTerm).orElse(OptionalLong.empty());
+        return term.equals(OptionalLong.of(replica.summary().epochTerm())) ? term : OptionalLong.empty();
+    }
+
+    Now siteNow() {
+        Now now = surroundings.now();
+        return new Now(now.elapsed(), clock.millis(now));
+    }
+
+    private CompletableFuture<byte[]> proposeEntry(byte[] entry) {
+        return engine.raft()
+                .map(raft -> deadlines.limit(raft.propose(entry), PROPOSAL_LIFE))
+                .orElseGet(() -> CompletableFuture.failedFuture(new IOException("the log is not running")));
+    }
+}

@@ -1,0 +1,87 @@
+package skycube.site.log.state;
+
+import java.util.Optional;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Schema;
+import skycube.wire.KeptFrom;
+
+/**
+ * What the site's leaders have learnt from the hubs that the fleet itself does not say. It is kept in the log, so that every
+ * node knows it, also after an election or a restart.
+ *
+ * <pre>
+ * regionsKnownThrough flags [schemaConflict] [checkedEpoch:8] [epoch:8 rejectsBefore] [keptFrom]      flags: 1, 2, 4 and 8 say which follow
+ * </pre>
+ *
+ * @param regionsKnownThrough the site's catalog has every change of region that holds from this time or an earlier one
+ * @param schemaConflict why no hub could count the site's records, if a hub has shown another schema
+ * @param checkedEpoch see {@link skycube.wire.FrameMessage.Origin#checkedEpoch}
+ */
+public record FactsFromHubs(
+        long regionsKnownThrough,
+        Optional<String> schemaConflict,
+        long checkedEpoch,
+        RestoredLogVerdict copyCheck,
+        KeptFrom keptFrom) {
+    public static final FactsFromHubs NONE = new FactsFromHubs(0, Optional.empty(), 0, RestoredLogVerdict.NONE);
+
+    /** For what the uplink has learnt. The log itself notes from when it keeps a field. */
+    public FactsFromHubs(
+            long regionsKnownThrough,
+            Optional<String> schemaConflict,
+            long checkedEpoch,
+            RestoredLogVerdict copyCheck) {
+        this(regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, KeptFrom.NONE);
+    }
+
+    /** Notes that time for each added field that has none yet. */
+    FactsFromHubs keeping(Schema schema, long fromMillis) {
+        return new FactsFromHubs(
+                regionsKnownThrough,
+                schemaConflict,
+                checkedEpoch,
+                copyCheck,
+                keptFrom.withFieldsOf(schema, fromMillis));
+    }
+
+    /** All that either of the two says. */
+    public FactsFromHubs with(FactsFromHubs later) {
+        return new FactsFromHubs(
+                Math.max(regionsKnownThrough, later.regionsKnownThrough),
+                later.schemaConflict.or(() -> schemaConflict),
+                later.checkedEpoch == 0 ? checkedEpoch : later.checkedEpoch,
+                copyCheck.with(later.copyCheck),
+                keptFrom.with(later.keptFrom));
+    }
+
+    void write(ByteWriter out) {
+        boolean hasCopyCheck = !copyCheck.equals(RestoredLogVerdict.NONE);
+        out.varint(regionsKnownThrough)
+                .varint((schemaConflict.isPresent() ? 1 : 0)
+                        | (checkedEpoch == 0 ? 0 : 2)
+                        | (hasCopyCheck ? 4 : 0)
+                        | (keptFrom.isEmpty() ? 0 : 8));
+        schemaConflict.ifPresent(out::text);
+        if (checkedEpoch != 0) {
+            out.fixed(checkedEpoch);
+        }
+        if (hasCopyCheck) {
+            out.fixed(copyCheck.epoch()).varint(copyCheck.rejectsBefore());
+        }
+        if (!keptFrom.isEmpty()) {
+            keptFrom.write(out);
+        }
+    }
+
+    static FactsFromHubs read(ByteReader in) {
+        long regionsKnownThrough = in.varint();
+        int flags = in.below(16);
+        return new FactsFromHubs(
+                regionsKnownThrough,
+                (flags & 1) == 0 ? Optional.empty() : Optional.of(in.text()),
+                (flags & 2) == 0 ? 0 : in.fixed(),
+                (flags & 4) == 0 ? RestoredLogVerdict.NONE : new RestoredLogVerdict(in.fixed(), in.varint()),
+                (flags & 8) == 0 ? KeptFrom.NONE : KeptFrom.read(in));
+    }
+}

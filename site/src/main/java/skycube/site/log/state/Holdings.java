@@ -1,9 +1,0 @@
-package skycube.site.log.state;
-
-/** How far two nodes hold what must outlive the records. {@link RollUpQuorum} gives each of the two times. */
-public record Holdings(long rolledUpBefore, long retainedBefore) {
-    /** Records must stay until they are rolled up, and those that a hub needs until their totals are retained too. */
-    public long keepFrom(long neededFrom) {
-        return Math.max(0, Math.min(rolledUpBefore, Math.max(neededFrom, retainedBefore)));
-    }
-}

@@ -1,0 +1,179 @@
+package skycube.site.log.store;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import skycube.cube.Batch;
+import skycube.cube.ByteReader;
+import skycube.cube.FileOperations;
+import skycube.cube.PositionedBatch;
+import skycube.site.CommittedRecords.Interest;
+import skycube.site.log.sorted.LogOrderRestorer;
+import skycube.site.log.sorted.NumberCodec;
+import skycube.site.log.sorted.RecordSorter;
+import skycube.site.log.sorted.SortedRecordBlock;
+import skycube.site.log.store.SortedGroupHeader.BatchEntry;
+import skycube.site.log.store.SortedGroupHeader.BlockEntry;
+import skycube.site.log.store.SortedGroupHeader.Extent;
+
+/**
+ * Batches of a sorted segment file that follow each other in the log, and whose records were sorted together. Numbers are big-endian,
+ * and checksums are CRC-32C.
+ *
+ * <pre>
+ * file   "SKYREC" 0 2 group*
+ * group  headLength:4 headChecksum:4 head times block*     see {@link SortedGroupHeader}
+ * </pre>
+ *
+ * @param bodyStart where the head ends in the file
+ */
+record SortedBatchGroup(SegmentFile file, long bodyStart, long plainStart, SortedGroupHeader head)
+        implements SegmentSection {
+    static final byte[] FILE_HEAD = {'S', 'K', 'Y', 'R', 'E', 'C', 0, 2};
+
+    private static final int LEAD_BYTES = 8;
+
+    /** A batch, and the number of its first record in the group. */
+    private record Wanted(BatchEntry batch, int firstRecord) {}
+
+    static void write(List<BatchEntry> batches, RecordSorter.Sorted sorted, OutputStream out) throws IOException {
+        var times = Extent.of(sorted.times(), 0);
+        var blocks = new ArrayList<BlockEntry>();
+        for (SortedRecordBlock block : sorted.blocks()) {
+            Extent before = blocks.isEmpty() ? times : blocks.getLast().extent();
+            blocks.add(new BlockEntry(block.summary(), Extent.of(block.bytes(), before.end())));
+        }
+        byte[] head = new SortedGroupHeader(batches, times, blocks).encode();
+        out.write(ByteBuffer.allocate(LEAD_BYTES)
+                .putInt(head.length)
+                .putInt(FileOperations.checksum(head, 0, head.length))
+                .array());
+        out.write(head);
+        out.write(sorted.times());
+        for (SortedRecordBlock block : sorted.blocks()) {
+            out.write(block.bytes());
+        }
+    }
+
+    static SortedBatchGroup read(SegmentFile file, long offset, long plainStart) throws IOException {
+        var lead = ByteBuffer.wrap(file.read(offset, LEAD_BYTES));
+        byte[] head = file.read(offset + LEAD_BYTES, lead.getInt(), lead.getInt());
+        return new SortedBatchGroup(
+                file, offset + LEAD_BYTES + head.length, plainStart, SortedGroupHeader.decode(head));
+    }
+
+    @Override
+    public long plainEnd() {
+        return plainStart
+                + head.batches().stream()
+                        .mapToLong(batch -> batch.frame().bytes())
+                        .sum();
+    }
+
+    @Override
+    public List<BatchHeader> frames() {
+        return head.batches().stream().map(BatchEntry::frame).toList();
+    }
+
+    @Override
+    public Stream<PositionedBatch> records(SegmentScanRequest scan) throws IOException {
+        BatchHeader last = head.batches().getLast().frame();
+        boolean admitsAll = scan.admits(head.batches().getFirst().frame(), plainStart)
+                && scan.admits(last, plainEnd() - last.bytes());
+        return admitsAll && scan.interest().isPresent()
+                ? inSortedOrder(scan, scan.interest().get())
+                : inLogOrder(scan);
+    }
+
+    @Override
+    public void verify() throws IOException {
+        var _ = read(head.times());
+        var _ = readBlocks(_ -> true);
+    }
+
+    @Override
+    public SortedBatchGroup next() throws IOException {
+        return read(file, bodyStart + head.bodyBytes(), plainEnd());
+    }
+
+    /** A late record is booked at the start of its slice, so that time can stand for the sealed time of all of a block's records. */
+    private Stream<PositionedBatch> inSortedOrder(SegmentScanRequest scan, Interest interest) throws IOException {
+        List<SortedRecordBlock> blocks =
+                readBlocks(block -> scan.span().contains(block.slice()) && block.mayPass(interest.filter()));
+        long[] allTimes = interest.needsTimes() && !blocks.isEmpty() ? readTimes() : new long[0];
+        long position = head.batches().getLast().frame().position();
+        return blocks.stream().map(block -> {
+            SortedRecordBlock.Summary summary = block.summary();
+            long[] times =
+                    interest.needsTimes() ? block.timesAmong(allTimes) : repeated(summary.slice(), summary.size());
+            return new PositionedBatch(position, summary.slice(), new Batch(summary.size(), times, block.columns()));
+        });
+    }
+
+    private Stream<PositionedBatch> inLogOrder(SegmentScanRequest scan) throws IOException {
+        List<Wanted> wanted = wantedBy(scan);
+        if (wanted.isEmpty()) {
+            return Stream.empty();
+        }
+        long firstSlice = wanted.stream()
+                .mapToLong(one -> one.batch.frame().firstSlice())
+                .min()
+                .orElseThrow();
+        long lastSlice = wanted.stream()
+                .mapToLong(one -> one.batch.frame().lastSlice())
+                .max()
+                .orElseThrow();
+        var restorer = new LogOrderRestorer(
+                readTimes(), readBlocks(block -> block.slice() >= firstSlice && block.slice() <= lastSlice));
+        return wanted.stream()
+                .flatMap(one -> one
+                        .batch
+                        .frame()
+                        .bookedIfIn(scan.span(), restorer.batch(one.firstRecord, one.firstRecord + one.batch.size()))
+                        .stream());
+    }
+
+    private List<Wanted> wantedBy(SegmentScanRequest scan) {
+        var wanted = new ArrayList<Wanted>();
+        long offset = plainStart;
+        int record = 0;
+        for (BatchEntry batch : head.batches()) {
+            if (scan.wants(batch.frame(), offset)) {
+                wanted.add(new Wanted(batch, record));
+            }
+            offset += batch.frame().bytes();
+            record += batch.size();
+        }
+        return wanted;
+    }
+
+    private long[] readTimes() throws IOException {
+        return NumberCodec.read(
+                head.batches().stream().mapToInt(BatchEntry::size).sum(), new ByteReader(read(head.times())));
+    }
+
+    private List<SortedRecordBlock> readBlocks(Predicate<SortedRecordBlock.Summary> isWanted) throws IOException {
+        var blocks = new ArrayList<SortedRecordBlock>();
+        for (BlockEntry block : head.blocks()) {
+            if (isWanted.test(block.summary())) {
+                blocks.add(new SortedRecordBlock(block.summary(), read(block.extent())));
+            }
+        }
+        return blocks;
+    }
+
+    private byte[] read(Extent extent) throws IOException {
+        return file.read(bodyStart + extent.offset(), extent.length(), extent.checksum());
+    }
+
+    private static long[] repeated(long value, int count) {
+        long[] values = new long[count];
+        Arrays.fill(values, value);
+        return values;
+    }
+}

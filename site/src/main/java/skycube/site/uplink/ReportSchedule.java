@@ -1,0 +1,107 @@
+package skycube.site.uplink;
+
+import java.util.HashMap;
+import java.util.Map;
+import skycube.cube.Now;
+import skycube.wire.FreshnessBudget;
+import skycube.wire.OrderMessage.Steer;
+
+/** When a view's next report is due. Reporting less often is the first thing that a pressed view gives up. */
+final class ReportSchedule {
+    /** Leaves half of the promised 15 s for a failover. */
+    private static final long LONGEST_MILLIS = FreshnessBudget.REPORT_GAP_MILLIS;
+    /**
+     * Just before a slice ends, at all sites together. A report that spans a window's end needs a block for each side,
+     * and two halves cost far more than a whole and a sliver. The price is that a seal waits some seconds for its
+     * report.
+     */
+    private static final long PHASE_MILLIS = 4_850;
+
+    /** A pressed link has a queue as well, and the two together should stay under 10 s. */
+    private static final long PRESSED_MILLIS = 6_250;
+
+    /** A view is slowed so that its refreshes take no more than this fraction of the uplink's time. */
+    private static final long WORK_DIVISOR = 4;
+    /** But not beyond the usual refresh. */
+    private static final long COSTLY_MILLIS = 5_000;
+
+    /** A report that had to wait this long for room on the link is as sure a sign as a leftover, and an earlier one. */
+    private static final long HELD_UP_MILLIS = 3_000;
+
+    private static final long JITTER_MILLIS = 100;
+
+    /** By the length of the windows, when a hub last said that it awaits replies. */
+    private final Map<Long, Long> awaitedAt = new HashMap<>();
+
+    private long refreshMillis = LONGEST_MILLIS;
+    private long intervalMillis;
+    private long lastWorkMillis;
+    /** The shortest interval that its work allows, in whole seconds. */
+    private long affordableMillis;
+
+    /** The shortest that the hubs keep up with, in whole seconds. */
+    private long bearableMillis;
+
+    private long dueAt = Now.LONG_AGO;
+    /** When the cut was taken that it last reported. That may be seconds before the report. */
+    private long cutAt = Now.LONG_AGO;
+
+    void refreshEvery(long millis) {
+        refreshMillis = Math.min(millis, LONGEST_MILLIS);
+    }
+
+    void hurry() {
+        dueAt = Now.LONG_AGO;
+    }
+
+    void onSteer(Steer steer, Now now) {
+        awaitedAt.compute(steer.length(), (_, _) -> steer.awaited() ? now.elapsed() : null);
+    }
+
+    boolean isAwaited(Now now) {
+        return !awaitedAt.isEmpty() && awaitedAt.values().stream().anyMatch(at -> now.since(at) < Steer.AWAITED_MILLIS);
+    }
+
+    /** Each report brings newcomers that the hub must ask about, so it waits a little while replies are awaited. */
+    boolean isDue(Now now) {
+        return dueAt == Now.LONG_AGO || !canWait(0, now) || (now.elapsed() >= dueAt && !isAwaited(now));
+    }
+
+    /** The elapsed time from which it {@link #isDue}, unless replies are awaited. */
+    long dueAt() {
+        return Math.min(dueAt, cutAt + LONGEST_MILLIS);
+    }
+
+    /** Whether a cut that is so much later would still do. */
+    boolean canWait(long millis, Now now) {
+        return now.since(cutAt) + millis < LONGEST_MILLIS;
+    }
+
+    /** A refresh has taken that long. One slow one may have met a collection of garbage. */
+    void onWork(long millis) {
+        affordableMillis =
+                Math.min(COSTLY_MILLIS, Math.ceilDiv(WORK_DIVISOR * Math.min(millis, lastWorkMillis), 1_000) * 1_000);
+        lastWorkMillis = millis;
+    }
+
+    /** Reports that come more often than frames wait at the hubs make no answer fresher, and keep the hubs from catching up. */
+    void onHubWait(long millis) {
+        bearableMillis = Math.min(COSTLY_MILLIS, Math.round(millis / 1e3) * 1_000);
+    }
+
+    boolean isSlowed() {
+        return intervalMillis > refreshMillis;
+    }
+
+    /** @param pressed whether the link has not even carried what the report before this one left over */
+    void onReport(boolean pressed, long reportedCutAt, Now now) {
+        boolean heldUp = dueAt != Now.LONG_AGO && now.since(dueAt) > Math.max(refreshMillis, HELD_UP_MILLIS);
+        intervalMillis = pressed || heldUp
+                ? Math.clamp(2 * intervalMillis, refreshMillis, Math.max(refreshMillis, PRESSED_MILLIS))
+                : refreshMillis;
+        intervalMillis = Math.max(intervalMillis, Math.max(affordableMillis, bearableMillis));
+        long sincePhase = Math.floorMod(now.wall() - PHASE_MILLIS + JITTER_MILLIS, intervalMillis) - JITTER_MILLIS;
+        dueAt = now.elapsed() + intervalMillis - sincePhase;
+        cutAt = reportedCutAt;
+    }
+}

@@ -1,0 +1,381 @@
+package skycube.site.uplink;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import skycube.cube.Now;
+import skycube.cube.PartialTotals;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.cube.ViewDemand;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
+import skycube.site.Cube;
+import skycube.site.uplink.BandedHistograms.Cell;
+import skycube.wire.OrderMessage.Steer;
+import skycube.wire.Report;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+
+/**
+ * Reports one view. A <em>refresh</em> moves the view to the cube's latest cut. A <em>top-up</em> stays at the same
+ * position and sends more of what was withheld, so it can only tighten an answer.
+ */
+final class ViewReporter {
+    private static final int LONG_KEY_BYTES = 256;
+    private static final long MAX_SHARED_EXCESS_BYTES = 16 << 20;
+
+    private final View view;
+    private final long idOnLink;
+    private final long idInCube;
+    private final ViewShape shape;
+    private final WindowAskHandler windows;
+    private final ReportSchedule cadence = new ReportSchedule();
+    private final RecordListingSchedule listings = new RecordListingSchedule();
+    private SizeEstimator refreshPrice = new SizeEstimator();
+    private SizeEstimator topUpPrice = new SizeEstimator();
+    /** By slice, the increments of the cuts since the last refresh. */
+    private final SortedMap<Long, List<PartialTotals>> pending = new TreeMap<>();
+
+    /** Whether the latest cut had this view. */
+    private boolean continuous;
+
+    private boolean isBehind;
+    private boolean hasNewSeries;
+    /** Whether the last report named a series. The hubs ask for none of its windows until a report goes without it. */
+    private boolean hasReportedSeries;
+
+    private long position;
+    private long wantedBytes;
+
+    ViewReporter(Cube cube, long idOnLink, View view, Schema schema) {
+
+        this.view = view;
+        this.idOnLink = idOnLink;
+        windows = new WindowAskHandler(cube, view, schema);
+        idInCube = view.id();
+        shape = view.shape();
+    }
+
+    long id() {
+        return idOnLink;
+    }
+
+    /** Whether it needs no poll and has nothing to send until its {@link #dueAt}, unless a hub or the catalog wants something of it. */
+    boolean isIdle(Now now) {
+        return isInCut() && !hasNewSeries && !cadence.isDue(now) && !cadence.isAwaited(now) && windows.isIdle();
+    }
+
+    void onHubWait(long millis) {
+        cadence.onHubWait(millis);
+    }
+
+    long dueAt() {
+        return cadence.dueAt();
+    }
+
+    boolean reports(View wanted) {
+        return view.equals(wanted);
+    }
+
+    WindowAskHandler windows() {
+        return windows;
+    }
+
+    /** About what a refresh would cost, given room: as much as the last, and the windows that have just loaded. */
+    long wantedBytes() {
+        return wantedBytes + openingBytes();
+    }
+
+    /** What a refresh is expected to take, in the bytes that could be coded in that time. Merging a group is a fraction of one. */
+    long effort() {
+        return wantedBytes()
+                + pendingIncrements().mapToLong(PartialTotals::size).sum() / 4;
+    }
+
+    /** About what its open windows that have just loaded would cost. In a new chain that may be a whole flood. */
+    long openingBytes() {
+        long cells = 0;
+        for (WindowOutbox outbox : windows.outboxes().all()) {
+            cells += outbox.isSealed() ? 0 : outbox.openingCells();
+        }
+        return topUpPrice.bytesOf(cells);
+    }
+
+    void demand(List<ViewDemand> demands, long sealedBefore) {
+        windows.demand(demands);
+        cadence.refreshEvery(
+                demands.stream().mapToLong(ViewDemand::refreshMillis).min().orElseThrow());
+        if (windows.follower().lacksSeries(sealedBefore)) {
+            cadence.hurry();
+        }
+    }
+
+    void onSteer(Steer steer, Now now) {
+        cadence.onSteer(steer, now);
+        windows.onSteer(steer);
+    }
+
+    boolean isAwaited(Now now) {
+        return cadence.isAwaited(now);
+    }
+
+    boolean isDue(Now now) {
+        return windows.follower().hasDemands()
+                && cadence.isDue(now)
+                && !(isBehind && windows.cube().isCatchingUp(idInCube));
+    }
+
+    /** Whether it must be in the present round of refreshes, if the next may come so much later. */
+    boolean isDueWithin(long millis, Now now) {
+        return windows.follower().hasDemands() && (cadence.isDue(now) || !cadence.canWait(millis, now));
+    }
+
+    /** About what its open windows will hold after the next refresh. */
+    long openBytes() {
+        return bytesAfterRefresh(windows.outboxes().open()).sum();
+    }
+
+    /** The part of that which they hold only because they overlap. */
+    long overlapBytes() {
+        return bytesAfterRefresh(windows.outboxes().overlapping()).sum();
+    }
+
+    /** The part of {@link #openBytes} in windows that are open only because the seal is held. */
+    long heldBytes() {
+        return bytesAfterRefresh(windows.outboxes().held()).sum();
+    }
+
+    boolean isInCut() {
+        return (continuous && !isBehind) || view.listsRecords();
+    }
+
+    void onCut(Cube.Cut cut) {
+        isBehind = cut.behind().contains(idInCube);
+        SortedMap<Long, PartialTotals> increments = cut.increments().get(idInCube);
+        if (increments != null && continuous) {
+            increments.forEach((slice, increment) ->
+                    pending.computeIfAbsent(slice, _ -> new ArrayList<>()).add(increment));
+        } else if (increments == null && continuous) {
+            pending.clear();
+            windows.follower().unfollow();
+            cadence.hurry();
+        }
+        continuous = increments != null;
+    }
+
+    void poll(WindowAskHandler.Room room, Consumer<Span> onGone, Now now) {
+        if (windows.poll(room, onGone, now)) {
+            hasNewSeries = true;
+            if (windows.follower().hasPartialSeries()) {
+                cadence.hurry();
+            }
+        }
+    }
+
+    /** Present if a series has loaded, or a recent window whose seal a hub lacks. */
+    Optional<FirstReport> firstReport(long sealedBefore) {
+        var sealed = new ArrayList<WindowOutbox>();
+        long groups = 0;
+        long cells = 0;
+        for (WindowOutbox outbox : windows.outboxes().all()) {
+            if (outbox.awaitsFirstReport()
+                    && windows.follower().isReportable(outbox)
+                    && WaitingAsks.isRecent(outbox.window(), sealedBefore)) {
+                groups += outbox.withheldGroups();
+                cells += outbox.openingCells();
+                if (outbox.isSealed() && !view.listsRecords()) {
+                    sealed.add(outbox);
+                }
+            }
+        }
+        return hasNewSeries || !sealed.isEmpty()
+                ? Optional.of(new FirstReport(this, sealed, groups, topUpPrice.bytesOf(cells)))
+                : Optional.empty();
+    }
+
+    /** Log lines are never urgent, so they wait for the hubs' pace, and for all that makes another answer useful. */
+    long urgentBytes(WindowOutbox outbox) {
+        return !view.listsRecords() && outbox.urgentBacklog() > 0 ? 1 + topUpPrice.bytesOf(outbox.urgentBacklog()) : 0;
+    }
+
+    long backlogBytes(WindowOutbox outbox) {
+        return outbox.backlog() > 0 && windows.follower().isReportable(outbox)
+                ? 1 + topUpPrice.bytesOf(outbox.backlog())
+                : 0;
+    }
+
+    void refresh(Cube.Cut cut, long cutAt, long maxBytes, FrameDraft draft, Now now) {
+        WorkTimer timer = draft.timer();
+        long millisBefore = timer.frameMillis();
+        cadence.onReport(windows.outboxes().open().anyMatch(WindowOutbox::isPressed), cutAt, now);
+        if (view.listsRecords()) {
+            if (!listings.takeTurn(windows, cut.sealedBefore(), now)) {
+                return;
+            }
+            windows.follower().unfollow();
+        }
+        windows.follower().unfollowIfSealHasLeapt(cut.sealedBefore());
+        int maxCells = refreshPrice.cellsWithin(maxBytes);
+        List<Block> blocks = handOutIncrements(maxCells);
+        position = cut.position();
+        windows.follower().follow(cut.sealedBefore(), now);
+        windows.follower().seal(cut.sealedBefore());
+        long bytes = report(blocks, List.of(), maxCells, timer::hasRoundTime, refreshPrice, draft, now);
+        cadence.onWork(timer.frameMillis() - millisBefore);
+        wantedBytes = bytes
+                + windows.outboxes().all().stream()
+                        .filter(outbox -> !outbox.isSealed())
+                        .mapToLong(this::backlogBytes)
+                        .sum();
+    }
+
+    /** Moves the view to that cut without a report, and readies its open windows to be reported from nothing. */
+    void startOver(Cube.Cut cut, Now now) {
+        WindowSeriesTracker follower = windows.follower();
+        boolean goesOn = isInCut() && !view.listsRecords();
+        follower.unfollowIfSealHasLeapt(cut.sealedBefore());
+        if (goesOn) {
+            var _ = handOutIncrements(0);
+            follower.seal(cut.sealedBefore());
+        }
+        windows.startOver();
+        if (goesOn) {
+            position = cut.position();
+            follower.follow(cut.sealedBefore(), now);
+        }
+        follower.forgetUnfollowed();
+        cadence.hurry();
+        refreshPrice = new SizeEstimator();
+        topUpPrice = new SizeEstimator();
+        hasReportedSeries = false;
+    }
+
+    /** Returns about how many bytes it took. */
+    long topUp(List<WindowOutbox> chosen, long maxBytes, FrameDraft draft, Now now) {
+        // A flood's names are cheap where another window has sent them, and nothing tells where that ends.
+        int maxCells = Math.min(topUpPrice.cellsWithin(maxBytes), SizeEstimator.newCellsWithin(draft.riskedBytes()));
+        return report(new ArrayList<>(), chosen, maxCells, () -> true, topUpPrice, draft, now);
+    }
+
+    private Stream<PartialTotals> pendingIncrements() {
+        return pending.values().stream().flatMap(List::stream);
+    }
+
+    /** A present window that withholds something is taken to withhold what is pending as well. */
+    private LongStream bytesAfterRefresh(Stream<WindowOutbox> outboxes) {
+        long pendingBytes =
+                pendingIncrements().mapToLong(PartialTotals::memoryBytes).sum();
+        return outboxes.mapToLong(outbox -> outbox.memoryBytes()
+                + (outbox.withheldGroups() > 0 && !windows.outboxes().isHeld(outbox) ? pendingBytes : 0));
+    }
+
+    private long report(
+            List<Block> blocks,
+            List<WindowOutbox> chosen,
+            int maxCells,
+            BooleanSupplier hasTime,
+            SizeEstimator price,
+            FrameDraft draft,
+            Now now) {
+        // A report speaks for every window of its series, so it cannot leave out one that has changed.
+        List<WindowSeries> series = windows.follower().readySeries();
+        List<WindowOutbox> named = windows.outboxes().all().stream()
+                .filter(outbox -> chosen.contains(outbox)
+                        || (outbox.isChanged() && series.stream().anyMatch(one -> one.has(outbox.window()))))
+                .filter(windows.follower()::isReportable)
+                .toList();
+        hasNewSeries = false;
+        if (series.isEmpty() && named.isEmpty() && !hasReportedSeries) {
+            return 0;
+        }
+        hasReportedSeries = !series.isEmpty();
+        var statuses = new ArrayList<Status>();
+        for (WindowOutbox outbox : named.stream()
+                .sorted(Comparator.comparingInt(WindowOutbox::withheldGroups))
+                .toList()) {
+            long left = Math.min(
+                    maxCells - SizeEstimator.cellsIn(blocks), draft.timer().cellsInFrame());
+            int share = (int) Math.max(WindowOutbox.FEW_GROUPS, left / (named.size() - statuses.size()));
+            statuses.add(outbox.drain(share, hasTime.getAsBoolean(), draft.number(), blocks, now));
+        }
+        statuses.sort(Comparator.comparing(Status::window));
+        int bytes = draft.add(new Report(idOnLink, shape, position, series, cadence.isSlowed(), blocks, statuses));
+        price.learn(SizeEstimator.cellsIn(blocks), bytes);
+        return bytes;
+    }
+
+    /** Increments that several windows want whole cross once, in shared blocks. The rest go into outboxes. */
+    private List<Block> handOutIncrements(int maxCells) {
+        List<PartialTotals> all = pendingIncrements().toList();
+        boolean fits = all.stream().mapToLong(SizeEstimator::cellsOf).sum() <= maxCells && !hasTooLongKeysToShare(all);
+        int groups = all.stream()
+                .mapToInt(increment -> increment.groups().size())
+                .max()
+                .orElse(0);
+        // A hub takes a group in a block for exact, so a window must pass on all of a refresh's slices or none.
+        pending.forEach((slice, increments) ->
+                windows.follower().containing(slice).forEach(outbox -> increments.forEach(outbox::watchForFlood)));
+        var panes = new LinkedHashMap<List<WindowOutbox>, List<PartialTotals>>();
+        pending.forEach((slice, increments) -> {
+            var passing = new ArrayList<WindowOutbox>();
+            List<SharedTotalsDelta> shared = increments.stream()
+                    .map(one -> new SharedTotalsDelta(one, shape))
+                    .toList();
+            for (WindowOutbox outbox : windows.follower().containing(slice)) {
+
+                if (fits && windows.follower().isReportable(outbox) && outbox.passesOn(groups)) {
+                    passing.add(outbox);
+                } else {
+                    shared.forEach(outbox::add);
+                }
+            }
+            if (!passing.isEmpty()) {
+                panes.computeIfAbsent(passing, _ -> new ArrayList<>()).addAll(increments);
+            }
+        });
+        pending.clear();
+        var blocks = new ArrayList<Block>();
+        panes.forEach((outboxes, increments) -> blocks.addAll(share(increments, outboxes)));
+        return blocks;
+    }
+
+    /** A shared block crosses once, but a hub stores its keys for each window, and holds all that until it has synced it. */
+    private boolean hasTooLongKeysToShare(List<PartialTotals> increments) {
+        long excessBytes = increments.stream()
+                .map(increment -> increment.groups().keys())
+                .mapToLong(keys -> keys.keyBytes() - (long) LONG_KEY_BYTES * keys.size())
+                .sum();
+        return excessBytes > 0
+                && excessBytes
+                                * windows.follower()
+                                        .containing(pending.lastKey())
+                                        .size()
+                        > MAX_SHARED_EXCESS_BYTES;
+    }
+
+    /** It is one block, unless the windows have different runs of buckets to catch up on. */
+    private List<Block> share(List<PartialTotals> increments, List<WindowOutbox> outboxes) {
+        PartialTotals pane = increments.size() == 1 ? increments.getFirst() : PartialTotals.empty(shape);
+        if (increments.size() > 1) {
+            increments.forEach(pane::addAll);
+        }
+        var shared = new SharedTotalsDelta(pane, shape);
+        outboxes.forEach(outbox -> outbox.passOn(shared));
+        var alike = new LinkedHashMap<Optional<List<Cell>>, List<Span>>();
+        outboxes.forEach(outbox -> alike.computeIfAbsent(outbox.inBands(pane), _ -> new ArrayList<>())
+                .add(outbox.window()));
+        return alike.entrySet().stream()
+                .map(some -> new Block(some.getValue(), BandedHistograms.replace(pane, some.getKey(), shape)))
+                .toList();
+    }
+}

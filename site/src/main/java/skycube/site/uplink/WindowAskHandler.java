@@ -1,0 +1,288 @@
+package skycube.site.uplink;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+import skycube.cube.DistributionValueRange;
+import skycube.cube.Now;
+import skycube.cube.RangeSplit;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.cube.ViewDemand;
+import skycube.site.Cube;
+import skycube.site.views.ExpiredException;
+import skycube.site.views.RollUpPendingException;
+import skycube.site.views.TooCostlyException;
+import skycube.wire.Message;
+import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Detail;
+import skycube.wire.OrderMessage.Steer;
+import skycube.wire.TailMessage.Declined;
+
+/**
+ * Serves the hubs' asks for one view's windows, and takes in what the cube has loaded. A window that its {@link WindowSeriesTracker}
+ * does not follow is loaded when a hub asks for it, and can be forgotten at any time: asking again starts it over.
+ */
+final class WindowAskHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(WindowAskHandler.class);
+    private static final int PAST_LOADS_AT_ONCE = 3;
+
+    /** Each new try at an open window whose files are at another node makes all open windows start over. */
+    private static final long PENDING_RETRY_MILLIS = 30_000;
+
+    /** Which of the past windows that hubs have asked for there is memory to load. */
+    enum Room {
+        FOR_ANY,
+        /** For the recent ones whose seal the hubs lack, since the 15 s run for those. */
+        FOR_UNCOVERED,
+        /** For the same, but only for bounds on those that are large. */
+        FOR_BOUNDS,
+        FOR_NONE
+    }
+
+    private record Splitting(WindowOutbox outbox, CompletableFuture<List<RangeSplit>> splits) {}
+
+    private final Cube cube;
+    private final View view;
+    private final SendPolicies policies = new SendPolicies();
+    private final ViewOutboxes outboxes;
+    private final WindowSeriesTracker follower;
+    private final WaitingAsks waiting = new WaitingAsks();
+    private final List<Splitting> splittings = new ArrayList<>();
+    private final List<Span> tooCostly = new ArrayList<>();
+
+    /** The outboxes whose asks have yet to be checked for their length. */
+    private final Set<WindowOutbox> unchecked = new LinkedHashSet<>();
+
+    private long retryPendingAt = Long.MAX_VALUE;
+
+    WindowAskHandler(Cube cube, View view, Schema schema) {
+
+        this.cube = cube;
+        this.view = view;
+        outboxes = new ViewOutboxes(view, schema, policies, (window, overflow) -> cube.load(view, window, overflow));
+        follower = new WindowSeriesTracker(cube, outboxes);
+    }
+
+    Cube cube() {
+        return cube;
+    }
+
+    ViewOutboxes outboxes() {
+        return outboxes;
+    }
+
+    WindowSeriesTracker follower() {
+        return follower;
+    }
+
+    void demand(List<ViewDemand> demands) {
+        policies.demand(demands);
+        follower.demand(demands);
+        policies.retain(demands, outboxes.all());
+        outboxes.all().forEach(WindowOutbox::sendLackingDetail);
+    }
+
+    void close() {
+        startOver(_ -> false);
+    }
+
+    /** Forgets all that a new chain cannot use. The caller must follow the series again before the next increment. */
+    void startOver() {
+        startOver(outbox -> !outboxes.isLoading(outbox.window()) && outbox.startOver());
+        splittings.clear();
+    }
+
+    private void startOver(Predicate<WindowOutbox> isKept) {
+        follower.clear();
+        waiting.clear();
+        List.copyOf(outboxes.all()).stream().filter(isKept.negate()).forEach(outboxes::forget);
+    }
+
+    /** Whether past windows are waiting to be loaded. */
+    boolean hasWaitingAsks() {
+        return !waiting.isEmpty();
+    }
+
+    /** Whether a poll would find nothing to do, and no outbox has anything to send. */
+    boolean isIdle() {
+        for (WindowOutbox outbox : outboxes.all()) {
+            if (outbox.backlog() > 0) {
+                return false;
+            }
+        }
+        return !outboxes.isLoading()
+                && waiting.isEmpty()
+                && splittings.isEmpty()
+                && tooCostly.isEmpty()
+                && unchecked.isEmpty()
+                && retryPendingAt == Long.MAX_VALUE
+                && follower.areAllReady();
+    }
+
+    void onSteer(Steer steer) {
+        policies.onSteer(steer, outboxes.all());
+    }
+
+    void onDetail(Detail detail, Now now) {
+        policies.bands().onDetail(detail, now);
+        outboxes.all().forEach(WindowOutbox::sendLackingDetail);
+    }
+
+    /** @param seen the first frame that the hub had not applied when it asked */
+    void onAsk(Ask ask, long seen, long sealedBefore, Now now) {
+        Span window = ask.window();
+        WindowOutbox outbox = outboxes.find(window);
+        if (outbox != null && outbox.isSealed() && mustStartOver(outbox, ask, seen)) {
+            outboxes.forget(outbox);
+            outbox = null;
+        }
+        if (outbox != null) {
+            serve(ask, outbox, now);
+        } else if (window.end() <= sealedBefore && !follower.isFollowed(window)) {
+            waiting.add(ask, sealedBefore);
+        }
+    }
+
+    /**
+     * Takes in what the cube has finished, and gives it more.
+     *
+     * @return whether a series became ready
+     */
+    boolean poll(Room room, Consumer<Span> onGone, Now now) {
+        for (Span window : outboxes.loading()) {
+            finishLoad(window, onGone, now);
+        }
+        if (now.elapsed() >= retryPendingAt) {
+            retryPendingAt = Long.MAX_VALUE;
+            follower.unfollow();
+        }
+        splittings.removeIf(one -> finishSplitting(one, onGone));
+        while (mayLoadAnother(room)) {
+            List<Ask> asks = waiting.takeNext();
+            Span window = asks.getFirst().window();
+            // A series of panes may have loaded it meanwhile, and a second load would count its records twice.
+            WindowOutbox outbox = Objects.requireNonNullElseGet(outboxes.find(window), () -> loadSealed(window, room));
+            asks.forEach(ask -> serve(ask, outbox, now));
+        }
+        return follower.markReady();
+    }
+
+    /** Tells of the windows that have proved too costly to load since the last call. */
+    void takeTooCostly(Consumer<Span> listener) {
+        tooCostly.forEach(listener);
+        tooCostly.clear();
+    }
+
+    /** Tells the hubs which of their asks frames will not serve. Call it between {@link #poll} and the next report. */
+    void declineLongAsks(long idOnLink, Consumer<Message> toHubs) {
+        for (WindowOutbox outbox : unchecked.isEmpty() ? List.<WindowOutbox>of() : List.copyOf(unchecked)) {
+            if (!outboxes.isLoading(outbox.window())) {
+                unchecked.remove(outbox);
+                outbox.declineLongAsks()
+                        .forEach(asked ->
+                                toHubs.accept(new Declined(idOnLink, outbox.window(), asked.measure(), asked.floor())));
+            }
+        }
+    }
+
+    /** Forgets the sealed windows that nobody has wanted anything of since then. */
+    void forgetIdle(long since, long leastBytes) {
+        outboxes.all()
+                .removeIf(outbox -> outbox.isSealed()
+                        && outbox.backlog() == 0
+                        && !follower.awaits(outbox.window())
+                        && outbox.usedAt() < since
+                        && outbox.memoryBytes() >= leastBytes
+                        && splittings.stream().noneMatch(one -> one.outbox() == outbox));
+    }
+
+    /** A summary has no groups to give. But until its seal has been reported, only it keeps the window from passing for empty. */
+    private static boolean mustStartOver(WindowOutbox sealed, Ask ask, long seen) {
+        return (ask.restart() && sealed.beganBefore(seen)) || (sealed.isSummarized() && !sealed.isChanged());
+    }
+
+    private boolean mayLoadAnother(Room room) {
+        boolean hasTurn = room == Room.FOR_ANY ? hasWaitingAsks() : room != Room.FOR_NONE && waiting.hasUncovered();
+        return hasTurn && outboxes.loading().size() < (outboxes.isDiskShort() ? 1 : PAST_LOADS_AT_ONCE);
+    }
+
+    private WindowOutbox loadSealed(Span window, Room room) {
+        WindowOutbox outbox = outboxes.load(window, room == Room.FOR_BOUNDS ? 0 : WindowLoad.ANY_SIZE);
+        outbox.annotate(cube.late(window), cube.silence().markOf(window));
+        outbox.seal(cube.sealPosition(window.end()));
+        return outbox;
+    }
+
+    private void finishLoad(Span window, Consumer<Span> onGone, Now now) {
+        if (outboxes.find(window) instanceof WindowOutbox outbox
+                && outboxes.takeFinishedLoad(window, now) instanceof WindowLoad load) {
+            finish(load.result(), outbox::adopt, failure -> onLoadFailed(outbox, failure, onGone, now));
+        }
+    }
+
+    /** A followed window must never pass for empty, so its series begins after it, or else starts over. */
+    private void onLoadFailed(WindowOutbox outbox, Throwable failure, Consumer<Span> onGone, Now now) {
+        boolean isAwaited = follower.awaits(outbox.window());
+        if (failure instanceof ExpiredException || failure instanceof RollUpPendingException) {
+            follower.skipThrough(outbox.window());
+        } else if (isAwaited) {
+            close();
+        }
+        outboxes.forget(outbox);
+        if (failure instanceof ExpiredException) {
+            onGone.accept(outbox.window());
+        } else if (failure instanceof TooCostlyException) {
+            tooCostly.add(outbox.window());
+        } else if (failure instanceof RollUpPendingException && isAwaited) {
+            retryPendingAt = now.elapsed() + PENDING_RETRY_MILLIS;
+        }
+    }
+
+    /** Totals that have loaded can never become exact once their values have expired. */
+    private boolean finishSplitting(Splitting splitting, Consumer<Span> onGone) {
+        return finish(splitting.splits(), splitting.outbox()::onSplits, failure -> {
+            if (failure instanceof ExpiredException) {
+                onGone.accept(splitting.outbox().window());
+            }
+        });
+    }
+
+    private <T> boolean finish(CompletableFuture<T> work, Consumer<T> onResult, Consumer<Throwable> onFailure) {
+        boolean done = work.isDone();
+        if (done && work.isCompletedExceptionally()) {
+            Throwable failure = work.isCancelled() ? new IllegalStateException("cancelled") : work.exceptionNow();
+            // The hubs keep asking for such windows, and the node's health reports a roll-up that is pending.
+            boolean isRoutine = failure instanceof ExpiredException
+                    || failure instanceof TooCostlyException
+                    || failure instanceof RollUpPendingException;
+            LOG.atLevel(isRoutine ? Level.DEBUG : Level.WARN)
+                    .log("The cube could not give a window of {}: {}", view.canonical(), failure.toString());
+            onFailure.accept(failure);
+        } else if (done) {
+            onResult.accept(work.resultNow());
+        }
+        return done;
+    }
+
+    private void serve(Ask ask, WindowOutbox outbox, Now now) {
+        outbox.onAsk(ask, now);
+        if (outbox.isSealed()) {
+            unchecked.add(outbox);
+        }
+        List<DistributionValueRange> ranges =
+                ask.ranges().stream().filter(range -> !range.isAll()).toList();
+        if (outbox.isSealed() && !ranges.isEmpty()) {
+            splittings.add(new Splitting(outbox, cube.split(view, outbox.window(), ranges)));
+        }
+    }
+}

@@ -1,0 +1,526 @@
+package skycube.site.uplink;
+
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Coarsener;
+import skycube.cube.DistributionValueRange;
+import skycube.cube.Fold;
+import skycube.cube.GroupKey;
+import skycube.cube.Now;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.PartialTotals;
+import skycube.cube.RangeSplit;
+import skycube.cube.Span;
+import skycube.cube.ViewShape;
+import skycube.site.uplink.BandedHistograms.Cell;
+import skycube.wire.OrderMessage.Ask;
+import skycube.wire.OrderMessage.Steer;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
+import skycube.wire.SendThreshold;
+
+/** One window of one view: what the hub has not been sent, and which part of that it wants. */
+final class WindowOutbox {
+    /** So few groups cost less to send than to withhold. */
+    static final int FEW_GROUPS = 32;
+    /** A pass over so many takes long enough to be worth sparing. */
+    private static final int MANY_GROUPS = 200_000;
+
+    /** Groups with this share of a window's records or of a sum decide whether its answers are of use. */
+    static final double HEAVY_SHARE = 0.00005;
+
+    /** A listing is owed its groups by their counts, and a ranking by a sum needs only far larger shares than those. */
+    private static final double SUM_WEIGHT = 0.125;
+
+    /** The most that a brief report takes, beside those that were asked for by name. */
+    private static final int BRIEF_GROUPS = 5_000;
+
+    private final Span window;
+    private final ViewShape shape;
+    private final SendPolicy wish;
+    private WithheldTotals withholding;
+    private BandedHistograms histograms;
+    private FloodDetector flood = new FloodDetector();
+    /** Of all the window's records, sent or not. */
+    private final long[] totals;
+
+    private final List<SendThreshold> askedSieves = new ArrayList<>();
+    private final Set<GroupKey> askedGroups = new LinkedHashSet<>();
+    private BloomFilterAskHandler filters = new BloomFilterAskHandler();
+    private final Deque<RangeSplit> splits = new ArrayDeque<>();
+
+    private long sealedAt = Status.OPEN;
+    private long late;
+    private int silentProducers;
+    /** The frame that began the window, or -1 before that. */
+    private long firstFrame = -1;
+    /** Whether the hub's picture would be false, were the view's position to advance without a status. */
+    private boolean changed = true;
+
+    private boolean asked;
+    private boolean full;
+
+    /** Whether it has proved far cheaper in frames than as a tail, although it is full. */
+    private boolean goesWholeInFrames;
+
+    /** Wanted groups that the link had no room for; null if there are none. */
+    private @Nullable RowsByWeight leftOver;
+
+    private long usedAt;
+
+    WindowOutbox(Span window, ViewShape shape, SendPolicy wish, Coarsener coarsener) {
+        this.window = window;
+        this.shape = shape;
+        this.wish = wish;
+        this.withholding = new WithheldTotals(shape, coarsener);
+        this.histograms = new BandedHistograms(shape, wish);
+        this.totals = shape.identities();
+    }
+
+    Span window() {
+        return window;
+    }
+
+    boolean isSealed() {
+        return sealedAt != Status.OPEN;
+    }
+
+    boolean isChanged() {
+        return changed;
+    }
+
+    boolean isPressed() {
+        return leftOver != null;
+    }
+
+    /** Whether the present chain has said nothing of it yet, and is about to. */
+    boolean awaitsFirstReport() {
+        return firstFrame < 0 && changed;
+    }
+
+    boolean beganBefore(long frame) {
+        return firstFrame >= 0 && firstFrame < frame;
+    }
+
+    int withheldGroups() {
+        return withholding.groups();
+    }
+
+    long usedAt() {
+        return usedAt;
+    }
+
+    long memoryBytes() {
+        return withholding.memoryBytes() + histograms.memoryBytes();
+    }
+
+    boolean isSummarized() {
+        return withholding.isSummarized();
+    }
+
+    /** From now on it reports only its coverage and caps. Its groups must be loaded again once it is sealed. */
+    void summarize() {
+        withholding.summarize();
+        leftOver = null;
+    }
+
+    /** About how many cells are wanted and not yet sent; 0 if there is nothing to say. */
+    long backlog() {
+        return leftOver == null ? Math.max(cellsWith(0), openingCells()) : cellsWith(leftOver.size());
+    }
+
+    /** About how many cells it has, if they are all wanted and it has yet to be reported at all; otherwise 0. */
+    long openingCells() {
+        return awaitsFirstReport() && sieves().contains(SendThreshold.OPEN) ? cellsWith(withholding.groups()) : 0;
+    }
+
+    /** The part of the backlog that goes before any window's tail: what was asked for by name, and then heavy groups. */
+    long urgentBacklog() {
+        return cellsWith(leftOver == null || !askedGroups.isEmpty() ? 0 : leftOver.heavierThan(HEAVY_SHARE));
+    }
+
+    FloodDetector flood() {
+        return flood;
+    }
+
+    /** Call it for all increments of a refresh, before any is added or passed on. */
+    void watchForFlood(PartialTotals increment) {
+        flood.add(increment.groups());
+    }
+
+    /** Whether an increment with that many groups would go out whole, so that it need not wait here first. */
+    boolean passesOn(int groups) {
+        return withholding.groups() == 0
+                && !isSummarized()
+                && (areFew(groups) || sieves().contains(SendThreshold.OPEN));
+    }
+
+    /** Notes an increment that goes out in a block shared with other windows. */
+    void passOn(SharedTotalsDelta increment) {
+        count(increment.totals());
+        if (!wish.sieves(false).contains(SendThreshold.OPEN)) {
+            withholding.noteSent(increment.table().partial());
+        }
+    }
+
+    private void count(long[] incrementTotals) {
+        for (int measure = 0; measure < totals.length; measure++) {
+            totals[measure] = shape.folds().get(measure).merge(totals[measure], incrementTotals[measure]);
+        }
+    }
+
+    void add(SharedTotalsDelta increment) {
+        count(increment.totals());
+        withholding.add(increment, isLimited() || withholding.groups() > MANY_GROUPS);
+        changed = true;
+    }
+
+    /** @param isOwned whether it may write to them */
+    void addLoaded(PartialTotals loaded, boolean isOwned) {
+        watchForFlood(loaded);
+        var increment = new SharedTotalsDelta(loaded, shape);
+        if (isOwned && totals[0] == 0 && !isLimited()) {
+            count(increment.totals());
+            withholding.beginWith(increment.table());
+        } else {
+            add(increment);
+        }
+    }
+
+    /** Takes over the groups that another outbox has loaded, without copying what may be millions. Neither has sent any. */
+    void adopt(WindowOutbox loaded) {
+        loaded.withholding.addAll(withholding);
+        withholding = loaded.withholding;
+        flood = flood.isFlooded() ? flood : loaded.flood;
+        count(loaded.totals);
+        changed = true;
+    }
+
+    /**
+     * Withholds again all that it has sent, for a new chain. Returns false if it does not know all that, and must be loaded
+     * again. A sealed window then waits until a hub asks for it.
+     */
+    boolean startOver() {
+        firstFrame = -1;
+        changed |= !isSealed();
+        asked = false;
+        leftOver = null;
+        askedSieves.clear();
+        askedGroups.clear();
+        splits.clear();
+        filters = new BloomFilterAskHandler();
+        histograms = new BandedHistograms(shape, wish);
+        return withholding.takeBackSent(totals[0]);
+    }
+
+    /** Notes what the log knows of the window besides its totals. */
+    void annotate(long lateRecords, int silent) {
+        changed |= lateRecords != late || silent != silentProducers;
+        late = lateRecords;
+        silentProducers = silent;
+    }
+
+    void seal(long position) {
+        if (!isSealed() && isLimited()) {
+            askedSieves.clear(); // They were served only in part, and a hub that still needs them asks again.
+        }
+        changed |= !isSealed();
+        sealedAt = position;
+    }
+
+    void onAsk(Ask ask, Now now) {
+        List<SendThreshold> known = sieves();
+        List<SendThreshold> news = ask.sieves().stream()
+                .filter(sendThreshold -> !known.contains(sendThreshold) && !known.contains(SendThreshold.OPEN))
+                .toList();
+        askedSieves.addAll(ask.sieves().stream()
+                .filter(sendThreshold -> !askedSieves.contains(sendThreshold))
+                .toList());
+        askedGroups.addAll(ask.groups());
+        filters.add(isSealed() ? ask.filters() : List.of());
+        List<GroupKey> inDetail = ask.ranges().stream()
+                .filter(DistributionValueRange::isAll)
+                .map(DistributionValueRange::group)
+                .toList();
+        histograms.onAsked(inDetail);
+        askedGroups.addAll(inDetail);
+        changed |= firstFrame < 0;
+        // A send threshold that is no news may still have rows to pass: the last few count as wanted, but wait to be
+        // asked for.
+        boolean isForSplits = !ask.ranges().isEmpty() && ask.sieves().isEmpty();
+        asked |= !news.isEmpty() || (leftOver == null && !isForSplits);
+        usedAt = now.elapsed();
+    }
+
+    /** The bands have changed. */
+    void sendLackingDetail() {
+        askedGroups.addAll(histograms.lackingDetail());
+    }
+
+    /** Returns what crosses in place of the histograms of a block that is leaving, unless they cross as they are. */
+    Optional<List<Cell>> inBands(PartialTotals block) {
+        return histograms.admits(block) ? Optional.of(histograms.cellsOf(block)) : Optional.empty();
+    }
+
+    /** Returns the groups of its table that have one of those tags, but not many more than there are tags. */
+    List<GroupKey> groupsWith(IntSet tags) {
+        NumberedKeySet keys = withholding.cells().keys();
+        return IntStream.range(0, Math.min(keys.size(), MANY_GROUPS))
+                .mapToObj(row -> new GroupKey(keys.get(row)))
+                .filter(group -> tags.contains(Steer.tagOf(group)))
+                .limit(2L * tags.size())
+                .toList();
+    }
+
+    /** The wish has changed, and now watches these groups too. */
+    void onSteer(List<GroupKey> watch, boolean finer) {
+        if (withholding.groups() > 0 && !isSealed()) {
+            askedGroups.addAll(watch);
+            asked |= finer;
+        }
+        if (!isSealed()) {
+            sendLackingDetail();
+        }
+    }
+
+    /** A hub has no room for small groups, even if a query wants them. It will fetch the tail once the window is sealed. */
+    void onFull() {
+        if (!full) {
+            full = true;
+            asked |= isPressed();
+            askedSieves.remove(SendThreshold.OPEN);
+        }
+    }
+
+    /** Takes out the asked thresholds that pass more of a sealed window's groups than frames should carry. */
+    List<SendThreshold> declineLongAsks() {
+        List<SendThreshold> declined =
+                askedSieves.stream().filter(this::passesTooMany).toList();
+        askedSieves.removeAll(declined);
+        return declined;
+    }
+
+    void onSplits(List<RangeSplit> more) {
+        splits.addAll(more);
+    }
+
+    /**
+     * Takes what is wanted, the largest groups first, up to about that many cells. If there is no time for a pass over a
+     * large table, the report is <em>brief</em>: it looks only at the groups that have grown, and a top-up follows.
+     */
+    Status drain(int maxCells, boolean hasTime, long frame, List<Block> blocks, Now now) {
+        if (flood.isFlooded() && wish.listsAll()) {
+            withholding.nameVictims();
+        }
+        boolean isBrief = !hasTime && hasLargeTable();
+        boolean isLongBacklog = !changed && !asked && leftOver != null && leftOver.heavierThan(HEAVY_SHARE) == 0;
+        boolean isFewOfMany = !changed && !asked && leftOver == null && hasLargeTable();
+        List<SendThreshold> thresholds = sieves();
+        filters.read(withholding, askedGroups::add);
+        List<GroupKey> names = takeNames(maxCells);
+        double cellsLeft =
+                maxCells - names.stream().mapToDouble(withholding::cellsOf).sum() / 2;
+        PartialTotals taken = withholding.take(isBrief ? takeGrownRows(cellsLeft) : takeRows(cellsLeft), names);
+        if (withholding.groups() == 0 && !isSummarized()) {
+            histograms.lackingDetail().forEach(name -> taken.groups().row(name.bytes(), 0, name.bytes().length));
+        }
+        if (taken.size() > 0) {
+            blocks.add(new Block(List.of(window), BandedHistograms.replace(taken, inBands(taken), shape)));
+        }
+        if (withholding.groups() == 0) {
+            askedGroups.clear();
+            leftOver = null;
+        }
+        Withheld withheld = withholding.withRelativeCaps(
+                isBrief
+                        ? withholding.quickBounds()
+                        : withholding.bounds(isPressed(), isFewOfMany || (isLongBacklog && isPressed())),
+                thresholds);
+        if (withheld != null && askedGroups.isEmpty() && !isSummarized()) {
+            withheld = withheld.within(filters.takeReply());
+        }
+        var status = new Status(
+                window,
+                firstFrame < 0,
+                sealedAt,
+                late,
+                silentProducers,
+                withheld,
+                takeSplits(1 + maxCells / RangeSplit.WAYS));
+        firstFrame = firstFrame < 0 ? frame : firstFrame;
+        changed = false;
+        asked = isBrief;
+        usedAt = now.elapsed();
+        return status;
+    }
+
+    private long cellsWith(int rows) {
+        long cells = splits.size() + filters.backlog();
+        if (rows > 0 || !askedGroups.isEmpty()) {
+            cells += (long)
+                    (askedGroups.stream().mapToDouble(withholding::cellsOf).sum() + rows * withholding.cellsPerGroup());
+        }
+        return Math.max(cells, changed || asked ? 1 : 0);
+    }
+
+    private boolean hasLargeTable() {
+        return withholding.groups() - withholding.cold().size() > MANY_GROUPS;
+    }
+
+    private int groupsWithin(double cells) {
+        return (int) Math.max(1, cells / withholding.cellsPerGroup());
+    }
+
+    private int[] takeGrownRows(double cells) {
+        leftOver = null;
+        return RowsByWeight.largest(
+                wantedOf(withholding::grownRows), Math.min(groupsWithin(cells), BRIEF_GROUPS), this::weight);
+    }
+
+    private int[] takeRows(double cells) {
+        if (changed || asked) {
+            BitSet wanted = wantedOf(() -> withholding.cells().allRows());
+            leftOver = wanted.cardinality() > groupsWithin(cells) ? new RowsByWeight(wanted, this::weight) : null;
+            if (leftOver == null) {
+                return wanted.stream().toArray();
+            }
+        }
+        int[] rows = leftOver == null ? new int[0] : leftOver.take(groupsWithin(cells));
+        leftOver = leftOver == null || leftOver.size() == 0 ? null : leftOver;
+        return rows;
+    }
+
+    /**
+     * Each name is counted by its own length: a flood's long names must not ration the short ones that readers watch.
+     */
+    private List<GroupKey> takeNames(int maxCells) {
+        if (changed) {
+            askedGroups.addAll(wish.watched());
+        }
+        var names = new ArrayList<GroupKey>();
+        double cells = 0;
+        for (var queue = askedGroups.iterator(); queue.hasNext() && cells < maxCells; queue.remove()) {
+            names.add(queue.next());
+            cells += withholding.cellsOf(names.getLast());
+        }
+        return names;
+    }
+
+    private List<RangeSplit> takeSplits(int most) {
+        var taken = new ArrayList<RangeSplit>();
+        for (long bytes = 0; !splits.isEmpty() && taken.size() < most && bytes < Status.MAX_DETAIL_BYTES / 2; ) {
+            taken.add(splits.remove());
+            bytes += taken.getLast().bytes();
+        }
+        return taken;
+    }
+
+    /** One group's histogram costs more than a cap, so even that is withheld if all that the hub wants is a cap on its high values. */
+    private boolean areFew(int groups) {
+        List<SendThreshold> wished = wish.sieves(true);
+        return groups <= FEW_GROUPS
+                && (wished.isEmpty() || wished.stream().anyMatch(threshold -> threshold.measure() < shape.width()));
+    }
+
+    private List<SendThreshold> sieves() {
+        if (withholding.groups() > 0 && areFew(withholding.groups())) {
+            return List.of(SendThreshold.OPEN);
+        }
+        Stream<SendThreshold> wished =
+                full ? heavyOnly(wish.sievesWith(SendThreshold.OPEN)) : withoutFlood(wish.sieves(isSealed()));
+        Stream<SendThreshold> inOpenWindow = full ? heavyOnly(askedSieves) : withoutFlood(askedSieves);
+        return Stream.concat(wished, isSealed() ? askedSieves.stream() : inOpenWindow)
+                .toList();
+    }
+
+    /** In a flooded window no threshold passes a single record, and a listing gets only the heavy groups. */
+    private Stream<SendThreshold> withoutFlood(List<SendThreshold> thresholds) {
+        if (!wish.listsAll()) {
+            return thresholds.stream().map(one -> flood.isLikelyFlooded() ? one.aboveOneRecord() : one);
+        }
+        return thresholds.stream()
+                .flatMap(one ->
+                        flood.isFlooded() && one.equals(SendThreshold.OPEN) ? heavyOnly(List.of(one)) : Stream.of(one));
+    }
+
+    /** Whether its small groups stay out of frames, and cross only in its tail. */
+    private boolean isLimited() {
+        return full || flood.isFlooded() || isSummarized();
+    }
+
+    private boolean passesTooMany(SendThreshold threshold) {
+        if (!isLimited() || (withholding.groups() <= FEW_GROUPS && !isSummarized())) {
+            return false;
+        }
+        if (threshold.equals(SendThreshold.OPEN)) {
+            if (!goesWholeInFrames && withholding.groups() <= FloodDetector.FLOOD_GROUPS) {
+                withholding.releaseAll();
+                goesWholeInFrames = FloodDetector.haveRecurringNames(withholding.cells(), shape);
+            }
+            return !goesWholeInFrames;
+        }
+        return selector()
+                .passesMoreThan(
+                        FloodDetector.FLOOD_GROUPS,
+                        threshold,
+                        withholding.cells().allRows());
+    }
+
+    /** Raises the send thresholds so that each lets at most 20,000 groups through. No send threshold on a maximum can promise that. */
+    private Stream<SendThreshold> heavyOnly(List<SendThreshold> sieves) {
+        return sieves.stream()
+                .filter(sendThreshold -> sendThreshold.measure() < shape.width()
+                        && shape.folds().get(sendThreshold.measure()).isAdditive())
+                .map(sendThreshold -> new SendThreshold(
+                        sendThreshold.measure(),
+                        Math.max(1, sendThreshold.floor()),
+                        Math.max(sendThreshold.share(), (float) HEAVY_SHARE)));
+    }
+
+    /** @param among the rows of the table that are looked at, as cold groups are released into it */
+    private BitSet wantedOf(Supplier<BitSet> among) {
+        List<SendThreshold> sieves = sieves();
+        GroupSelector selector = selector();
+        if (sieves.isEmpty()) {
+            return changed || isPressed() ? selector.largest(wish.guess(), among) : new BitSet();
+        }
+        var rows = new BitSet();
+        for (SendThreshold threshold : sieves) {
+            // An ask for too many of a sealed window has been declined instead.
+            boolean isTooLow = flood.isFlooded()
+                    && !(isSealed() && askedSieves.contains(threshold))
+                    && selector.passesMoreThan(FloodDetector.FLOOD_GROUPS, threshold, among.get());
+            (isTooLow ? heavyOnly(List.of(threshold)) : Stream.of(threshold))
+                    .forEach(one -> rows.or(selector.passing(one, among)));
+        }
+        return rows;
+    }
+
+    private GroupSelector selector() {
+        return new GroupSelector(withholding, totals, isSealed());
+    }
+
+    /** How much sending a group would tighten the answer: its greatest share of the window's records or of any sum. */
+    private double weight(int row) {
+        double weight = 0;
+        for (int measure = 0; measure < totals.length; measure++) {
+            if (measure == 0 || shape.folds().get(measure) == Fold.SUM) {
+                double share = withholding.cells().get(row, measure) / (1.0 + totals[measure]);
+                weight = Math.max(weight, measure == 0 ? share : SUM_WEIGHT * share);
+            }
+        }
+        return weight;
+    }
+}

@@ -1,0 +1,291 @@
+package skycube.site.uplink;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
+import skycube.site.Cube;
+
+/**
+ * Decides which series of one view's windows are <em>followed</em>. Such a series gets every increment, so a window of it that
+ * has no outbox has no records.
+ */
+final class WindowSeriesTracker {
+    private static final long LONGEST_LEAP_MILLIS = 600_000;
+
+    /** A window that ended less than this ago may have batches that no hub has heard of. */
+    private static final long PRESENT_MILLIS = 15_000;
+
+    /** A change of leader holds the seal for less than this, together with the above. */
+    private static final long LONG_HOLD_MILLIS = 45_000;
+
+    private final Cube cube;
+    private final ViewOutboxes outboxes;
+    private final List<TrackedWindowSeries> followed = new ArrayList<>();
+    private List<ViewDemand> demanded = List.of();
+
+    WindowSeriesTracker(Cube cube, ViewOutboxes outboxes) {
+        this.cube = cube;
+        this.outboxes = outboxes;
+    }
+
+    void demand(List<ViewDemand> demands) {
+        demanded = demands.stream()
+                .sorted(Comparator.comparingLong(demand -> demand.windows().first()))
+                .toList();
+        dropUndemanded();
+    }
+
+    /** Forgets all series, and leaves their outboxes to the caller. */
+    void clear() {
+        followed.clear();
+    }
+
+    /** Marks the series whose first windows have loaded, and returns whether there were any. */
+    boolean markReady() {
+        boolean becameReady = false;
+        for (TrackedWindowSeries one : followed) {
+            if (!one.ready && outboxes.loading().stream().noneMatch(one.series::has)) {
+                one.ready = true;
+                becameReady = true;
+            }
+        }
+        if (becameReady) {
+            dropSupersededParts();
+        }
+        return becameReady;
+    }
+
+    boolean areAllReady() {
+        return followed.stream().allMatch(one -> one.ready);
+    }
+
+    /** Whether a series waits for that window to load. */
+    boolean awaits(Span window) {
+        return followed.stream().anyMatch(one -> !one.ready && one.series.has(window));
+    }
+
+    /** Lets the series that wait for that window begin after it. */
+    void skipThrough(Span window) {
+        followed.stream().filter(one -> !one.ready && one.series.has(window)).forEach(one -> one.skipThrough(window));
+        forgetUnfollowed();
+    }
+
+    /** A series is followed until the last window that is demanded of it has been sealed and reported. */
+    private void dropUndemanded() {
+        if (followed.removeIf(one -> demanded.stream()
+                .noneMatch(
+                        demand -> hasSameRhythm(demand.windows(), one.series) && one.open.first() < demand.until()))) {
+            forgetUnfollowed();
+        }
+    }
+
+    /** The demands that still have a window which is not sealed. */
+    private List<ViewDemand> unsealed(long sealedBefore) {
+        return demanded.stream()
+                .filter(demand -> demand.windows()
+                                .endingAfter(sealedBefore - demand.reachMillis())
+                                .first()
+                        < demand.until())
+                .toList();
+    }
+
+    /** Of each demand, the first window that is not sealed. */
+    Stream<Span> firstUnsealed(long sealedBefore) {
+        return unsealed(sealedBefore).stream()
+                .map(demand -> demand.windows().endingAfter(sealedBefore - demand.reachMillis()))
+                .map(rest -> rest.window(rest.first()));
+    }
+
+    /** Whether some demand is not followed yet. */
+    boolean lacksSeries(long sealedBefore) {
+        return unsealed(sealedBefore).stream()
+                .anyMatch(demand -> isNew(demand.windows().endingAfter(sealedBefore - demand.reachMillis())));
+    }
+
+    /** Starts to follow what is demanded. All increments up to the cube's latest cut must have been handed out. */
+    void follow(long sealedBefore, Now now) {
+        dropUndemanded();
+        long newestRecords = Arrays.stream(cube.openSlices()).max().orElse(sealedBefore);
+        long present = Math.min(now.wall(), newestRecords) - PRESENT_MILLIS;
+        boolean isHeld = present - sealedBefore > LONG_HOLD_MILLIS;
+        outboxes.holdUpTo(isHeld ? present : Long.MIN_VALUE);
+        if (!isHeld) {
+            stopLoadingHeldWindows();
+        }
+        for (ViewDemand demand : unsealed(sealedBefore)) {
+            WindowSeries series = demand.windows().endingAfter(sealedBefore - demand.reachMillis());
+            WindowSeries part = isHeld ? nextPartOf(series, demand.until(), present) : series;
+            if (isNew(part)) {
+                loadOpen(part, sealedBefore, demand.reachMillis() > 0);
+                followed.add(new TrackedWindowSeries(part, !part.equals(series)));
+            }
+        }
+    }
+
+    /** Whether the present windows of a series are ready, so that its old ones can follow. */
+    boolean hasPartialSeries() {
+        return followed.stream().anyMatch(one -> one.isPartial && one.ready);
+    }
+
+    /**
+     * While the seal is held, a series has many open windows, and a report speaks for it only once all have loaded. So the
+     * present ones are followed first, and the whole series once those are ready.
+     */
+    private WindowSeries nextPartOf(WindowSeries series, long until, long present) {
+        WindowSeries recent = series.endingAfter(present);
+        boolean isRecentReady = followed.stream().anyMatch(one -> one.ready && hasSameRhythm(series, one.series));
+        return isRecentReady || recent.first() > present || recent.first() >= until ? series : recent;
+    }
+
+    private void dropSupersededParts() {
+        List<TrackedWindowSeries> ready =
+                followed.stream().filter(one -> one.ready).toList();
+        followed.removeIf(part -> part.isPartial && ready.stream().anyMatch(other -> other.extendsBack(part)));
+    }
+
+    /** Once the hold has ended, the old windows load far sooner from their panes. The hubs ask for them. */
+    private void stopLoadingHeldWindows() {
+        if (!hasPartialSeries()) {
+            return;
+        }
+        List<TrackedWindowSeries> late = followed.stream()
+                .filter(one ->
+                        !one.ready && followed.stream().anyMatch(part -> part.isPartial && one.extendsBack(part)))
+                .toList();
+        followed.removeAll(late);
+        List.copyOf(outboxes.all()).stream()
+                .filter(outbox -> late.stream().anyMatch(one -> one.series.has(outbox.window())))
+                .filter(outbox ->
+                        !isFollowed(outbox.window()) && (!outbox.isSealed() || outboxes.isLoading(outbox.window())))
+                .forEach(outboxes::forget);
+    }
+
+    private void loadOpen(WindowSeries series, long sealedBefore, boolean arePanes) {
+        // The series speaks for these too, and a hub may have dropped what it was sent of them. So they start over.
+        List.copyOf(outboxes.all()).stream()
+                .filter(outbox -> series.has(outbox.window()) && outbox.isSealed() && !outbox.isChanged())
+                .forEach(outboxes::forget);
+        List<Span> lacking = LongStream.concat(
+                        LongStream.iterate(
+                                sealedBefore - 1, time -> time >= series.first(), time -> time - series.length()),
+                        Arrays.stream(cube.openSlices()))
+                .boxed()
+                .flatMap(series::containing)
+                .distinct()
+                .filter(window -> !isFollowed(window) && outboxes.find(window) == null)
+                .toList();
+        outboxes.loadOpen(lacking, arePanes);
+    }
+
+    /**
+     * Gives up all that relies on an unbroken run of increments. Sealed windows do not, so their asks still get
+     * replies.
+     */
+    void unfollow() {
+        followed.clear();
+        List.copyOf(outboxes.all()).stream()
+                .filter(outbox -> !outbox.isSealed())
+                .forEach(outboxes::forget);
+    }
+
+    /**
+     * After a stop of days, following would make an outbox for every window in between. The hubs ask for a few at a time.
+     * After a hold the windows have their outboxes already, and to drop those would send all their totals again.
+     */
+    void unfollowIfSealHasLeapt(long sealedBefore) {
+        if (followed.stream().anyMatch(one -> lacksManyOutboxes(one.open, sealedBefore))) {
+            unfollow();
+        }
+    }
+
+    private boolean lacksManyOutboxes(WindowSeries series, long sealedBefore) {
+        return sealedBefore - series.length() - series.first() > LONGEST_LEAP_MILLIS
+                && series.begunBy(sealedBefore - series.length())
+                        .filter(window -> outboxes.find(window) == null)
+                        .skip(1 + LONGEST_LEAP_MILLIS / series.slide())
+                        .findAny()
+                        .isPresent();
+    }
+
+    List<WindowSeries> readySeries() {
+        return followed.stream().filter(one -> one.ready).map(one -> one.series).toList();
+    }
+
+    /** The outboxes that an increment of that slice belongs in. */
+    List<WindowOutbox> containing(long slice) {
+        var windows = new TreeSet<Span>();
+        for (TrackedWindowSeries one : followed) {
+            for (long start = one.open.endingAfter(slice).first(); start <= slice; start += one.open.slide()) {
+                windows.add(one.open.window(start));
+            }
+        }
+        var found = new ArrayList<WindowOutbox>(windows.size());
+        windows.forEach(window -> found.add(outboxes.of(window)));
+        return found;
+    }
+
+    /** Brings late counts, marks of silence and seals up to the cube's latest cut. */
+    void seal(long sealedBefore) {
+        for (TrackedWindowSeries one : followed) {
+            one.open.begunBy(sealedBefore).forEach(window -> {
+                long late = cube.late(window);
+                int silent = cube.silence().markOf(window);
+                if (late > 0 || silent > 0 || window.end() <= sealedBefore) {
+                    outboxes.of(window).annotate(late, silent);
+                }
+                if (window.end() <= sealedBefore) {
+                    outboxes.of(window).seal(cube.sealPosition(window.end()));
+                }
+            });
+            one.open = one.open.endingAfter(sealedBefore);
+        }
+    }
+
+    /** Whether a report may speak of it: it has loaded, and the hub can tell which position it is true for. */
+    boolean isReportable(WindowOutbox outbox) {
+        Span window = outbox.window();
+        if (outboxes.isLoading(window)) {
+            return false;
+        }
+        boolean awaited = false;
+        for (TrackedWindowSeries one : followed) {
+            if (one.series.has(window) && one.ready) {
+                return true;
+            }
+            awaited |= one.series.has(window);
+        }
+        return !awaited;
+    }
+
+    boolean hasDemands() {
+        return !demanded.isEmpty();
+    }
+
+    /** An open window that is not followed would miss its increments. */
+    void forgetUnfollowed() {
+        List.copyOf(outboxes.all()).stream()
+                .filter(outbox -> !outbox.isSealed() && !isFollowed(outbox.window()))
+                .forEach(outboxes::forget);
+    }
+
+    boolean isFollowed(Span window) {
+        return followed.stream().anyMatch(one -> one.open.has(window));
+    }
+
+    private boolean isNew(WindowSeries series) {
+        return followed.stream()
+                .noneMatch(one -> hasSameRhythm(series, one.series) && one.demanded.first() <= series.first());
+    }
+
+    private static boolean hasSameRhythm(WindowSeries a, WindowSeries b) {
+        return a.length() == b.length() && a.slide() == b.slide() && (a.first() - b.first()) % a.slide() == 0;
+    }
+}

@@ -1,0 +1,342 @@
+package skycube.site.uplink;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Coarsener;
+import skycube.cube.GroupKey;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.KeyedTotals;
+import skycube.cube.NumberedKeySet;
+import skycube.cube.PartialTotals;
+import skycube.cube.ViewShape;
+import skycube.wire.RelativeCap;
+import skycube.wire.Report.Withheld;
+import skycube.wire.SendThreshold;
+
+/**
+ * The totals of one window that the hub has not been sent. Each group is either in its table or among its {@link ColdGroups}.
+ * Taking a group out leaves it in the table, with no records.
+ */
+final class WithheldTotals {
+
+    /** Even a window that will be flooded sends its first few groups whole. */
+    private static final int FEW_SENT_CELLS = 1_000;
+
+    private final ViewShape shape;
+    private final Coarsener coarsener;
+    private IndexedPartial unsent;
+
+    /** What has crossed. Beyond {@link #FEW_SENT_CELLS} it is kept only while something is withheld, so it may lack some. */
+    private PartialTotals sent;
+
+    private WithheldToSizeRatios sizes;
+    private ColdGroups cold;
+    private boolean isSpillShort;
+    private @Nullable WithheldBounds survey;
+    /** The rows that have been added to since the last {@link #bounds}. */
+    private final BitSet grown = new BitSet();
+
+    private int groups;
+    private boolean namesVictims;
+    /** Once present, all that is withheld is only in here, and no group can be taken out. */
+    private @Nullable WithheldSummary summary;
+
+    WithheldTotals(ViewShape shape, Coarsener coarsener) {
+        this.shape = shape;
+        this.coarsener = coarsener;
+        this.unsent = new IndexedPartial(PartialTotals.empty(shape), shape);
+        this.sent = PartialTotals.empty(shape);
+        this.sizes = new WithheldToSizeRatios(shape, unsent);
+        this.cold = new ColdGroups(shape, coarsener, this::merge);
+    }
+
+    /** Its table, for reading. A row that counts no records withholds nothing. */
+    KeyedTotals cells() {
+        return unsent.groups();
+    }
+
+    /** From now on its bounds have the largest coarse groups, even while the link has room. */
+    void nameVictims() {
+        namesVictims = true;
+    }
+
+    ColdGroups cold() {
+        return cold;
+    }
+
+    WithheldToSizeRatios sizes() {
+        return sizes;
+    }
+
+    /** Adds to its bounds a cap for each of those thresholds that is relative. */
+    @Nullable
+    Withheld withRelativeCaps(@Nullable Withheld bounds, List<SendThreshold> thresholds) {
+        if (bounds == null || isSummarized() || thresholds.stream().noneMatch(SendThreshold::isRelative)) {
+            return bounds;
+        }
+
+        List<RelativeCap> caps = thresholds.stream()
+                .flatMap(threshold -> capLike(threshold).stream())
+                .distinct()
+                .limit(RelativeCap.MAX_COUNT)
+                .toList();
+        if (bounds.pressed()) {
+            sizes.forgetOffsets(); // They must fall as the groups that found no room are sent.
+        }
+        return bounds.with(caps);
+    }
+
+    /** Shows the key of each group that withholds something. The reader must not keep it. */
+    void forEachKey(Consumer<GroupKeyBuilder> reader) {
+        var key = new GroupKeyBuilder();
+        cells().allRows().stream()
+                .filter(row -> cells().get(row, 0) > 0)
+                .forEach(row -> reader.accept(key.clear().encoded(cells().keys(), row)));
+        cold.lotsAbove(0, 0)
+                .forEach(lot -> lot.rows().stream()
+                        .forEach(row -> reader.accept(
+                                key.clear().encoded(lot.table().groups().keys(), row))));
+    }
+
+    /** For reading. */
+    BitSet grownRows() {
+        return grown;
+    }
+
+    /** How many of the groups that it keeps withhold something.  */
+    int groups() {
+        return groups + cold.size();
+    }
+
+    /** How many cells a group brings along, with its histograms and a long name. */
+    double cellsPerGroup() {
+        return Math.max(1, (double) SizeEstimator.cellsOf(unsent.partial()) / Math.max(1, cells().size()));
+    }
+
+    /** About how many cells that group would bring along. A long name counts only until it has crossed. */
+    double cellsOf(GroupKey group) {
+        long nameCells = SizeEstimator.cellsOfNames(1, group.bytes().length);
+        return Math.max(1, (double) unsent.partial().size() / Math.max(1, cells().size()))
+                + (nameCells == 0 || hasBeenTaken(group) ? 0 : nameCells);
+    }
+
+    long memoryBytes() {
+        return isSummarized()
+                ? 0
+                : unsent.memoryBytes() + sent.memoryBytes() + sizes.memoryBytes() + cold.memoryBytes();
+    }
+
+    boolean isSummarized() {
+        return summary != null;
+    }
+
+    /** It must be summarized. */
+    private void addToSummary(Withheld more) {
+        requireNonNull(summary).add(more.caps(), more.totals());
+    }
+
+    /** Drops the groups, now and from now on, and keeps only bounds on them. */
+    void summarize() {
+        if (summary == null) {
+            summary = new WithheldSummary(shape);
+            addToSummary(survey(false).bounds(false, false));
+            clear();
+        }
+    }
+
+    /** @param isCrowded whether the window has so many groups that the small new ones should stay cold */
+    void add(SharedTotalsDelta more, boolean isCrowded) {
+        if (summary != null) {
+            summary.add(more.groups());
+            return;
+        }
+        if (!cold.spillOldLots()) {
+            isSpillShort = true;
+            releaseAll();
+        }
+        BitSet unmerged = more.groups().allRows();
+        if ((isCrowded && !isSpillShort) || cold.size() > 0) {
+            mergeKnown(more, unmerged);
+            unmerged.andNot(cold.add(more, (BitSet) unmerged.clone()));
+            if (survey != null) {
+                survey.onColdGroupsAdded();
+            }
+        }
+        for (int row = unmerged.nextSetBit(0); row >= 0; row = unmerged.nextSetBit(row + 1)) {
+            merge(more.table(), row);
+        }
+    }
+
+    /** Moves all cold groups into the table. */
+    void releaseAll() {
+        cold.releaseAbove(0, 0, lot -> lot.rows().stream());
+        cold = new ColdGroups(shape, coarsener, this::merge);
+        survey = null;
+    }
+
+    /** That table becomes its own. It must have had no groups so far. */
+    void beginWith(IndexedPartial table) {
+        unsent = table;
+        sizes = new WithheldToSizeRatios(shape, unsent);
+        groups = table.groups().size();
+        grown.set(0, groups);
+    }
+
+    /** Adds all that another withholds. That one is of no more use afterwards. */
+    void addAll(WithheldTotals other) {
+        if (other.summary == null) {
+            other.releaseAll();
+            add(new SharedTotalsDelta(other.unsent.partial(), shape), false);
+            return;
+        }
+        summarize();
+        if (other.summary.bounds() instanceof Withheld bounds) {
+            addToSummary(bounds);
+        }
+    }
+
+    /** Takes out those rows, and names the other groups too, with whatever they withhold. */
+    PartialTotals take(int[] rows, Collection<GroupKey> named) {
+        if (cold.size() > 0) {
+            cold.release(named);
+        }
+        PartialTotals taken = PartialTotals.empty(shape);
+        Arrays.stream(rows).forEach(row -> move(row, taken));
+        for (GroupKey name : groups() == 0 ? List.<GroupKey>of() : named) {
+            int row = cells().keys().find(name.bytes());
+            if (row == NumberedKeySet.ABSENT) {
+                taken.groups().row(name.bytes(), 0, name.bytes().length);
+                cells().row(name.bytes(), 0, name.bytes().length);
+            } else {
+                move(row, taken);
+            }
+        }
+        if (groups() == 0) {
+            clear();
+        }
+        noteSent(taken);
+        return taken;
+    }
+
+    void noteSent(PartialTotals totals) {
+        if (groups() > 0 || sent.size() + totals.size() <= FEW_SENT_CELLS) {
+            sent.addAll(totals);
+        }
+    }
+
+    /** Withholds again what has been taken out, and returns whether it then has all of so many records. */
+    boolean takeBackSent(long records) {
+        add(new SharedTotalsDelta(sent, shape), false);
+        sent = PartialTotals.empty(shape);
+        sizes = new WithheldToSizeRatios(shape, unsent);
+        return groups() > 0 && survey(false).bounds(false, false).totals()[0] == records;
+    }
+
+    /**
+     * Null if nothing is withheld.
+     *
+     * @param mayBeLoose whether caps from before the last groups were taken out will do
+     */
+    @Nullable
+    Withheld bounds(boolean pressed, boolean mayBeLoose) {
+        return groups() == 0 ? quickBounds() : survey(mayBeLoose).bounds(pressed, pressed || namesVictims);
+    }
+
+    /** Loose and pressed {@link #bounds} without coarse groups, which seldom take a pass over all rows. */
+    @Nullable
+    Withheld quickBounds() {
+        if (groups() == 0) {
+            return summary == null ? null : summary.bounds();
+        }
+        return survey(true).bounds(true, false);
+    }
+
+    /** Caps that a hub's send threshold waits for must be tight; those of a long backlog, or of a reply by name, need only be true. */
+    private WithheldBounds survey(boolean mayBeLoose) {
+        if (survey == null || !mayBeLoose || !survey.serves(groups)) {
+            survey = new WithheldBounds(shape, cells(), groups, cold, coarsener);
+        } else {
+            survey.raiseCapsTo(grown);
+        }
+        grown.clear();
+        return survey;
+    }
+
+    /** Merges the groups that the table has already, and takes their rows out of that set. */
+    private void mergeKnown(SharedTotalsDelta more, BitSet unmerged) {
+        int[] rows = more.hashedKeys().rowsIn(cells().keys());
+        for (int from = 0; from < rows.length; from++) {
+            if (rows[from] != NumberedKeySet.ABSENT) {
+                mergeInto(rows[from], more.table(), from);
+                unmerged.clear(from);
+            }
+        }
+    }
+
+    private void merge(IndexedPartial more, int from) {
+        mergeInto(cells().row(more.groups().keys(), from), more, from);
+    }
+
+    private void mergeInto(int row, IndexedPartial more, int from) {
+        KeyedTotals added = more.groups();
+        groups += cells().get(row, 0) == 0 && added.get(from, 0) > 0 ? 1 : 0;
+        cells().merge(row, added, from);
+        unsent.mergeBuckets(row, more, from);
+        grown.set(row);
+        sizes.forgetOffsets();
+        if (survey != null) {
+            survey.add(added, from);
+        }
+    }
+
+    /** The widest of the caps of the table and of each lot, if they all have one. */
+    private Optional<RelativeCap> capLike(SendThreshold threshold) {
+        List<Optional<RelativeCap>> caps = Stream.concat(
+                        Stream.of(sizes.capLike(threshold, cells().allRows())),
+                        cold.lotsAbove(0, 0).map(lot -> lot.sizes().capLike(threshold, lot.rows())))
+                .toList();
+        return caps.contains(Optional.empty())
+                ? Optional.empty()
+                : caps.stream()
+                        .flatMap(Optional::stream)
+                        .max(Comparator.comparingLong(cap -> cap.proportion().offset()));
+    }
+
+    private boolean hasBeenTaken(GroupKey group) {
+        int row = cells().keys().find(group.bytes());
+        return row != NumberedKeySet.ABSENT && cells().get(row, 0) == 0;
+    }
+
+    private void clear() {
+        sent = sent.size() <= FEW_SENT_CELLS ? sent : PartialTotals.empty(shape);
+        unsent = new IndexedPartial(PartialTotals.empty(shape), shape);
+        sizes = new WithheldToSizeRatios(shape, unsent);
+        cold = new ColdGroups(shape, coarsener, this::merge);
+        survey = null;
+        grown.clear();
+        groups = 0;
+    }
+
+    /** A histogram goes whole with its group: a cap on each of its buckets would ruin a p99. */
+    private void move(int row, PartialTotals target) {
+        target.groups().add(cells(), row);
+        unsent.moveBuckets(row, target);
+        sizes.onSending(row);
+        if (cells().get(row, 0) > 0) {
+            if (survey != null) {
+                survey.subtract(row);
+            }
+            cells().clear(row);
+            groups--;
+        }
+    }
+}

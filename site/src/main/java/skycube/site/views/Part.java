@@ -1,8 +1,0 @@
-package skycube.site.views;
-
-/** Which of a {@link Chunk}'s parts a reader needs. It may find the other empty. */
-enum Part {
-    TOTALS,
-    VALUES,
-    BOTH
-}

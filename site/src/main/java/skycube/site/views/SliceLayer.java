@@ -1,0 +1,74 @@
+package skycube.site.views;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.aggregate.Aggregator.Tallies;
+import skycube.cube.aggregate.EncodedTotals;
+import skycube.cube.aggregate.SliceAccumulator;
+
+/**
+ * The totals of some of one slice's records, for some feeds. It is made from tallies at no cost, and codes them when
+ * first asked, which shrinks them several times. Once coded, they can move off the heap. Safe for any thread.
+ */
+final class SliceLayer {
+    private static final long CHUNK_OVERHEAD_BYTES = 96;
+
+    private static final long SPILLED_BYTES = 300;
+
+    private final Long2ObjectOpenHashMap<EncodedTotals> chunks = new Long2ObjectOpenHashMap<>();
+    private final List<LiveViewGeneration> feeds;
+    private @Nullable Tallies tallies;
+    private volatile @Nullable SpilledChunks spilled;
+    private volatile long codedBytes;
+
+    /** @param feeds in the order of the tallies */
+    SliceLayer(List<LiveViewGeneration> feeds, Tallies tallies) {
+        this.feeds = feeds;
+        this.tallies = tallies;
+    }
+
+    /** What it takes of the heap once it is coded, and zero until then. */
+    long codedBytes() {
+        return codedBytes;
+    }
+
+    synchronized Optional<EncodedTotals> chunk(LiveViewGeneration feed) {
+        code();
+        return spilled instanceof SpilledChunks moved
+                ? moved.find(feed.serial())
+                : Optional.ofNullable(chunks.get(feed.serial()));
+    }
+
+    boolean canSpill() {
+        return spilled == null && codedBytes > SPILLED_BYTES;
+    }
+
+    /** Moves the chunks to the start of that room, which has at least its {@link #codedBytes}. Returns the rest of the room. */
+    synchronized MemorySegment spillInto(MemorySegment room) {
+        long size = SpilledChunks.bytesOf(chunks);
+        spilled = SpilledChunks.write(chunks, room.asSlice(0, size));
+        chunks.clear();
+        chunks.trim();
+        codedBytes = SPILLED_BYTES;
+        return room.asSlice(size);
+    }
+
+    synchronized void code() {
+        if (tallies == null) {
+            return;
+        }
+        for (int view = 0; view < feeds.size(); view++) {
+            SliceAccumulator tally = tallies.byView()[view];
+            if (tally != null) {
+                chunks.put(feeds.get(view).serial(), tally.toChunk());
+            }
+        }
+        codedBytes = chunks.values().stream()
+                .mapToLong(chunk -> CHUNK_OVERHEAD_BYTES + chunk.size())
+                .sum();
+        tallies = null;
+    }
+}

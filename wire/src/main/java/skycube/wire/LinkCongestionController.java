@@ -1,0 +1,171 @@
+package skycube.wire;
+
+import java.util.Arrays;
+import skycube.cube.Now;
+
+/**
+ * Finds what a link can carry from how fast it acknowledges, and keeps little more than a round trip's worth on it, so
+ * that a tenfold drop costs seconds.
+ *
+ * <p>When a message is acknowledged, it and all that was in flight before it have been delivered in the time it took.
+ * If that time was longer than a round trip and the {@linkplain #QUEUE_MILLIS allowed queue}, the link was the limit,
+ * and the sample is its rate. If it was shorter, the link is at least that fast. A full window therefore grows while
+ * the link has room and shrinks when it has not, with no separate probing: backfill is the probe.
+ */
+public final class LinkCongestionController implements LinkControl {
+    private static final long QUEUE_MILLIS = 200;
+    /** The thinnest usual link, 20 Mbit/s, less a margin. */
+    private static final double FIRST_RATE = 2_000_000;
+
+    /**
+     * Coding and applying a frame take time too, so a sample may fall this far short without the link being at fault.
+     */
+    private static final double SLACK = 0.75;
+
+    private static final double LEAST_RATE = 4_000;
+    /** Links are seldom thinner than 2 Mbit/s. A rate below that more often comes of a moment without CPU. */
+    private static final double THIN_RATE = 250_000;
+    /** The delay of less than this says more about the far end's disk than about the link. */
+    private static final long TELLING_BYTES = 8_000;
+
+    /** Longer than a collection of garbage stops either end. */
+    private static final long LONGEST_PAUSE_MILLIS = 2_000;
+
+    /** A link that has idled may have dropped unnoticed. So a burst begins with this much, and doubles as it arrives. */
+    private static final long FIRST_BURST_BYTES = 100_000;
+
+    private static final long PROOF_MILLIS = 2_000;
+    private static final double FADE_MILLIS = 90_000;
+
+    private double rate = FIRST_RATE;
+    private long roundTripMillis = 400;
+    private long inFlight;
+    /** The last few samples that came late, and how many have in a row. */
+    private final double[] lateRates = new double[3];
+
+    private int slowSamples;
+    private long slowAt;
+    /** Until the overdue message's acknowledgement says whether it was the link that kept it. */
+    private double rateBeforeWaiting;
+    /** How much was on the link when a message was sent that has lately arrived. */
+    private long provenBytes;
+
+    private long provenAt;
+    /** The largest message that has arrived in good time, fading by about half each minute. */
+    private double usualBytes;
+
+    private long usualAt;
+
+    @Override
+    public long bytesPerSecond() {
+        return (long) rate;
+    }
+
+    @Override
+    public boolean hasRoom() {
+        // While in doubt, what is on the link stays small, though the estimate has not yet fallen.
+        double trusted = slowSamples == 0 ? rate : Math.min(rate, lateRates[(slowSamples - 1) % lateRates.length]);
+        return inFlight < trusted * (roundTripMillis + QUEUE_MILLIS) / 1_000
+                && inFlight < Math.max(FIRST_BURST_BYTES, 2 * provenBytes);
+    }
+
+    /** A flood can fill any frame at once, and the hub's asks would wait behind it on a link that has dropped. */
+    @Override
+    public long boldestBytes() {
+        return (long) Math.max(1.5 * FIRST_BURST_BYTES, 2 * usualBytes);
+    }
+
+    @Override
+    public Flight onSent(long bytes, Now now) {
+        provenBytes = now.since(provenAt) > PROOF_MILLIS ? 0 : provenBytes;
+        inFlight += bytes;
+        return new Flight(bytes, inFlight - bytes, now.elapsed());
+    }
+
+    @Override
+    public void onDelivered(Flight flight, Now now) {
+        inFlight -= flight.bytes();
+        long millis = Math.max(1, now.since(flight.sentAt()));
+        long bytes = flight.bytes() + flight.bytesAhead();
+        if (2 * bytes >= provenBytes) {
+            provenBytes = bytes;
+            provenAt = now.elapsed();
+        }
+        // A small message on an idle link measures the round trip. Drifting up lets a longer path be learned.
+        roundTripMillis = Math.min(millis, roundTripMillis + (bytes < TELLING_BYTES ? 10 : 0));
+        long queued = millis - roundTripMillis;
+        rate = queued <= QUEUE_MILLIS ? Math.max(rate, rateBeforeWaiting) : rate;
+        rateBeforeWaiting = 0;
+        double sample = sampleOf(flight, now);
+        if (queued <= QUEUE_MILLIS || sample >= SLACK * rate) {
+            raiseTo(sample);
+            usualBytes = Math.max(flight.bytes(), usualBytes / (1 + now.since(usualAt) / FADE_MILLIS));
+            usualAt = now.elapsed();
+            slowSamples = bytes >= TELLING_BYTES ? 0 : slowSamples;
+        } else if (bytes >= Math.min(TELLING_BYTES, rate / 2)) {
+            onSlow(sample, flight, now);
+        }
+    }
+
+    @Override
+    public void onDeliveredLate(Flight flight, Now now) {
+        if (now.since(flight.sentAt()) <= roundTripMillis + QUEUE_MILLIS) {
+            onDelivered(flight, now);
+        } else {
+            inFlight -= flight.bytes();
+            // Or a rate that has once fallen would stay down for as long as this end is busy.
+            raiseTo(sampleOf(flight, now));
+        }
+    }
+
+    /**
+     * The oldest message on a live connection is still not acknowledged. A hub that paused for this long would have
+     * been hung up on, so the link is slow, and waiting for the proof would queue a minute of frames behind it.
+     */
+    @Override
+    public void onWaiting(Flight flight, Now now) {
+        long millis = now.since(flight.sentAt());
+        long bytes = flight.bytes() + flight.bytesAhead();
+        if (millis > Dialing.HUB_SILENCE_MILLIS + 2 * QUEUE_MILLIS && bytes >= Math.min(TELLING_BYTES, rate / 2)) {
+            rateBeforeWaiting = Math.max(rateBeforeWaiting, rate);
+            rate = Math.clamp(bytes * 1_000.0 / millis, LEAST_RATE, rate);
+        }
+    }
+
+    private void raiseTo(double sample) {
+        rate = Math.clamp(sample, rate, Math.max(2 * rate, THIN_RATE));
+    }
+
+    /** A lone message shows the rate once the round trip is taken out. Behind others, it shows the whole pipe's. */
+    private double sampleOf(Flight flight, Now now) {
+        long millis = Math.max(1, now.since(flight.sentAt()));
+        return (flight.bytes() + flight.bytesAhead())
+                * 1_000.0
+                / (flight.bytesAhead() == 0 ? Math.max(millis - roundTripMillis, QUEUE_MILLIS / 4) : millis);
+    }
+
+    /**
+     * One late acknowledgement may be a pause at either end, and would blur answers for nothing. So the rate falls only
+     * to the best of the last few samples, and acknowledgements that come in one clump count as one.
+     */
+    private void onSlow(double sample, Flight flight, Now now) {
+        boolean sameClump = slowSamples > 0 && now.since(slowAt) < QUEUE_MILLIS / 4 && flight.sentAt() < slowAt;
+        int slot = (sameClump ? slowSamples - 1 : slowSamples++) % lateRates.length;
+        lateRates[slot] = sameClump ? Math.max(lateRates[slot], sample) : sample;
+        slowAt = sameClump ? slowAt : now.elapsed();
+        if (slowSamples == 2 && now.since(flight.sentAt()) > LONGEST_PAUSE_MILLIS) {
+            // A third sample would be a frame of the old size, which on such a link takes many seconds.
+            lateRates[slowSamples++] = sample;
+        }
+        if (slowSamples >= lateRates.length) {
+            rate = Math.max(LEAST_RATE, Arrays.stream(lateRates).max().orElseThrow());
+            slowSamples = lateRates.length + slowSamples % lateRates.length;
+        }
+    }
+
+    @Override
+    public void onAbandoned(Flight flight) {
+        rateBeforeWaiting = 0;
+        inFlight -= flight.bytes();
+    }
+}

@@ -1,0 +1,159 @@
+package skycube.wire;
+
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.wire.VoteReply.Verdict;
+import skycube.wire.vote.FinalWindowClaims;
+import skycube.wire.vote.SealDigestHistory;
+
+/**
+ * One voter's rules, and all that it has stored. The same requests in the same order give the same replies, so every node
+ * of a site has a copy. Not safe for several threads.
+ *
+ * <p>It votes only under the fleet that it is given, which is the newest in its catalog. A new version there lifts the
+ * fence. Claims and witnessed logs outlast versions.
+ */
+public final class VoterState {
+    /** @param lossEpoch names the site's newest accepted loss when the trail began, or is 0 */
+    record WitnessedLog(long lossEpoch, SealDigestHistory trail) {}
+
+    /** The promise and the proposal belong to the version with that number and digest. */
+    record Stored(
+            long version,
+            long fleetDigest,
+            Optional<FleetMotion> promised,
+            Optional<FleetMotion> accepted,
+            FinalWindowClaims claims,
+            SortedMap<String, WitnessedLog> logs) {}
+
+    private final SortedMap<String, WitnessedLog> logs = new TreeMap<>();
+    private long version;
+    private long fleetDigest;
+    private Optional<FleetMotion> promised = Optional.empty();
+    private Optional<FleetMotion> accepted = Optional.empty();
+    private FinalWindowClaims claims = FinalWindowClaims.NONE;
+    /** A fleet's digest takes long to work out. */
+    private Optional<Fleet> digested = Optional.empty();
+
+    /** @param fleet see {@link Catalog#fleet} */
+    public VoteReply apply(VoteRequest request, Optional<Fleet> fleet) {
+        fleet.ifPresent(this::follow);
+        return switch (request) {
+            case VoteRequest.Claim claim -> onClaim(claim);
+            case VoteRequest.Fence(long id, FleetMotion motion) -> onFence(id, motion);
+            case VoteRequest.Accept(long id, FleetMotion motion) -> onAccept(id, motion);
+            case VoteRequest.Witness witness -> onWitness(witness);
+            case VoteRequest.ReadLog _ -> throw new IllegalArgumentException("only a site's log knows its marks");
+        };
+    }
+
+    public FinalWindowClaims claims() {
+        return claims;
+    }
+
+    public void write(ByteWriter out) {
+        out.bytes(ControlMessageCodec.encode(new Stored(version, fleetDigest, promised, accepted, claims, logs)));
+    }
+
+    public static VoterState read(ByteReader in) {
+        Stored stored = ControlMessageCodec.decodeVotes(in.bytes());
+        var votes = new VoterState();
+        votes.version = stored.version;
+        votes.fleetDigest = stored.fleetDigest;
+        votes.promised = stored.promised;
+        votes.accepted = stored.accepted;
+        votes.claims = stored.claims;
+        votes.logs.putAll(stored.logs);
+        return votes;
+    }
+
+    /** A catalog can fall back to an older version, when it drops a forged one. The voter then waits for its own again. */
+    private void follow(Fleet fleet) {
+        if (digested.orElse(null) == fleet || fleet.version() < version) {
+            return;
+        }
+        digested = Optional.of(fleet);
+        long digest = fleet.digest();
+        if (digest != fleetDigest) {
+            version = fleet.version();
+            fleetDigest = digest;
+            promised = Optional.empty();
+            accepted = Optional.empty();
+        }
+    }
+
+    private VoteReply onClaim(VoteRequest.Claim claim) {
+        if (claim.fleetDigest() != fleetDigest) {
+            return plain(claim.id(), Verdict.OTHER_VERSION);
+        }
+        if (promised.isPresent()) {
+            return fenced(claim.id());
+        }
+        claims = claims.with(claim.claims());
+        return plain(claim.id(), Verdict.GRANTED);
+    }
+
+    private VoteReply onFence(long id, FleetMotion motion) {
+        return refusal(id, motion).orElseGet(() -> {
+            promised = Optional.of(motion);
+            return new VoteReply.Vote(id, Verdict.GRANTED, version, Optional.empty(), accepted, claims);
+        });
+    }
+
+    private VoteReply onAccept(long id, FleetMotion motion) {
+        return refusal(id, motion).orElseGet(() -> {
+            promised = promised.filter(fence -> fence.ballot().equals(motion.ballot()))
+                    .or(() -> Optional.of(motion));
+            accepted = Optional.of(motion);
+            return plain(id, Verdict.GRANTED);
+        });
+    }
+
+    private Optional<VoteReply> refusal(long id, FleetMotion motion) {
+        if (motion.fleetDigest() != fleetDigest) {
+            return Optional.of(plain(id, Verdict.OTHER_VERSION));
+        }
+        return promised.filter(higher -> higher.ballot().compareTo(motion.ballot()) > 0)
+                .map(_ -> fenced(id));
+    }
+
+    private VoteReply onWitness(VoteRequest.Witness request) {
+        var unmatched = new TreeMap<String, SealDigestHistory>();
+        if (request.fleetDigest() != fleetDigest) {
+            return new VoteReply.Witnessed(request.id(), true, unmatched);
+        }
+        request.logs().forEach((site, offered) -> witness(site, offered).ifPresent(held -> unmatched.put(site, held)));
+        return new VoteReply.Witnessed(request.id(), false, unmatched);
+    }
+
+    /** Returns what it holds instead, unless one of the two trails passes through the other's newest mark. */
+    private Optional<SealDigestHistory> witness(String name, SealDigestHistory offered) {
+        long lossEpoch = digested.flatMap(fleet -> fleet.site(name))
+                .map(VoterState::lossEpochOf)
+                .orElse(0L);
+        SealDigestHistory held = logs.get(name) instanceof WitnessedLog log && log.lossEpoch == lossEpoch
+                ? log.trail
+                : SealDigestHistory.EMPTY;
+        if (!held.isEmpty() && !offered.contains(held.newest()) && !held.contains(offered.newest())) {
+            return Optional.of(held);
+        }
+        logs.put(name, new WitnessedLog(lossEpoch, held.with(offered.marks())));
+        return Optional.empty();
+    }
+
+    /** An accepted loss begins a new history of the site's log. This names it, and is 0 before the first. */
+    public static long lossEpochOf(FleetSite site) {
+        return site.losses().isEmpty() ? 0 : site.losses().getLast().epoch();
+    }
+
+    private VoteReply fenced(long id) {
+        return new VoteReply.Vote(id, Verdict.FENCED, version, promised, accepted, FinalWindowClaims.NONE);
+    }
+
+    private VoteReply plain(long id, Verdict verdict) {
+        return new VoteReply.Vote(id, verdict, version, Optional.empty(), Optional.empty(), FinalWindowClaims.NONE);
+    }
+}

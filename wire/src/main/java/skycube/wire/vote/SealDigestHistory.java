@@ -1,0 +1,65 @@
+package skycube.wire.vote;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Marks that all lie on one history of a site's log. It keeps the newest ones, and fewer and fewer of the older, which
+ * tell roughly when another history parted from this one.
+ *
+ * @param marks the oldest first, at most {@link #MAX_MARKS}
+ */
+public record SealDigestHistory(List<SealDigest> marks) {
+    public static final int MAX_MARKS = 48;
+    public static final SealDigestHistory EMPTY = new SealDigestHistory(List.of());
+
+    /** So many of the newest marks are never thinned. They span two minutes or more. */
+    public static final int DENSE_MARKS = 24;
+
+    public SealDigestHistory {
+        marks = List.copyOf(marks);
+    }
+
+    public boolean isEmpty() {
+        return marks.isEmpty();
+    }
+
+    public SealDigest newest() {
+        return marks.isEmpty() ? SealDigest.NONE : marks.getLast();
+    }
+
+    public boolean contains(SealDigest mark) {
+        return marks.contains(mark);
+    }
+
+    public List<Long> times() {
+        return marks.stream().map(SealDigest::sealedBefore).toList();
+    }
+
+    /** The caller vouches that those marks lie on the same history. */
+    public SealDigestHistory with(Collection<SealDigest> more) {
+        var byTime = new TreeMap<Long, SealDigest>();
+        more.forEach(mark -> byTime.put(mark.sealedBefore(), mark));
+        marks.forEach(mark -> byTime.put(mark.sealedBefore(), mark));
+        var all = new ArrayList<>(byTime.values());
+        while (all.size() > MAX_MARKS) {
+            all.remove(leastMissed(all));
+        }
+        return new SealDigestHistory(all);
+    }
+
+    /** Finds the mark without which the gap would be smallest for its age. */
+    private static int leastMissed(List<SealDigest> marks) {
+        long newest = marks.getLast().sealedBefore();
+        return IntStream.range(1, marks.size() - DENSE_MARKS)
+                .boxed()
+                .min(Comparator.comparingDouble(
+                        i -> (double) (newest - marks.get(i - 1).sealedBefore())
+                                / (newest - marks.get(i + 1).sealedBefore())))
+                .orElseThrow();
+    }
+}

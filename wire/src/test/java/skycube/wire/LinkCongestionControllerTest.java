@@ -1,0 +1,93 @@
+package skycube.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Now;
+
+final class LinkCongestionControllerTest {
+    private static final long USUAL_RATE = 2_500_000;
+
+    /** A sender with endless backlog on a link with an endless queue. */
+    private static final class Link {
+        private record Packet(LinkControl.Flight flight, long acknowledgedAt) {}
+
+        final LinkCongestionController budget = new LinkCongestionController();
+        final Deque<Packet> packets = new ArrayDeque<>();
+        final long roundTripMillis;
+        long now;
+        double busyUntil;
+        long delivered;
+        long longestQueueMillis;
+        boolean isBold = true;
+
+        Link(long roundTripMillis) {
+            this.roundTripMillis = roundTripMillis;
+            budget.onDelivered(budget.onSent(20, new Now(-roundTripMillis, 0)), new Now(0, 0));
+        }
+
+        /** Returns the share of the link that was used. */
+        double run(long bytesPerSecond, int seconds) {
+            delivered = 0;
+            longestQueueMillis = 0;
+            for (long end = now + 1_000L * seconds; now < end; now += 10) {
+                while (!packets.isEmpty() && packets.element().acknowledgedAt <= now) {
+                    delivered += packets.element().flight.bytes();
+                    budget.onDelivered(packets.remove().flight, new Now(now, 0));
+                }
+                while (budget.hasRoom()) {
+                    long bytes = Math.min(isBold ? 500_000 : budget.boldestBytes(), budget.bytesPerSecond() / 5);
+                    busyUntil = Math.max(busyUntil, now) + 1_000.0 * bytes / bytesPerSecond;
+                    packets.add(new Packet(budget.onSent(bytes, new Now(now, 0)), (long) busyUntil + roundTripMillis));
+                }
+                longestQueueMillis = Math.max(longestQueueMillis, (long) busyUntil - now);
+            }
+            return (double) delivered / bytesPerSecond / seconds;
+        }
+    }
+
+    @Test
+    void aRateThatHasFallenRisesAgainWhileTheFarEndIsBusy() {
+        var link = new Link(100);
+        link.run(10_000, 300);
+        link.packets.forEach(packet -> link.budget.onAbandoned(packet.flight));
+        long fallen = link.budget.bytesPerSecond();
+
+        for (long now = link.now; now < link.now + 10_000; now += 1_000) {
+            LinkControl.Flight flight = link.budget.onSent(link.budget.bytesPerSecond() / 2, new Now(now, 0));
+            link.budget.onDeliveredLate(flight, new Now(now + 400, 0));
+        }
+
+        assertThat(link.budget.bytesPerSecond()).isGreaterThan(10 * fallen);
+    }
+
+    @ParameterizedTest(name = "round trip {0} ms")
+    @ValueSource(longs = {30, 150, 300})
+    void followsATenfoldDropAndTheReturnWithoutAStandingQueue(long roundTripMillis) {
+        var link = new Link(roundTripMillis);
+        link.run(USUAL_RATE, 10);
+        assertThat(link.run(USUAL_RATE, 20)).isGreaterThan(0.9);
+
+        link.run(USUAL_RATE / 10, 15);
+        assertThat(link.run(USUAL_RATE / 10, 60)).isGreaterThan(0.9);
+        assertThat(link.longestQueueMillis).isLessThan(1_000);
+
+        link.run(USUAL_RATE, 10);
+        assertThat(link.run(USUAL_RATE, 20)).isGreaterThan(0.9);
+    }
+
+    @ParameterizedTest(name = "round trip {0} ms")
+    @ValueSource(longs = {30, 150, 300})
+    void aFloodOnALinkThatDroppedWhileIdleQueuesLittle(long roundTripMillis) {
+        var link = new Link(roundTripMillis);
+        link.isBold = false;
+
+        link.run(USUAL_RATE / 10, 10);
+
+        assertThat(link.longestQueueMillis).isLessThan(1_500);
+    }
+}
