@@ -91,9 +91,11 @@ public final class SpillFiles {
 
     /** Zeroed bytes for what could also be computed again. It is empty unless most of the room is left to the slabs. */
     public Optional<MemorySegment> mapIfRoomy(long bytes) {
-        return 3 * (mappedBytes.get() + bytes) > capacityBytes()
-                ? Optional.empty()
-                : Optional.ofNullable(mapIfEasy(bytes));
+        return leavesMostRoom(bytes) ? Optional.ofNullable(mapIfEasy(bytes)) : Optional.empty();
+    }
+
+    private boolean leavesMostRoom(long bytes) {
+        return 3 * (mappedBytes.get() + bytes) <= capacityBytes();
     }
 
     /** As {@link #map}, but null if that would take a collection, or more mappings than the process can spare. */
@@ -117,7 +119,9 @@ public final class SpillFiles {
             }
             return slab;
         });
-        if (end[0] > 0 && mapIfEasy(end[0], file -> write(starts.keySet(), file)) instanceof MemorySegment mapped) {
+        if (end[0] > 0
+                && leavesMostRoom(end[0])
+                && mapIfEasy(end[0], file -> write(starts.keySet(), file)) instanceof MemorySegment mapped) {
             replacer.accept(slab ->
                     starts.get(slab) instanceof Long start ? new Slab(mapped.asSlice(start, slab.size())) : slab);
             return true;
