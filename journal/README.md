@@ -144,6 +144,7 @@ Older entries use [older names of classes](class-names.md).
 - [runs-of-the-first-releases](runs-of-the-first-releases.md): runs of the first releases.
 - [sixty-sites-again](sixty-sites-again.md): sixty real sites, flooded, with a hub lost.
 - [three-hundred-sites](three-hundred-sites.md): 300 sites and 10,000 queries, on many machines.
+- [check-of-sorted-files-and-growth](check-of-sorted-files-and-growth.md): checking sorted files, a growing fleet and the hub's new pace from outside.
 
 **Bugs in a site's log**
 - [accept-on-all-three](accept-on-all-three.md): accepting a loss gave up records that were still being copied.
