@@ -285,6 +285,7 @@ Older entries use [older names of classes](class-names.md).
 - [wrong-answers-at-hubs](wrong-answers-at-hubs.md): four wrong answers that had passed for limits.
 - [emptied-hub-revives-alerts](emptied-hub-revives-alerts.md): a hub on an emptied disk revived resolved alerts.
 - [exact-answer-degrades](exact-answer-degrades.md): an exact answer became degraded at equal coverage.
+- [renewed-chain-lacks-late](renewed-chain-lacks-late.md): open answers lacked their late counts after a chain was renewed.
 
 **Bugs under floods and costly requests**
 - [cold-compilers](cold-compilers.md): what a cold node compiles.

@@ -254,6 +254,11 @@ final class ViewReporter {
             follower.follow(cut.sealedBefore(), now);
         }
         follower.forgetUnfollowed();
+        if (goesOn) {
+            // The windows that are loaded again can be reported before the next refresh, so they need their late counts
+            // now.
+            follower.seal(cut.sealedBefore());
+        }
         cadence.hurry();
         refreshPrice = new SizeEstimator();
         topUpPrice = new SizeEstimator();

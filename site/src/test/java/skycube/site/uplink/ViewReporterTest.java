@@ -95,6 +95,28 @@ final class ViewReporterTest {
     }
 
     @Test
+    void aWindowThatIsLoadedAgainForANewChainHasItsLateCountInItsFirstReport() {
+        var cube = new SealedCube(Map.of(FIRST, flood(10, 0))) {
+            @Override
+            public long late(Span span) {
+                return 7;
+            }
+        };
+        var channel = new ViewReporter(cube, VIEW.id(), VIEW, Schema.CDN);
+        channel.demand(List.of(new ViewDemand(VIEW, new WindowSeries(60_000, 60_000, 0), 5_000, true, 0, true)), 0);
+        var cut = new Cube.Cut(1, 0, Map.of(VIEW.id(), new TreeMap<>()));
+        channel.onCut(cut);
+
+        channel.startOver(cut, NOW);
+        channel.poll(WindowAskHandler.Room.FOR_ANY, _ -> {}, NOW);
+        channel.topUp(List.of(), 50_000, new FrameDraft(encoder, timer, 0, 50_000, 50_000), NOW);
+
+        assertThat(decoder.decode(encoder.finish()).reports().getFirst().statuses())
+                .extracting(Report.Status::late)
+                .containsExactly(7L);
+    }
+
+    @Test
     void aSealThatLeapsByDaysMakesNoOutboxForTheWindowsInBetween() {
         var channel = new ViewReporter(new SealedCube(Map.of(FIRST, flood(0, 0))), VIEW.id(), VIEW, Schema.CDN);
         channel.demand(List.of(new ViewDemand(VIEW, new WindowSeries(60_000, 60_000, 0), 5_000, true, 0, true)), 0);
