@@ -95,7 +95,7 @@ public final class SpillFiles {
     }
 
     private boolean leavesMostRoom(long bytes) {
-        return 3 * (mappedBytes.get() + bytes) <= capacityBytes();
+        return 2 * (mappedBytes.get() + bytes) <= spareBytes.getAsLong() - bytes;
     }
 
     /** As {@link #map}, but null if that would take a collection, or more mappings than the process can spare. */
