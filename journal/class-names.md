@@ -780,3 +780,5 @@ Many were one word, and several stood for different things in different packages
 | wire.vote | `Frontier` | `FinalsFrontier` |
 | wire.vote | `LogMark` | `SealDigest` |
 | wire.vote | `LogTrail` | `SealDigestHistory` |
+
+After all of these, a second model described 53 of 60 other classes rightly, three of them narrowly. The aim was 54.
