@@ -48,6 +48,7 @@ Older entries use [older names of classes](class-names.md).
 - [log-formats](log-formats.md): logs as they are.
 - [nulls](nulls.md): nulls without a new data path.
 - [sorted-segments](sorted-segments.md): sorting record files once they have ended.
+- [ratis-changes](ratis-changes.md): what the site's log adds to Ratis.
 
 **A site's cube**
 - [aggregation](aggregation.md): totalling 400 views in the time of a few.
@@ -76,6 +77,8 @@ Older entries use [older names of classes](class-names.md).
 - [operators-bytes](operators-bytes.md): where 400 queries' bytes go, and why they miss 400 kB.
 - [percentile-bands](percentile-bands.md): histograms that are fine only near their percentiles.
 - [rules-at-many-sites](rules-at-many-sites.md): rules on ratios at 60 and 300 sites.
+- [operators-bytes-again](operators-bytes-again.md): a second attempt at 400 kB for 400 queries.
+- [shared-tails](shared-tails.md): a flood's keys cross once, whatever the windows.
 
 **At a hub**
 - [sql](sql.md): the choice of parser, and evaluating a query over bounds.
@@ -109,6 +112,7 @@ Older entries use [older names of classes](class-names.md).
 - [quotas](quotas.md): quotas by admission.
 - [three-hundred-sites-hub](three-hundred-sites-hub.md): a hub under hundreds of sites: what grew with sites times queries.
 - [upgrades](upgrades.md): upgrading node by node.
+- [three-hundred-sites-again](three-hundred-sites-again.md): 300 sites and 10,000 queries, tried again.
 
 **The sites' vote**
 - [claims](claims.md): the sites record a claim before a hub shows a final; what it costs, and what remains.
@@ -125,6 +129,8 @@ Older entries use [older names of classes](class-names.md).
 - [distinct-counts](distinct-counts.md): counting distinct clients by sending only the strays.
 - [try-corrupts-memory](try-corrupts-memory.md): why a lookup's values turned null.
 - [operators-spellings](operators-spellings.md): questions as operators and their tools spell them.
+- [dashboard-speed](dashboard-speed.md): panels, the first chart, and a top list with a percentile.
+- [more-questions](more-questions.md): questions that were refused without need.
 
 **Judging it**
 - [simulator](simulator.md): the bugs that it found, those planted to test it, and what it cannot show.
@@ -145,6 +151,11 @@ Older entries use [older names of classes](class-names.md).
 - [sixty-sites-again](sixty-sites-again.md): sixty real sites, flooded, with a hub lost.
 - [three-hundred-sites](three-hundred-sites.md): 300 sites and 10,000 queries, on many machines.
 - [check-of-sorted-files-and-growth](check-of-sorted-files-and-growth.md): checking sorted files, a growing fleet and the hub's new pace from outside.
+- [sixty-sites-third-run](sixty-sites-third-run.md): sixty real sites, a third time.
+- [soak](soak.md): ninety minutes under load and random faults.
+- [three-versions](three-versions.md): three versions under one workload with faults.
+- [last-check](last-check.md): the last independent check before 0.2.0.
+- [last-runs](last-runs.md): the referee's last runs before 0.2.0.
 
 **Bugs in a site's log**
 - [accept-on-all-three](accept-on-all-three.md): accepting a loss gave up records that were still being copied.
@@ -286,6 +297,9 @@ Older entries use [older names of classes](class-names.md).
 - [emptied-hub-revives-alerts](emptied-hub-revives-alerts.md): a hub on an emptied disk revived resolved alerts.
 - [exact-answer-degrades](exact-answer-degrades.md): an exact answer became degraded at equal coverage.
 - [renewed-chain-lacks-late](renewed-chain-lacks-late.md): open answers lacked their late counts after a chain was renewed.
+- [answers-that-fell-at-one-hub](answers-that-fell-at-one-hub.md): two open answers that fell at one hub.
+- [causes-of-failing-seeds](causes-of-failing-seeds.md): the failing seeds, sorted by cause.
+- [refusal-during-a-vote](refusal-during-a-vote.md): an edit was called refused, and took effect later.
 
 **Bugs under floods and costly requests**
 - [cold-compilers](cold-compilers.md): what a cold node compiles.
@@ -327,6 +341,7 @@ Older entries use [older names of classes](class-names.md).
 - [linear-status](linear-status.md): an idle hub froze on its own status.
 - [new-leader-in-flood](new-leader-in-flood.md): answers were late when a leader died just after a flooded window.
 - [watch-overflows](watch-overflows.md): a flooded listing stayed wide, and was held until it was 13.5 s stale.
+- [fresh-in-a-flood](fresh-in-a-flood.md): why flooded answers were over 12 s stale.
 
 **Bugs of security**
 - [false-claims](false-claims.md): one site could move a hub's time.

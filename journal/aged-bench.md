@@ -24,3 +24,20 @@ whole and half a retention before the run. When the run can start is not known u
 is placed late, by the time that the first took, and the retention is then set to what lines both up.
 
 [docs/lab.md](../docs/lab.md#an-old-cluster) lists what is lighter than in a real old cluster.
+
+## What the aged bench does, and where it is lighter than a real past
+
+Every 5 s of the past has a seal, a record and a pane, so there are as many seals, panes, roll-up files and finals as in a real
+cluster of that age. Two spans, each as long as the run, have the full rate. One lies a whole retention back and expires during
+the run. The other lies half a retention back and joins the roll-up during it. To line them up, the retention is a few minutes over
+24 hours, or over half the age if that is less. The output states it, and for how many seconds of the run that work had the full rate. If the
+nodes start later than planned, that is less than the run. It is a violation if sampled finals of the past are missing, or if the first minutes of those
+spans have not expired and joined the roll-up.
+
+What is lighter than in a cluster that has really run for that long:
+
+- Outside those spans a site gets 12 records a minute, so files are tiny. A node has about 170 segments where the full rate makes
+  thousands, a hub's store has 18 MB, and the daily scrubs have little to read.
+- The processes are new. They have no old heap, and the chains of frames begin anew.
+- The past has no faults, named producers, one-time questions or deleted queries.
+- A site's three nodes share their old files as hard links, so only the last to delete one frees its blocks.

@@ -151,7 +151,7 @@ Many were one word, and several stood for different things in different packages
 | cube.aggregate | `Conditions` | `FilterCompiler` |
 | cube.aggregate | `Derivation` | `ViewDerivation` |
 | cube.aggregate | `ExactValues` | `ExactPercentileView` |
-| cube.aggregate | `GroupValues` | `ProjectedGroupColumns` |
+| cube.aggregate | `GroupValues` | `ComputedColumnTable` |
 | cube.aggregate | `Projection` | `ComputedColumnProjection` |
 | cube.aggregate | `Router` | `FilterRouter` |
 | cube.aggregate | `Runs` | `BucketValueRuns` |
@@ -455,7 +455,7 @@ Many were one word, and several stood for different things in different packages
 | outer.cut | `Formulas` | `AggregateFormulas` |
 | outer.cut | `GroupPrinter` | `GroupExpressionPrinter` |
 | outer.cut | `GroupTables` | `GroupTableUnion` |
-| outer.cut | `Growth` | `ValueTrendAnalyzer` |
+| outer.cut | `Growth` | `MonotonicityAnalyzer` |
 | outer.cut | `ImpliedClauses` | `ImpliedClauseWriter` |
 | outer.cut | `KeyColumns` | `KeyColumnClassifier` |
 | outer.cut | `KeyList` | `SemiJoinKeyFilter` |
@@ -613,7 +613,7 @@ Many were one word, and several stood for different things in different packages
 | site.log.state | `Archive` | `RecordWriter` |
 | site.log.state | `Commands` | `CommandCodec` |
 | site.log.state | `CopyCheck` | `RestoredLogVerdict` |
-| site.log.state | `FleetNews` | `FactsFromHubs` |
+| site.log.state | `FleetNews` | `HubCheckResults` |
 | site.log.state | `Footprint` | `BatchSlices` |
 | site.log.state | `Holdings` | `RollUpProgress` |
 | site.log.state | `LeaseRequests` | `LeaseRequestCodec` |
@@ -782,3 +782,14 @@ Many were one word, and several stood for different things in different packages
 | wire.vote | `LogTrail` | `SealDigestHistory` |
 
 After all of these, a second model described 53 of 60 other classes rightly, three of them narrowly. The aim was 54.
+The seven that it misread were then renamed. The new names have not been tried on a reader.
+
+| package | old | new |
+| --- | --- | --- |
+| app.cli | `AuthorityCommand` | `CertificateAuthorityCommand` |
+| cube.aggregate | `ProjectedGroupColumns` | `ComputedColumnTable` |
+| hub.catalog | `CatalogQuorum` | `CatalogUpToDateCheck` |
+| outer.cut | `ValueTrendAnalyzer` | `MonotonicityAnalyzer` |
+| site.log.state | `FactsFromHubs` | `HubCheckResults` |
+| sql | `Operator` | `ArithmeticOperator` |
+| wire | `KeptFrom` | `AddedFieldStartTimes` |

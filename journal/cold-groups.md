@@ -58,11 +58,10 @@ still gave 3.3 GB, so that was not kept.
 
 Of ten flooded sites' CPU, the uplinks' threads are now a fifth, the compilers a sixth, totalling an eighth and sorting tails a tenth. The rest is ingest and the log.
 
-- A listing's tail is sorted and sent once for each length of window, and again for a copy of the query that names the site's region: six times here. A hub could merge a long window from the tails of short ones.
-  That is also why pages take more bytes than frames did.
+- A listing's tail was sorted and sent once for each length of window, which is why pages took more bytes than frames. [Windows now share their tails](shared-tails.md).
 - Half of what the uplink still spends on windows goes to the regular groups, which each window merges for itself.
 
 ## A small disk
 
 With disks of 160 MB and thirteen queries over a flood's keys, the increments took all the room to spill, and no window could load any more. The site began its chain anew for minutes, and made no final.
-Increments now leave two thirds of that room, as all else does that can be computed again. One run of that case then passed, where two had failed. No test of the project pins it.
+Increments now leave two thirds of that room, as all else does that can be computed again. One run of that case then passed, where two had failed. Test: `SpillFilesTest.aFloodsIncrementsLeaveRoomForAWindowThatMustLoad`.

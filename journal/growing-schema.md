@@ -27,6 +27,12 @@ Each was found by reading who uses a `Schema`, before the first run.
 - **The roll-up deletes files that it cannot explain.** A restored node would have deleted those with a measure that it had yet to hear of. A file now says how many fields it knows.
 - **A repeated batch is parsed again** for its bad lines. Under the new schema a saved line could be listed as rejected, and a shipper would offer it again. The log remembers the number of fields.
 
+## A new site with an old file
+
+It became healthy with the file's schema, and dropped the added fields of its first batch, long after the 15 s had passed. Its `kept_from` said so, but the values had a receipt and were gone.
+A hub shows each new node the schema at its start. Beginning the log with that would bind the site's files to columns that they never listed. So `AddedFieldsWait` only keeps the node at 503 until the
+log has as many fields, for 15 s at most, since a site that is cut off just then must still save.
+
 ## From when a site kept a field
 
 The time is the leader's clock in the command that stores the fleet, plus 2 s for the followers. It reaches the hubs in a new chain's first frame, and is stored in each final.

@@ -34,8 +34,12 @@ Tests: `HubReturnTest`, `BacklogPaceTest`.
 
 ## Sixty real sites
 
-With a hub killed in a flood, the stalest answer fell from 35 s to **18.5 s**. The 39 misses were top lists at the hub that had stayed, as the other returned. Their cause is not known.
-That run lacked [the fix of the watch lists](watch-overflows.md), and the refreshes' share of every other frame.
+With a hub killed in a flood, the stalest answer fell from 35 s to **18.5 s**. The 39 misses were top lists at the hub that had stayed, as the other returned. The run's recording shows why.
+The five that were printed were over five minutes, sliding by one. About 85 s into the flood their overlapping windows became 95% wide: each window had been charged for the increments that all of them share, so they outgrew
+the `OutboxBudget` and kept only caps. Such a window could not take back what it had sent, so each new chain loaded it again. For 6 to 12 s the site reported no window of that series.
+
+Shared increments now count once, and a window that keeps only caps carries them into the new chain. Tests: `WindowOutboxTest.overlappingWindowsAreChargedOnce…` and
+`HubReturnTest.norIsOneOfWhichTheSiteKeepsOnlyCaps`. With two real flooded sites and such a query, no answer was over 9.4 s stale after a hub's return.
 
 The returned hub also lacked one final of 120 million rows ten minutes later. `FinalsCopier` asked for one part of 2,048 rows in each round trip, and that final has 59,000.
 It now asks up to 2 MB ahead. We found that by reading, and have not repeated the run. Test: `HubReturnTest.aLargeFinalIsCopiedManyPartsAtATime`.

@@ -29,3 +29,12 @@ Of 236,416 records, 235,944 were saved once, none of them late, and the 472 bad 
 **The rate** is in [the manual](../docs/kafka.md#speed). An earlier run of 4 M records beside other work gave 208,000 a second for `json` and 131,000 for `envoy-json`, and was cut off before `envoy` had ended.
 Only clean records reached the 200,000 that were wanted, on three cores that the broker and the site shared. No quiet, larger machine was tried.
 A mapped line is written as JSON, compressed, decompressed and parsed again for the binary form. Mapping straight into a batch would save part of the 4.5 µs that clean records cost too. It was not built.
+
+**A profile** showed that this second parse is only 5% of a member's CPU. In a loop over mapped lines, the JDK's date formatters took a fifth of the time, so dates are now read from their digits.
+With that, and on four cores instead of three, one run gave 237,000 a second for `envoy-json` and 223,000 for `envoy`. Most of that gain is the fourth core: the CPU for a record fell from 12.6 to 10.1 µs,
+and from 13.8 to 11.6. The runs were not in turn. Half as many records, under the profiler, gave 170,000 and 178,000. There, regular expressions were up to 28%, compiling 15 to 18%, and the collector 12 to 15%.
+
+**TLS and SASL** worked as they were. But a wrong password at the start gave exit code 2, where the manual says 70.
+
+**One run of `KafkaSourceTest` saw only the first 2 of 10 rejected records.** Its reader stopped at the last stable offset, which a killed member's open transaction holds back for 10 s or more.
+That fits, since exactly those from before the kill were seen, but the broker's files were not kept. The reader now goes on to the topic's real end.

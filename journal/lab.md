@@ -59,3 +59,16 @@ their own.
 `lab/flink` totals 5 s windows in Flink 2.3 SQL, and builds real Kafka batches of Avro under zstd. On one
 minute of one site at full rate it shipped 19,004 kB, at 7.8 CPU-seconds per million records with start-up
 and compilation included. The generator made those lines at 450 ns each, a tenth of a core at full rate.
+
+## The audit across machines
+
+Each site reads its own records for the audited span into DuckDB,
+checks them against its receipts, and reduces them to mergeable totals. The observer compares the two
+hubs' final answers whole and keeps part of them. `report` adds up the totals and compares.
+
+- An answer of up to 200 groups is checked whole. For a percentile, sites count the values below, at
+  and above the one that was claimed.
+- A ranking by a count or sum is checked whole if the sites' own leaders, and the cap on all their
+  other groups, prove it, as they do on skewed traffic.
+- Any other answer is checked on its first 200 rows and on the groups whose keys have the least
+  hashes, which also finds rows that are missing. The report counts these as checked by sample.

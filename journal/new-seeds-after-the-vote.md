@@ -53,11 +53,10 @@ The causes below come from reading their scenarios, and none was replayed with a
 ## A further run
 
 `--seeds 3002501..3005000`, on 21fdf287, was stopped after twelve minutes, before its end. No final had differed or changed. Ten runs had failed on late answers, windows that were not final or a procedure that did not end.
-These four failed in other ways. None is traced, so each may be the product's fault or its judge's.
+Four failed in other ways.
 
-| seed | what broke | what had happened |
-| --- | --- | --- |
-| 3002613 | an open answer by region no longer had a site | A hub had rebooted, with that site's new region and a write-off waiting. |
-| 3004377 | a site's `through` fell to 0, with the mark `data_loss` | Its loss had been accepted two minutes before, and that hub had been removed while it ran. |
-| 3004156 | a site was not named as missing 0.7 s after a long outage | A write-off was decided in the same second. |
-| 3004326 | an `until` that was reported as not made was in force | The hubs were apart; one went back to an old disk, and the other was emptied. |
+| seeds | traced in |
+| --- | --- |
+| 3002613, 3004377 | [answers-that-fell-at-one-hub.md](answers-that-fell-at-one-hub.md) |
+| 3004156, 3004326 | [refusal-during-a-vote.md](refusal-during-a-vote.md) |
+| the other ten, and those of the tables above | [causes-of-failing-seeds.md](causes-of-failing-seeds.md), which also corrects some of the guesses here |

@@ -6,7 +6,7 @@ The independent check of the site's log found it. Our own tests had never had a 
 
 **The cause.** By default Ratis lets requests wait in a queue outside the log, where votes do not see them.
 
-**The fix.** That queue is off, and `ConfirmationGuard` enforces [the rule](../docs/site-log.md#what-a-receipt-rests-on): one append or
+**The fix.** That queue is off, and `ConfirmationGuard` enforces [the rule](ratis-changes.md#what-a-receipt-rests-on): one append or
 vote at a time, from the check of its term until its entries are synced.
 
 **The cost.** A follower reads its next request only when the last is synced, heartbeats included, so a leader whose two followers

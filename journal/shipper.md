@@ -152,3 +152,9 @@ made the log count as new, if every known file of it was gone. Paths are now res
 
 Real processes: 1,217,601 lines were written in 60 s, through 50 rotations of both kinds with gzip, 30 SIGKILLs of the
 shipper and one of each site node. None was lost or saved twice. `RealSourcesTest` does the like with a real nginx.
+
+## The marks by which a site remembers a file
+
+Names that begin with `skycube-mark:` are reserved for [the shipper](../docs/shipper.md#what-a-lost-state-costs). An empty batch under such a
+name gets 400 like any other. With sequence 1 it also makes the site remember the name for 8 days, and with sequence 0 it
+gets 409 if the site does.

@@ -45,6 +45,9 @@ Before the kill the second run sent 363 kB a minute. A trial without a hold send
 The first run sent less because it reported nothing for minutes. No node ran out of memory. The second run's audit found no wrong answer, and 1,081 batches that were over 15 s
 stale after the kill. The flood's found none wrong and 3,034 stale. The first was not audited. Followers total the records themselves in a hold, about 0.3 cores each. A hub went from 0.22 to 0.41 cores.
 
+On four cores of its own, at 7c643987 and without the flood, the same command kept every promise. Answers were 6.5 s stale at p99 and 13.9 s at worst, the finals came 14 s after the hold's end,
+the link carried 426 kB a minute, and the largest node took 2.7 GB. The flood was not repeated.
+
 The open slices' totals grow by about 30 MB a minute, and outgrew their 128 MB in the fourth. The cube then gave up the newest slices, and a new leader scanned those once for each view. The changes, which were not measured one by one:
 
 1. `HeldSliceBudget` spills the oldest layers. If the disk has no room, it gives up the old slices first.

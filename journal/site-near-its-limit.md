@@ -135,3 +135,27 @@ At ten times the rate a record cost no less, though the costs of an entry and of
 - **The JDK decrypts TLS in place,** which passes by its fast routine for GCM: 110 ns a long line. Jetty reads one record for each system call: 200 more.
 - **A named producer's body is copied,** in case its bad lines must be listed again: 60 ns a long line.
 - Gathering 12 MB of batches instead of 3 gained nothing in `views leader --queries 400`. zstd's quicker levels save a fifth of its time and add 4 bytes a record, which cost more than that.
+
+## The third round
+
+**Nothing was changed, and no aim is met.** Two profiles of young sites, with kernel frames, found no large cost but compiling. That was 27% of the first 80 s with short lines, though attaching the profiler adds to it.
+These shares bound what each remaining idea could gain. Most would also touch a safeguard.
+
+| cost | share | what removing it takes |
+| --- | ---: | --- |
+| reading long lines one TLS record at a time | 5%, over half of it the loopback's own work | larger buffers, which the limits on connections must then count |
+| decrypting them | 4% | native TLS, or a JDK that does not decrypt in place |
+| compressing a batch's texts | 2 to 3% | more bytes on every disk |
+| the leader's check of a forwarded batch | 1.5% | a bad entry could then stop all three nodes |
+| the copy of a named producer's body | 1% | a repeated batch might have to be sent a third time |
+| Ratis's checksum in plain Java | 0.7% | a patched Ratis |
+
+Two pairs ran side by side on four cores, once each, so they are rough: `site-cost --http --short-lines --warm-up 50 --seconds 40 8`. The figures are ns a record, with the change and without it.
+
+| change | first 50 s | next 40 s |
+| --- | ---: | ---: |
+| the ciphers are compiled ten times sooner (`CompileThresholdScaling` for `com/sun/crypto/provider`) | 3,648 and 3,771 | 2,601 and 2,650 |
+| that, and `-XX:+UseParallelGC -XX:ParallelGCThreads=2` | 3,257 and 3,644 | 2,420 and 2,561 |
+
+The first is within the noise. The second gains 11% and 6%, with the same receipts at p99, and is the next thing to try. It was not taken, because that collector stops a node for each full collection. A flooded node asks for those
+to free its spill, and a pause of a second can cost a leader its lead. It needs runs under a flood first.

@@ -26,3 +26,12 @@ in 6 s and checked them in 16 s. A hub signs them all at its first start under n
 
 **Tests.** `StolenSiteKeyTest` over TLS, `CatalogProofsTest` in the simulator, `ClusterIdTest` for the former authorities, and `SessionTest`.
 With the check switched off, all that forge or alter an entry fail.
+
+## How a hub protects its memory and disk
+
+- It hangs up on a message that no site would send.
+- It drops a frame that is too large, and has the site report anew. That is one that its heap has no room to decode. It is also one that
+  takes over 256 MB to apply, if that is more than the heap or than a third of the free disk. On a small disk its totals may take only a sixth of the room.
+  Any other frame is applied [in bounded memory](frame-fills-heap.md).
+- It [refuses the site](../docs/runbook.md#a-site-is-refused) once that site's unfinished windows need half of the heap for their index, or have nearly filled the disk.
+  A small disk keeps half of its room, up to 512 MB, to merge its files.

@@ -73,3 +73,16 @@ The first three have since been taken up: [a new leader](new-leader-in-flood.md)
 - A site still merges each of a flood's keys into its window's table, which is two fifths of the uplink's thread and most of its memory. Dropping them needs a way to say that a named group is only nearly exact.
 - A threshold whose caps must sum to less than the number of sites fetches every site's tail, where some would do.
 - A hub copied a large final from the other at one part a round trip. [That is mended](hub-returns.md#sixty-real-sites).
+
+## Bytes for each name, by kind of name
+
+These are bytes for each name
+with two counts, among half a million names of the kinds in `PageSizeTest`:
+
+| names | in frames | in pages |
+| --- | ---: | ---: |
+| 60 random bits under one domain; under eight | 6.05; 6.55 | 5.67; 6.12 |
+| paths with a UUID | 14.58 | 14.49 |
+| paths with four parameters | 7.44 | 7.17 |
+| paths with a number of eight digits | 1.86 | 1.44 |
+| three words out of 300 | 2.25 | 3.05 |

@@ -3,12 +3,12 @@
 import {readAddress, readInvestigation} from './address.js';
 import {showAlerts} from './alerts.js';
 import {call, pause} from './api.js';
-import {byId, html, show} from './dom.js';
+import {byId, hasSelectedText, html, show} from './dom.js';
 import {openEditor} from './editor.js';
 import {bytes, counted} from './format.js';
 import {costOf, followQuery, leaveAnswer, showLookBack, showNoSuchQuery, shownQuery, updateCost} from './answer.js';
 import {investigate, prepareRecords} from './records.js';
-import {showSites} from './sites.js';
+import {findSites, showSites} from './sites.js';
 
 const STATUS_EVERY_MILLIS = 1_000;
 /** A hub gives its status within a second, whatever else it is doing. */
@@ -59,6 +59,7 @@ async function refreshStatus() {
   warn(status.waiting_for ? `This hub is catching up: ${status.waiting_for}`
     : status.peer && !status.peer_reachable ? `Hub ${status.peer} is out of reach` : '');
   show('hub', `hub ${status.hub} · ${counted(status.queries, 'query', 'queries')} on ${counted(status.views, 'view')} · times are UTC`);
+  if (!hasSelectedText('warnings')) show('warnings', status.warnings.map(text => html('p', {}, text)));
   show('sign-out', `Sign out ${status.you}`);
   if (byId('main').hidden) {
     byId('main').hidden = false;
@@ -70,14 +71,15 @@ async function refreshStatus() {
 }
 
 /**
- * Opens the rule's answer, narrowed to the rows that have the alert's longest group value.
+ * Opens the rule's answer, narrowed to the rows that have the alert's longest group value. The hub's own alerts have
+ * no rule, and lead to their site.
  *
  * @param {Record<string, string>} alertLabels
  */
 async function openAlert({alertname, ...labels}) {
   if (!queries.some(query => query.name === alertname)) await refreshQueries();
   const query = queries.find(known => known.name === alertname);
-  if (!query) return;
+  if (!query) return findSites(labels.site ?? '');
   const group = Object.entries(labels).filter(([name]) => !Object.hasOwn(query.alert?.labels ?? {}, name));
   // A long value was cut, and ends in a digest.
   select(query, {group: Object.fromEntries(group), search: group.map(([, text]) => text.replace(/…[0-9a-f]{16}$/, '')).toSorted((a, b) => b.length - a.length)[0]});
@@ -102,6 +104,7 @@ async function refreshQueries() {
 
 function listQueries() {
   const matching = queries.filter(query => query.name.toLowerCase().includes(byId('query-filter').value.toLowerCase()));
+  if (byId('query-order').value === 'cost') matching.sort((a, b) => costOf(b) - costOf(a));
   show('queries', matching.slice(0, QUERIES_LISTED).map(query => html('button', {id: `query-${query.id}`, 'aria-current': query.id === shownQuery()?.id, click: () => select(query)},
     html('span', {}, query.name), html('span', {class: 'quiet'}, `${bytes(costOf(query))}/min`))),
   matching.length > QUERIES_LISTED && html('p', {class: 'quiet'}, `${counted(matching.length - QUERIES_LISTED, 'more query', 'more queries')}; type to find one.`));
@@ -128,7 +131,7 @@ byId('all-records').onclick = () => {
   leaveAnswer();
   investigate({});
 };
-byId('query-filter').oninput = listQueries;
+byId('query-filter').oninput = byId('query-order').onchange = listQueries;
 byId('sign-in').onsubmit = event => {
   event.preventDefault();
   // Chat programs put quotes around what is pasted, and no header may hold curly ones.

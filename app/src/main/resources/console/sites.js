@@ -1,19 +1,43 @@
-// A tile for each site. Tiles keep their places, so that an eye or a pointer can rest on one.
+// The sites' tiles. A few keep their places, so that a pointer can rest on one. Among many, those in trouble come first.
 
 import {call} from './api.js';
-import {byId, html, show} from './dom.js';
+import {byId, hasSelectedText, html, show} from './dom.js';
 import {bytes, counted, degradations, duration, some} from './format.js';
 
 const FAULTS = ['squeeze', 'flood', 'cut'];
+const FEW = 12;
+const TILES_SHOWN = 60;
+/** Each state's colour, with the worst state first. */
+const TONES = {refused: 'missing', missing: 'missing', 'silent producers': 'missing', degraded: 'degraded', ok: 'ok', retired: 'retired'};
 const tiles = new Map();
 
 export async function showSites(sites) {
-  for (const site of sites) {
-    if (!tiles.has(site.site)) tiles.set(site.site, byId('sites').appendChild(newTile(site.site)));
-    tiles.get(site.site).className = `site ${stateOf(site)}`;
-    tiles.get(site.site).firstChild.replaceChildren(...facts(site));
-  }
-  const named = (state, words) => {
+  byId('site-filter').oninput = () => drawTiles(sites);
+  if (!hasSelectedText('sites')) drawTiles(sites);
+  drawSummary(sites);
+  if (sessionStorage.demo) showFaults(await call('GET', `${sessionStorage.demo}/demo/sites`));
+}
+
+export const findSites = text => Object.assign(byId('site-filter'), {value: text}).dispatchEvent(new Event('input'));
+
+function drawTiles(sites) {
+  const wanted = byId('site-filter').value.trim().toLowerCase();
+  const matching = sites.filter(site => [site.site, site.region, wordFor(site)].join(' ').toLowerCase().includes(wanted));
+  const rank = site => sites.length > FEW ? Object.keys(TONES).indexOf(stateOf(site)) : 0;
+  tiles.forEach(tile => tile.hidden = true);
+  matching.toSorted((a, b) => rank(a) - rank(b)).slice(0, TILES_SHOWN).forEach(drawTile);
+  show('more-sites', matching.length > TILES_SHOWN && `${counted(matching.length - TILES_SHOWN, 'more site')}; type to find one.`);
+}
+
+function drawTile(site, place) {
+  if (!tiles.has(site.site)) tiles.set(site.site, byId('sites').appendChild(newTile(site.site)));
+  const tile = Object.assign(tiles.get(site.site), {className: `site ${TONES[stateOf(site)]}`, hidden: false});
+  tile.style.order = place;
+  tile.firstChild.replaceChildren(...facts(site));
+}
+
+function drawSummary(sites) {
+  const named = (state, words = state) => {
     const names = sites.filter(site => stateOf(site) === state).map(site => site.site);
     return names.length > 0 && ` · ${words}: ${some(names)}`;
   };
@@ -21,21 +45,22 @@ export async function showSites(sites) {
   const total = sites.reduce((sum, site) => sum + site.bytes_per_minute, 0);
   // One costly question makes sound sites send less detail for it, so that is no verdict on their health.
   show('sites-summary', `${inService.filter(site => site.reachable).length} of ${inService.length} reporting · ${bytes(total)} a minute in all`,
-    named('missing', 'missing'), named('degraded', 'less detail for the costliest queries'));
-  if (sessionStorage.demo) showFaults(await call('GET', `${sessionStorage.demo}/demo/sites`));
+    named('refused'), named('missing'), named('silent producers'), named('degraded', 'less detail for the costliest queries'));
 }
 
 function stateOf(site) {
-  if (!site.reachable) return site.retired ? 'retired' : 'missing';
-  return site.degraded_by.length > 0 ? 'degraded' : 'ok';
+  if (!site.reachable) return site.retired ? 'retired' : site.refused ? 'refused' : 'missing';
+  return site.silent_producers > 0 ? 'silent producers' : site.degraded_by.length > 0 ? 'degraded' : 'ok';
 }
 
+const wordFor = site => stateOf(site) === 'degraded' ? degradations(site.degraded_by) : stateOf(site);
+
 function facts(site) {
-  const word = stateOf(site) === 'degraded' ? degradations(site.degraded_by) : stateOf(site);
+  const word = wordFor(site);
   const heard = site.silent_ms === null ? 'never heard' : `${duration(site.silent_ms)} ago`;
   const capacity = site.link_bytes_per_second > 0 ? ` of ${bytes(site.link_bytes_per_second)}` : '';
   return [
-    html('div', {title: `${site.site} in ${site.region}: ${word}`}, html('b', {}, site.site), ' ', html('span', {class: 'word'}, word)),
+    html('div', {title: `${site.site} in ${site.region}: ${site.refused ?? word}`}, html('b', {}, site.site), ' ', html('span', {class: 'word'}, word)),
     html('div', {class: 'quiet', title: `When it was last heard, and what it sends of what it believes its link can carry. By way of hub ${site.route ?? '(none)'}.`},
       `${heard} · ${bytes(Math.round(site.bytes_per_minute / 60))}${capacity}/s`),
     html('div', {class: 'quiet', title: `${counted(site.windows_owed, 'ended window')} waiting for it`}, backlog(site)),

@@ -25,22 +25,26 @@ export function drawAnswer(answer, {keys, keyOf, series, selection, offset = 0, 
   show('rows', answer && table(answer.columns, answer.rows, column => keys.includes(column), {selection, onColumn, rowAttributes, firstRank: offset + 1}));
 }
 
-const badge = (tone, text) => html('span', {class: `badge ${tone}`}, text);
+const badge = (tone, text, title = '') => html('span', {class: `badge ${tone}`, title}, text);
+
+/** Names the first few sites, so that hundreds do not push the rows off the screen. Its tooltip has them all. */
+const sitesBadge = (tone, label, names, describe = name => name) =>
+  names.length > 0 && badge(tone, `${label}: ${some(names)}`, names.map(describe).join(', '));
 
 export function coverage(answer) {
   const {start, end} = answer.window;
   const sites = Object.entries(answer.sites);
-  const degraded = sites.filter(([, site]) => site.degraded_by).map(([name, site]) => `${name} (${degradations(site.degraded_by)})`);
+  const marked = mark => sites.filter(([, site]) => site[mark]).map(([name]) => name);
   const late = sites.reduce((sum, [, site]) => sum + (site.late ?? 0), 0);
   const exact = answer.missing.length > 0 ? 'exact for what has come' : 'exact so far';
   return [
     html('b', {title: day(start)}, `${clock(start)} to ${clock(end)}`),
     answer.final ? badge('final', 'final') : answer.exact ? badge('open', exact) : badge('degraded', 'within bounds'),
-    answer.missing.length > 0 && badge('missing', `missing: ${answer.missing.join(', ')}`),
-    ...Object.keys(answer.sites).filter(site => answer.sites[site].data_loss).map(site => badge('missing', `lost data: ${site}`)),
-    ...Object.keys(answer.sites).filter(site => answer.sites[site].silent_producers).map(site => badge('missing', `silent producers: ${site}`)),
-    answer.written_off && badge('retired', `written off: ${answer.written_off.join(', ')}`),
-    degraded.length > 0 && badge('degraded', `less detail from ${some(degraded)}`),
+    sitesBadge('missing', 'missing', answer.missing),
+    sitesBadge('missing', 'lost data', marked('data_loss')),
+    sitesBadge('missing', 'silent producers', marked('silent_producers')),
+    sitesBadge('retired', 'written off', answer.written_off ?? []),
+    sitesBadge('degraded', 'less detail', marked('degraded_by'), name => `${name} (${degradations(answer.sites[name].degraded_by)})`),
     html('span', {id: 'coverage', class: 'quiet'}, sitesCovered(answer), late > 0 && ` · ${counted(late, 'late record')}`),
   ];
 }

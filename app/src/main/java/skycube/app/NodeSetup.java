@@ -72,7 +72,7 @@ public record NodeSetup(
         return new Nodes(List.of(info()), List.of());
     }
 
-    /** Only for a site node. */
+    /** This node's site. Only a site node may call it. */
     public Topology.Site site() {
         return topology.site(identity.member());
     }
@@ -97,12 +97,9 @@ public record NodeSetup(
      * For a hub's link port: it trusts the topology's site nodes and the other hub. The topology may be outdated, so it
      * also trusts the fleet's hubs, and those of the fleet's sites that have not left. A removed hub is let
      * in only to be told so.
+     *
+     * @param isStillNeeded whether a site has yet to leave, although its service may have ended
      */
-    public Tls linkTls(Supplier<Fleet> fleet) {
-        return linkTls(fleet, _ -> false);
-    }
-
-    /** @param isStillNeeded whether a site has yet to leave, although its service may have ended */
     public Tls linkTls(Supplier<Fleet> fleet, Predicate<String> isStillNeeded) {
         var listed = Set.copyOf(Identity.allIn(topology));
         return tls(peer ->

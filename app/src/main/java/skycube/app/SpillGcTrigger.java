@@ -9,8 +9,8 @@ import java.util.function.LongSupplier;
 import skycube.cube.SpillFiles;
 
 /**
- * Sees to it that unused slabs give their room on the disk back. They are old objects, and a node that is idle or has
- * stepped aside might never collect those by itself.
+ * Triggers garbage collections, so that unused slabs give back their room on the disk. They are old objects, which a
+ * node that is idle or has stepped aside might never collect by itself.
  */
 public final class SpillGcTrigger {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);

@@ -2,7 +2,7 @@ package skycube.app;
 
 import skycube.cube.Now;
 
-/** This machine's time, in the form that logic is told it. */
+/** Reads this machine's clocks. The logic never does, and is passed the result instead. */
 public final class SystemClock {
     private static final long ORIGIN_NANOS = System.nanoTime();
 

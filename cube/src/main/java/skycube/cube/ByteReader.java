@@ -42,8 +42,7 @@ public final class ByteReader {
     }
 
     public long signed() {
-        long value = varint();
-        return value >>> 1 ^ -(value & 1);
+        return ZigZag.decode(varint());
     }
 
     /** A varint from 0 up to, but without, the limit. */

@@ -61,7 +61,7 @@ public final class ByteWriter {
     }
 
     public ByteWriter signed(long value) {
-        return varint(value << 1 ^ value >> 63);
+        return varint(ZigZag.encode(value));
     }
 
     /** Eight bytes, highest first, so that numbers that are not negative sort as their bytes do. */

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link GroupKeyBuilder} as a value, for the few that are handled one by one. */
+/**
+ * The key that a {@link GroupKeyBuilder} has built, as a value. Only the few keys that are handled one by one take this
+ * form.
+ */
 public final class GroupKey implements Comparable<GroupKey> {
     private final byte[] bytes;
 

@@ -19,9 +19,7 @@ public final class HashOrderedKeys {
     /** Returns, by row, the key's row in the other set or {@link NumberedKeySet#ABSENT}. */
     public int[] rowsIn(NumberedKeySet other) {
         int[] rows = new int[keys.size()];
-        for (long entry : entries) {
-            rows[NumberedKeySet.rowOf(entry)] = other.findKeyOf(entry, keys);
-        }
+        other.findAll(entries, keys, rows);
         return rows;
     }
 

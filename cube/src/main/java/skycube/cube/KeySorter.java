@@ -16,7 +16,7 @@ public final class KeySorter {
     private final NumberedKeySet keys;
     private final int[] rows;
 
-    /** By place, four bytes of a key above its row. */
+    /** For each place, four bytes of a key in the upper half, and the key's row in the lower. */
     private final long[] words;
 
     private final Deque<Tie> ties = new ArrayDeque<>();

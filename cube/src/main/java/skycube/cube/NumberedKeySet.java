@@ -3,12 +3,13 @@ package skycube.cube;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 
 /**
- * A set of byte strings, numbered from 0 in the order of their arrival. Keys are hostile, so the hash has a secret
- * seed; nothing but speed depends on it.
+ * A set of byte strings, numbered from 0 in the order of their arrival. An attacker may choose the keys, so the hash
+ * has a secret seed. Nothing but speed depends on it.
  *
  * <p>One thread may add. Any number may read a set that no longer changes, or a {@link #snapshot}.
  */
@@ -16,6 +17,7 @@ public final class NumberedKeySet {
     public static final int ABSENT = -1;
 
     private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
+    private static final int ENTRIES_AHEAD = 128;
     private static final int MIN_SIZE_TO_FETCH_AHEAD = 256;
     /** Fetching ahead copies the keys, which long ones are not worth. */
     private static final int MAX_FETCHED_BYTES = 1 << 16;
@@ -135,7 +137,7 @@ public final class NumberedKeySet {
             sum += slots.word(list.hashes[i] >>> -slotBits);
         }
         for (int i = 0; i < list.size; i++) {
-            list.rows[i] = likelyRow(list.hashes[i]);
+            list.rows[i] = Math.max(0, firstRowWith(list.hashes[i]));
         }
         fetchAhead(list.rows, 0, list.size);
         fetched += sum;
@@ -154,13 +156,13 @@ public final class NumberedKeySet {
         fetched = sum;
     }
 
-    /** The first row with that hash, or any row if there is none. */
-    private int likelyRow(long hash) {
+    /** The first row with that hash, or {@link #ABSENT}. */
+    private int firstRowWith(long hash) {
         long mask = (1L << slotBits) - 1;
         for (long slot = hash >>> -slotBits; ; slot = (slot + 1) & mask) {
             long entry = slots.word(slot);
             if (entry == 0 || haveSameHash(entry, hash)) {
-                return Math.max(0, (int) entry - 1);
+                return rowOf(entry);
             }
         }
     }
@@ -271,8 +273,36 @@ public final class NumberedKeySet {
         return length(row) == length && bytes.matches(offsets.word(row), key, from, length);
     }
 
-    /** The row of the key for which that entry of the other's slots stands. Only the thread that adds may call it. */
-    int findKeyOf(long wanted, NumberedKeySet other) {
+    /**
+     * Notes, by the other's row, the row here of each key for which those entries of its slots stand. It finds the rows by their
+     * hashes first, so that the misses of comparing the keys overlap. Only the thread that adds may call it.
+     */
+    void findAll(long[] entries, NumberedKeySet other, int[] rows) {
+        Arrays.fill(rows, ABSENT);
+        long[] hits = new long[ENTRIES_AHEAD];
+        int[] ours = new int[ENTRIES_AHEAD];
+        int[] theirs = new int[ENTRIES_AHEAD];
+        for (int from = 0; from < entries.length; from += ENTRIES_AHEAD) {
+            int to = Math.min(entries.length, from + ENTRIES_AHEAD);
+            for (int at = from; at < to; at++) {
+                fetched += slots.word(entries[at] >>> -slotBits);
+            }
+            int count = 0;
+            for (int at = from; at < to; at++) {
+                hits[count] = entries[at];
+                theirs[count] = rowOf(entries[at]);
+                ours[count] = firstRowWith(entries[at]);
+                count += ours[count] == ABSENT ? 0 : 1;
+            }
+            fetchAhead(ours, 0, count);
+            other.fetchAhead(theirs, 0, count);
+            for (int hit = 0; hit < count; hit++) {
+                rows[theirs[hit]] = findKeyOf(hits[hit], other);
+            }
+        }
+    }
+
+    private int findKeyOf(long wanted, NumberedKeySet other) {
         int row = rowOf(wanted);
         long mask = (1L << slotBits) - 1;
         for (long slot = wanted >>> -slotBits; ; slot = (slot + 1) & mask) {

@@ -6,8 +6,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * A closer look at a range: how its values fall into narrower pieces. One split divides a range by {@value #WAYS}, so
- * a few rounds lead from a bucket to the exact value at a rank, without the rest of the bucket ever being sent.
+ * Says how the values in a range fall into narrower pieces. One split divides a range by {@value #WAYS}, so a few
+ * rounds lead from a bucket to the exact value at a rank, and the rest of the bucket is never sent.
  *
  * @param pieces those that hold values, ascending
  */

@@ -10,9 +10,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides where a new {@link Slab} lies. As a rule, small ones go on the heap. Large ones go into the {@link SpillFiles}, and so do
- * middling ones once the heap is half full. One that neither has room for is refused with a {@link SpillFiles.NoRoomException}. The
- * table that wanted it is then half changed, and must be thrown away.
+ * Decides where a new {@link Slab} lies. As a rule, small ones go on the heap. Large ones go into the {@link
+ * SpillFiles}, and so do medium ones once the heap is half full. If neither has room, it throws a {@link
+ * SpillFiles.NoRoomException}. The table that wanted the slab is then half changed, and must be thrown away.
  */
 public final class SlabPlacement {
     private static final long MAX_HEAP_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 1 << 28);

@@ -14,6 +14,10 @@ public record Span(long start, long end) implements Comparable<Span> {
         return end - start;
     }
 
+    public boolean encloses(Span part) {
+        return start <= part.start && part.end <= end;
+    }
+
     public boolean contains(long millis) {
         return start <= millis && millis < end;
     }

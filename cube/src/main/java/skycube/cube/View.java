@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param keys the group columns, less those of {@link Column.Location}
  * @param measures the first is always {@link Measure#RECORDS}, which tells whether a group exists
  * @param distributions the columns whose values are counted, for percentiles
- * @param first null unless it lists records
+ * @param listing null unless it lists records
  */
 public record View(
         Filter filter,
         List<Column> keys,
         List<Measure> measures,
         List<Distribution> distributions,
-        @Nullable RecordListingSpec first) {
+        @Nullable RecordListingSpec listing) {
     /** A total over the group's records that pass the filter. Only a count has no column, and the others pass over nulls. */
     public record Measure(Fold fold, @Nullable Column column, Filter filter) {
         public static final Measure RECORDS = new Measure(Fold.COUNT, null, Filter.ALL);
@@ -58,11 +58,11 @@ public record View(
                                 .map(sum -> new Measure(Fold.NULLS, sum.column, sum.filter)),
                         distributions.stream().map(values -> new Measure(Fold.NULLS, values.column, values.filter)))
                 .filter(count -> count.column != null && count.column.canBeNull());
-        return new View(filter, keys, Stream.concat(measures.stream(), counts).toList(), distributions, first);
+        return new View(filter, keys, Stream.concat(measures.stream(), counts).toList(), distributions, listing);
     }
 
     public boolean listsRecords() {
-        return first != null;
+        return listing != null;
     }
 
     /** Text that is equal for equal views only, in every version. */
@@ -74,7 +74,7 @@ public record View(
                                 distributions.stream().map(Distribution::canonical))
                         .collect(Collectors.joining(", ", "[", "]"))
                 + where(filter) + " BY " + keys.stream().map(Column::canonical).toList()
-                + (first == null ? "" : first.canonical());
+                + (listing == null ? "" : listing.canonical());
     }
 
     /** Names the view on disk and on the link. It is computed on each call, so keep it. */
@@ -128,7 +128,7 @@ public record View(
     public Stream<ScalarExpression> scalars() {
         return Stream.concat(
                 computedColumns().map(Column.Computed::scalar),
-                Stream.ofNullable(first).flatMap(RecordListingSpec::scalars));
+                Stream.ofNullable(listing).flatMap(RecordListingSpec::scalars));
     }
 
     public ViewShape shape() {

@@ -9,6 +9,7 @@ package skycube.cube;
  * @param depth about how many of the largest groups the query shows, as a first guess until the hub steers
  * @param listsAll whether every group is wanted once a window is sealed
  * @param reachMillis a new chain also reports the windows that were sealed up to this long ago, together with the open ones
+ * @param wantsOnlyWatchedHistograms whether a count will do for the histograms of a group that the hub does not watch
  */
 public record ViewDemand(
         long id,
@@ -19,7 +20,8 @@ public record ViewDemand(
         boolean whole,
         int depth,
         boolean listsAll,
-        long reachMillis) {
+        long reachMillis,
+        boolean wantsOnlyWatchedHistograms) {
     /** A window that ended less than this ago may have batches that no hub has heard of. */
     private static final long JUST_ENDED_MILLIS = 45_000;
 
@@ -32,13 +34,26 @@ public record ViewDemand(
             boolean whole,
             int depth,
             boolean listsAll) {
-        this(id, view, windows, until, refreshMillis, whole, depth, listsAll, 0);
+        this(id, view, windows, until, refreshMillis, whole, depth, listsAll, 0, false);
     }
 
     /** The same for those panes of its windows. */
     public ViewDemand byPanes(WindowSeries panes) {
         return new ViewDemand(
-                id, view, panes, until, refreshMillis, whole, depth, listsAll, windows.length() + JUST_ENDED_MILLIS);
+                id,
+                view,
+                panes,
+                until,
+                refreshMillis,
+                whole,
+                depth,
+                listsAll,
+                windows.length() + JUST_ENDED_MILLIS,
+                false);
+    }
+
+    public ViewDemand withOnlyWatchedHistograms() {
+        return new ViewDemand(id, view, windows, until, refreshMillis, whole, depth, listsAll, reachMillis, true);
     }
     /** A demand that has no end, under the view's own id. */
     public ViewDemand(View view, WindowSeries windows, long refreshMillis, boolean whole, int depth, boolean listsAll) {

@@ -24,21 +24,21 @@ class BatchJoinerTest {
     private static final Column.Field DOMAIN = Schema.CDN.fields().getFirst();
     private static final Column.Field STATUS = Schema.CDN.fields().get(2);
 
-    private final BatchJoiner gathering = new BatchJoiner();
+    private final BatchJoiner joiner = new BatchJoiner();
 
     @Test
     void joinedBatchesKeepTheirOrderShareADictionaryAndCarryTheirBookedTimes() {
-        gathering.add(new PositionedBatch(1, 0, batch(1_000, 200, "a", "b")));
-        gathering.add(new PositionedBatch(2, 0, batch(2_000, 300)));
-        gathering.add(new PositionedBatch(3, 5_000, batch(3_000, 404, "c", "a")));
+        joiner.add(new PositionedBatch(1, 0, batch(1_000, 200, "a", "b")));
+        joiner.add(new PositionedBatch(2, 0, batch(2_000, 300)));
+        joiner.add(new PositionedBatch(3, 5_000, batch(3_000, 404, "c", "a")));
 
-        Batch joined = gathering.take();
+        Batch joined = joiner.take();
 
         assertThat(joined.times()).containsExactly(1_000, 1_000, 5_000, 5_000);
         assertThat(joined.integers(STATUS)).containsExactly(200, 200, 404, 404);
         assertThat(IntStream.range(0, 4).mapToObj(joined.texts(DOMAIN)::text)).containsExactly("a", "b", "c", "a");
         assertThat(joined.texts(DOMAIN).entries()).isEqualTo(3);
-        assertThat(gathering.memoryBytes()).isZero();
+        assertThat(joiner.memoryBytes()).isZero();
     }
 
     @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +38,22 @@ class SpillFilesTest {
         mapAndDrop();
 
         assertThat(spill.map(MEGABYTE).byteSize()).isEqualTo(MEGABYTE);
+    }
+
+    @Test
+    void aFloodsIncrementsLeaveRoomForAWindowThatMustLoad() {
+        long[] spareBytes = {30 * MEGABYTE};
+        spill = new SpillFiles(folder, () -> spareBytes[0], () -> {});
+        var increments = new ArrayList<>(List.of(new Slab(MEGABYTE)));
+
+        while (spill.takeIn(increments::replaceAll)) {
+            spareBytes[0] -= MEGABYTE;
+            increments.add(new Slab(MEGABYTE));
+        }
+
+        assertThat(increments.getFirst().array()).isNull();
+        assertThat(spill.map(20 * MEGABYTE).byteSize()).isEqualTo(20 * MEGABYTE);
+        Reference.reachabilityFence(increments);
     }
 
     private void mapAndDrop() {

@@ -93,7 +93,7 @@ public final class DuckDbPool implements AutoCloseable {
     }
 
     /** Starts the first child in the background, unless there is one. */
-    public void prestart() {
+    private void prestart() {
         if (runningChildren() == 0) {
             startChild();
         }

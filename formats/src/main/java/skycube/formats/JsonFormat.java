@@ -2,7 +2,10 @@ package skycube.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-/** Each line is a record as it stands. One that surely is none stays on this machine, since it may hold anything. */
+/**
+ * The format in which each line is a record already. A line that surely is none is not sent, since it may hold
+ * anything.
+ */
 final class JsonFormat implements LineFormat {
     @Override
     public ParsedLine parseText(byte[] text) {

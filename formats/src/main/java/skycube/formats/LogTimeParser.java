@@ -7,8 +7,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogTimeParser {
     static final long NANOS_PER_MILLI = 1_000_000;
 
-    private static final DateTimeFormatter COMMON_DATE = DateTimeFormatter.ofPattern("dd/MMM/yyyy", Locale.ENGLISH);
+    private static final List<String> MONTHS = List.of("Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec".split(" "));
     private static final Pattern CALENDAR =
             Pattern.compile("(?:(?<common>\\d\\d/\\w{3}/\\d{4}):|(?<date>\\d{4}[-/]\\d\\d[-/]\\d\\d)[Tt \t])"
                     + "(?<time>\\d\\d:\\d\\d:\\d\\d(?:[.,]\\d{1,9})?)"
@@ -45,8 +44,7 @@ public final class LogTimeParser {
         Matcher parts = CALENDAR.matcher(time);
         try {
             if (parts.matches()) {
-                ZonedDateTime zoned = ZonedDateTime.of(
-                        dateOf(parts), LocalTime.parse(parts.group("time").replace(',', '.')), zoneOf(parts, zone));
+                ZonedDateTime zoned = ZonedDateTime.of(dateOf(parts), timeOf(parts.group("time")), zoneOf(parts, zone));
                 return Math.multiplyExact(zoned.toEpochSecond(), 1_000_000_000) + zoned.getNano();
             }
             BigDecimal number = LogValueParser.decimal(time);
@@ -74,10 +72,25 @@ public final class LogTimeParser {
         };
     }
 
+    /** The pattern has checked where the digits stand. A {@code DateTimeFormatter} would take a fifth of a whole line's time. */
     private static LocalDate dateOf(Matcher parts) {
-        return parts.group("common") instanceof String common
-                ? LocalDate.parse(common, COMMON_DATE)
-                : LocalDate.parse(parts.group("date").replace('/', '-'));
+        if (parts.group("common") instanceof String date) {
+            return LocalDate.of(digits(date, 7, 11), 1 + MONTHS.indexOf(date.substring(3, 6)), digits(date, 0, 2));
+        }
+        String date = parts.group("date");
+        return LocalDate.of(digits(date, 0, 4), digits(date, 5, 7), digits(date, 8, 10));
+    }
+
+    private static LocalTime timeOf(String time) {
+        int nanos = 0;
+        for (int at = "00:00:00.".length(), worth = 100_000_000; at < time.length(); at++, worth /= 10) {
+            nanos += worth * (time.charAt(at) - '0');
+        }
+        return LocalTime.of(digits(time, 0, 2), digits(time, 3, 5), digits(time, 6, 8), nanos);
+    }
+
+    private static int digits(String text, int from, int to) {
+        return Integer.parseInt(text, from, to, 10);
     }
 
     private static ZoneId zoneOf(Matcher parts, @Nullable ZoneId otherwise) {

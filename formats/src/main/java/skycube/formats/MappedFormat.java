@@ -7,7 +7,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** @param skip matches the lines that a server writes beside its requests */
+/**
+ * A format that splits a line by a {@link LineLayout}, and makes a record of its fields by a {@link FieldMapping}.
+ *
+ * @param skip matches the lines that a server writes beside its requests
+ */
 record MappedFormat(String description, LineLayout layout, Optional<Pattern> skip, FieldMapping mapping, Duration delay)
         implements LineFormat {
     @Override

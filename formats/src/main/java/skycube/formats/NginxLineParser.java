@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import skycube.formats.NginxVariablePatterns.Shape;
 
 /**
- * One of nginx's {@code log_format}s, run backwards. Lines come as ISO 8859-1, a character for each byte.
+ * Parses the lines that one of nginx's {@code log_format}s writes. Lines come as ISO 8859-1, a character for each byte.
  *
  * <p>A value without quotes may hold the format's own separators, so a line can fit in several ways. The lazy and the greedy
  * match are the two extremes, and a value is certain only if both find it in the same place.

@@ -1,8 +1,8 @@
 package skycube.formats;
 
 /**
- * A line that a pattern may read only so often. A client's header full of spaces could otherwise keep a match busy for
- * hours.
+ * Wraps a line, and limits how often a pattern may read it. A client's header full of spaces could otherwise keep a
+ * match busy for hours.
  */
 final class RegexReadLimiter implements CharSequence {
     static final class TooManyReads extends RuntimeException {}

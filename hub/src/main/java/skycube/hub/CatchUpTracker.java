@@ -26,7 +26,7 @@ final class CatchUpTracker {
     /** A thousand sites take about this long to begin their new chains in turn. */
     private static final long RENEWALS_MILLIS = 120_000;
 
-    /** A turn counts as at most this long. */
+    /** A longer gap between two turns counts as only this much waiting. */
     private static final long LONG_TURN_MILLIS = 500;
 
     private static final String ANYONE = "the other hub or any site, none of which it has heard since it started, so it"
@@ -37,9 +37,9 @@ final class CatchUpTracker {
                     + " has its queries. Start a site's nodes with the present secrets";
 
     private final LinkComponents links;
-    private final FleetManager keeper;
+    private final FleetManager fleetManager;
     private final FleetVoting voting;
-    private final CatalogSigner keys;
+    private final CatalogSigner signer;
     /** Whether the folder was current at the start, or another node has since sent its catalog. */
     private boolean hasCatalog;
     /** When it first had a catalog to go by, moved forward by the time that the hub has not run since. */
@@ -47,22 +47,23 @@ final class CatchUpTracker {
 
     CatchUpTracker(
             LinkComponents links,
-            FleetManager keeper,
+            FleetManager fleetManager,
             FleetVoting voting,
-            CatalogSigner keys,
+            CatalogSigner signer,
             boolean isStoreCurrent,
             Now start) {
         this.links = links;
-        this.keeper = keeper;
+        this.fleetManager = fleetManager;
         this.voting = voting;
-        this.keys = keys;
+        this.signer = signer;
         hasCatalog = isStoreCurrent;
         startedAt = start.elapsed();
     }
 
     /** @param gapMillis the time since the hub's last turn */
     void onTurn(long gapMillis, Now now) {
-        // Nobody could be heard in a long gap, as before the first turn on a busy machine, so it uses up no patience.
+        // The hub hears nobody in a long gap, as before its first turn on a busy machine. So the gap does not count as
+        // waiting.
         startedAt = hasCatalog
                 ? Math.min(now.elapsed(), startedAt + Math.max(0, gapMillis - LONG_TURN_MILLIS))
                 : now.elapsed();
@@ -85,8 +86,8 @@ final class CatchUpTracker {
         if (!hasCatalog) {
             return Optional.of(ANYONE);
         }
-        if (!keeper.hasFleet()
-                && keys.followsEarlierSecrets()
+        if (!fleetManager.hasFleet()
+                && signer.followsEarlierSecrets()
                 && !links.sites().inService(now).isEmpty()) {
             return Optional.of(ANY_SITE);
         }
@@ -103,28 +104,30 @@ final class CatchUpTracker {
             return Optional.of("the rest of a site's catalog");
         }
         boolean awaitsChange = now.since(startedAt) < CONFIRMATION_MILLIS;
-        if ((patient && !keeper.isRequestSettled()) || (awaitsChange && keeper.isCheckingRemoval())) {
+        if ((patient && !fleetManager.isRequestSettled()) || (awaitsChange && fleetManager.isCheckingRemoval())) {
             return Optional.of("agreement on the edit of its topology");
         }
         if (awaitsChange && voting.isDeciding(now)) {
             return Optional.of("the sites' vote on a change of the fleet");
         }
         return links.sites().inService(now).stream()
-                .filter(receiver -> (patient || isBeingRenewed(receiver, now))
-                        && !(receiver.isSpeaking(now)
-                                && receiver.recency().hasFreshNews()
-                                && (links.hasPeersCatalog()
-                                        || links.catalogs()
-                                                .hasCatalogOf(receiver.site().name()))))
+                .filter(receiver -> (patient || isBeingRenewed(receiver, now)) && !hasCaughtUpWith(receiver, now))
                 .findFirst()
                 .map(receiver -> "news of the site " + receiver.site().name());
+    }
+
+    private boolean hasCaughtUpWith(SiteReceiver receiver, Now now) {
+        return receiver.isSpeaking(now)
+                && receiver.recency().hasFreshNews()
+                && (links.hasPeersCatalog()
+                        || links.catalogs().hasCatalogOf(receiver.site().name()));
     }
 
     /** Present while the hub would serve without the queries or the fleet that a site has, only for want of their proofs. */
     Optional<String> whyCatalogIsUnproved() {
         return links.catalogs().entryCheck().doubts().stream()
                 .findFirst()
-                .filter(_ -> !keeper.hasFleet()
+                .filter(_ -> !fleetManager.hasFleet()
                         || (!voting.isSure() && !links.catalogs().hasAnySitesCatalog()))
                 .map("a catalog that it can believe, since "::concat);
     }

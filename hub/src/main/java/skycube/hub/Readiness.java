@@ -28,7 +28,7 @@ final class Readiness {
     private final AnswerComponents answers;
     private final ActiveFleet active;
     private final FleetVoting voting;
-    private final FleetManager keeper;
+    private final FleetManager fleetManager;
     private final CatchUpTracker catchUp;
 
     private volatile Optional<String> waitingFor = Optional.of("starting");
@@ -47,20 +47,20 @@ final class Readiness {
             AnswerComponents answers,
             ActiveFleet active,
             FleetVoting voting,
-            FleetManager keeper,
+            FleetManager fleetManager,
             Now start) {
         this.parts = parts;
         this.links = links;
         this.answers = answers;
         this.active = active;
         this.voting = voting;
-        this.keeper = keeper;
+        this.fleetManager = fleetManager;
         ranAt = start;
         catchUp = new CatchUpTracker(
                 links,
-                keeper,
+                fleetManager,
                 voting,
-                parts.keys(),
+                parts.signer(),
                 parts.store().isKnownCurrent() && !active.get().isDraft(),
                 start);
     }
@@ -99,7 +99,7 @@ final class Readiness {
             links.onCaughtUp(now);
             answers.onCaughtUp(now);
             if (!hasServed) {
-                keeper.logWarnings(now);
+                fleetManager.logWarnings(now);
             }
             hasServed = true;
         }

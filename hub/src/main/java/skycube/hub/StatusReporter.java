@@ -19,12 +19,12 @@ import skycube.hub.model.SiteStatus;
 /** Gathers a hub's status from its parts, with work that grows with sites plus queries. Only the hub's thread calls it. */
 record StatusReporter(
         HubDependencies parts,
-        HubCatalogStore registry,
+        HubCatalogStore catalogStore,
         LinkComponents links,
         AnswerComponents answers,
         ActiveFleet active,
         FleetVoting voting,
-        FleetManager keeper) {
+        FleetManager fleetManager) {
     HubStatus report(Optional<String> waitingFor, Now now) {
         long time = links.sites().latestTime(now);
         Function<SiteReceiver, SiteObligations> needs = answers.surveySites(now);
@@ -38,14 +38,14 @@ record StatusReporter(
         return new HubStatus(
                 waitingFor,
                 active.get().version(),
-                keeper.warnings(now),
+                fleetManager.warnings(now),
                 links.catalogs().entryCheck().doubts(),
                 answers.isCopyingFinals(),
                 voting.isSure(),
                 voting.whyFinalsWait(now),
                 links.peer().name(),
                 links.peer().isUp(),
-                registry.byName().size(),
+                catalogStore.byName().size(),
                 answers.plans().views(),
                 sites);
     }

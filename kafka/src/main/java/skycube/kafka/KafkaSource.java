@@ -8,14 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.AuthenticationException;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +61,7 @@ public final class KafkaSource implements AutoCloseable {
     public KafkaSource(SourceOptions options) throws InterruptedException {
         this.options = options;
         String names = producerNames(options, TopicSetUp.run(options));
-        String site = options.couriers().get().siteName();
+        String site = options.senders().get().siteName();
         Map<String, Object> required = Map.of(
                 "group.id",
                 options.group(),
@@ -87,7 +84,7 @@ public final class KafkaSource implements AutoCloseable {
                         names + partition.partition(),
                         site,
                         options.format(),
-                        options.couriers().get()));
+                        options.senders().get()));
     }
 
     /**
@@ -126,9 +123,7 @@ public final class KafkaSource implements AutoCloseable {
             partitions.fetch();
             advance(isEnding);
         } catch (KafkaException e) {
-            if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
-                    .anyMatch(cause ->
-                            cause instanceof AuthorizationException || cause instanceof AuthenticationException)) {
+            if (TopicSetUp.isRefusal(e)) {
                 throw e;
             }
             LOG.warn(

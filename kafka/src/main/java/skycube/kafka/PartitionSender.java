@@ -17,7 +17,7 @@ import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.refusal.ShipperStopException;
 
 /** Makes one partition's requests to the site. Each call blocks for as long as the site is away. For one thread at a time. */
-record PartitionSender(String producer, String site, LineFormat format, RetryingSender courier) {
+record PartitionSender(String producer, String site, LineFormat format, RetryingSender sender) {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionSender.class);
 
     /** Several servers write to a partition, so the earliest of this many last records says how far a batch has got. */
@@ -44,18 +44,18 @@ record PartitionSender(String producer, String site, LineFormat format, Retrying
                                     + " with the nodes of %2$s. If that site is gone, set the group's offsets with Kafka's own tools")
                             .formatted(site, committed.site()));
         }
-        Progress progress = committed.resumedAt(site, courier.newestSequence(producer, site));
+        Progress progress = committed.resumedAt(site, sender.newestSequence(producer, site));
         return renewLease(progress, 0);
     }
 
     /** @param caughtUpMillis a time at which the partition had no record beyond that progress, or 0 */
     Outcome renewLease(Progress progress, long caughtUpMillis) throws InterruptedException {
-        courier.changeLease(new LeaseChange(producer, progress.done() + 1, sentThrough(caughtUpMillis)), true);
+        sender.changeLease(new LeaseChange(producer, progress.done() + 1, sentThrough(caughtUpMillis)), true);
         return new Outcome(progress);
     }
 
     void endLease() throws InterruptedException {
-        courier.changeLease(LeaseChange.ending(producer), true);
+        sender.changeLease(LeaseChange.ending(producer), true);
     }
 
     /** @param caughtUpMillis a time at which the partition had no record beyond this batch, or 0 */
@@ -95,11 +95,11 @@ record PartitionSender(String producer, String site, LineFormat format, Retrying
     }
 
     private BatchVerdict deliverOnceInService(Batch batch) throws InterruptedException {
-        BatchVerdict verdict = courier.deliver(batch);
+        BatchVerdict verdict = sender.deliver(batch);
         while (verdict instanceof BatchVerdict.OutOfService(String detail, boolean isForGood) && !isForGood) {
             LOG.warn("Waiting: {}", detail);
             Thread.sleep(OUT_OF_SERVICE_MILLIS);
-            verdict = courier.deliver(batch);
+            verdict = sender.deliver(batch);
         }
         return verdict;
     }

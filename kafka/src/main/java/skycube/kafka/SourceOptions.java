@@ -8,9 +8,9 @@ import skycube.formats.LineFormat;
 import skycube.shipper.delivery.RetryingSender;
 
 /**
+ * The settings of a {@link KafkaSource}.
+ *
  * @param clientSettings for Kafka's clients: the brokers, and how to authenticate
- * @param start where a group that has no offsets begins
- * @param couriers makes a new courier to the site at each call
  */
 public record SourceOptions(
         String topic,
@@ -19,7 +19,7 @@ public record SourceOptions(
         Map<String, String> clientSettings,
         Optional<Start> start,
         LineFormat format,
-        Supplier<RetryingSender> couriers) {
+        Supplier<RetryingSender> senders) {
     public enum Start {
         BEGINNING,
         END

@@ -4,20 +4,25 @@ import static java.util.stream.Collectors.toMap;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import skycube.shipper.refusal.ShipperStopException;
 
-/** Prepares the topics and the group at each start, so that a slip shows before any record is read. */
+/** Prepares the topics and the group at each start, so that a wrong setting shows before any record is read. */
 record TopicSetUp(Admin admin, SourceOptions options) {
     private static final int TIMEOUT_MILLIS = 30_000;
 
@@ -34,9 +39,18 @@ record TopicSetUp(Admin admin, SourceOptions options) {
                 throw new TimeoutException(
                         "no broker answers. Check --brokers, and the security.protocol in --kafka-config", e);
             }
+            if (e.getCause() instanceof KafkaException refusal && isRefusal(refusal)) {
+                throw refusal;
+            }
             throw new ShipperStopException("cannot read %s as the group %s, or make %s: %s"
                     .formatted(options.topic(), options.group(), options.rejectedTopic(), e.getCause()));
         }
+    }
+
+    /** Whether Kafka has refused this client's password, certificate or rights, or the client has refused the broker's certificate. */
+    static boolean isRefusal(KafkaException failure) {
+        return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> cause instanceof AuthorizationException || cause instanceof AuthenticationException);
     }
 
     private TopicDescription describeTopic() throws ExecutionException, InterruptedException {

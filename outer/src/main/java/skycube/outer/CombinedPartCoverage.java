@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Answer.Coverage;
 import skycube.hub.model.MissingReason;
-import skycube.wire.KeptFrom;
+import skycube.wire.AddedFieldStartTimes;
 
 /**
  * What the answers of a query's parts cover together. If they differ on a site, the whole claims the latest position, and
@@ -76,7 +76,10 @@ record CombinedPartCoverage(List<Answer> parts) {
                 all.stream().flatMap(one -> one.degradedBy().stream()).collect(Collectors.toUnmodifiableSet()),
                 all.stream().anyMatch(Coverage::dataLoss),
                 all.stream().mapToInt(Coverage::silentProducers).max().orElseThrow(),
-                all.stream().map(Coverage::keptFrom).reduce(KeptFrom::with).orElseThrow());
+                all.stream()
+                        .map(Coverage::keptFrom)
+                        .reduce(AddedFieldStartTimes::with)
+                        .orElseThrow());
     }
 
     private List<String> union(Function<Answer, List<String>> names) {

@@ -12,13 +12,13 @@ import skycube.shipper.state.PendingBatch;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
- * Sees the pending batch to a site that judges it. Only the site that may have saved a batch can recognise it, so it
- * goes to another only if it is unsent.
+ * Sends the pending batch until a site has accepted or refused it. Only the site that may have saved a batch can
+ * recognise a retry, so a batch goes to another site only if it was never sent.
  */
 record BatchDelivery(
         ShipperCheckpoint checkpoint,
-        RetryingSender courier,
-        FileFingerprintClient marks,
+        RetryingSender sender,
+        FileFingerprintClient fingerprints,
         ReadAhead readAhead,
         UncertainLinesPolicy whenUnsure) {
     /**
@@ -31,8 +31,8 @@ record BatchDelivery(
         var batch = new Batch(
                 checkpoint.producer(), checkpoint.openSequence(), checkpoint.site(), pending.body(), sentThroughMillis);
         BatchVerdict verdict = readAhead.during(() -> {
-            Optional<BatchVerdict> other = marks.set(pending.marksToSet(), batch.site());
-            return other.isPresent() ? other.get() : courier.deliver(batch);
+            Optional<BatchVerdict> other = fingerprints.set(pending.marksToSet(), batch.site());
+            return other.isPresent() ? other.get() : sender.deliver(batch);
         });
         if (verdict instanceof BatchVerdict.OtherSite(String name, boolean wasFirstAttempt)
                 && (batch.site().equals(Batch.NO_SITE) || (isUnsent && wasFirstAttempt) || decideToMove(name))) {

@@ -19,8 +19,8 @@ import skycube.shipper.refusal.ShipperStopException;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
- * Keeps the shipper's lease, by which the site makes no window final before the shipper has sent that window's lines.
- * It claims a time only once the lines before it are done with. So a batch carries the time that its predecessor
+ * Keeps the shipper's lease, under which the site makes no window final before the shipper has sent that window's
+ * lines. It claims a time only once all earlier lines are settled. So a batch carries the time that its predecessor
  * reached.
  */
 final class LeaseKeeper {
@@ -35,7 +35,7 @@ final class LeaseKeeper {
 
     private final SendOptions options;
     private final Duration delay;
-    private final RetryingSender courier;
+    private final RetryingSender sender;
     private final ShipperCheckpoint checkpoint;
     private final ReadAhead readAhead;
     private final Set<String> warnings = new HashSet<>();
@@ -55,12 +55,12 @@ final class LeaseKeeper {
     LeaseKeeper(
             SendOptions options,
             Duration delay,
-            RetryingSender courier,
+            RetryingSender sender,
             ShipperCheckpoint checkpoint,
             ReadAhead readAhead) {
         this.delay = delay;
         this.options = options;
-        this.courier = courier;
+        this.sender = sender;
         this.checkpoint = checkpoint;
         this.readAhead = readAhead;
         isInherited = options.takesLease() && !Collections.disjoint(checkpoint.leaseNodes(), options.nodes());
@@ -82,7 +82,7 @@ final class LeaseKeeper {
             checkpoint.setLeaseNodes(staysAtSite ? options.nodes() : former);
             checkpoint.save();
             LeaseChange renewal = renewal();
-            note(readAhead.during(() -> courier.changeLease(renewal, true)));
+            note(readAhead.during(() -> sender.changeLease(renewal, true)));
         }
         if (ending.isPresent()) {
             // If those are other addresses of the same site, the renewal's higher number makes it ignore this.
@@ -120,12 +120,12 @@ final class LeaseKeeper {
     void renewIfDue() throws IOException, InterruptedException {
         boolean hasMoved = Math.abs(sentThroughMillis - toldMillis) >= RENEWAL_MILLIS;
         if (options.takesLease()
-                && (hasMoved || checkpoint.standings().awaitsLines())
+                && (hasMoved || checkpoint.acceptance().awaitsLines())
                 && System.nanoTime() - nextTryNanos >= 0) {
             LeaseChange renewal = hasMoved
                     ? renewal()
                     : new LeaseChange(checkpoint.producer(), 0, OptionalLong.of(sentThroughMillis));
-            note(readAhead.during(() -> courier.tryChangeLease(renewal)));
+            note(readAhead.during(() -> sender.tryChangeLease(renewal)));
             nextTryNanos = System.nanoTime() + RETRY_NANOS;
         }
     }
@@ -133,7 +133,7 @@ final class LeaseKeeper {
     void giveBack() throws IOException, InterruptedException {
         if (!checkpoint.leaseNodes().isEmpty()) {
             LeaseChange ending = ending(checkpoint);
-            checkEnded(readAhead.during(() -> courier.changeLease(ending, true)), options.nodes());
+            checkEnded(readAhead.during(() -> sender.changeLease(ending, true)), options.nodes());
             checkpoint.setLeaseNodes(List.of());
             checkpoint.save();
         }
@@ -153,7 +153,7 @@ final class LeaseKeeper {
                             + " start again, or give them up with `skycube lease end`",
                     stored.producer());
         } else if (!Collections.disjoint(stored.leaseNodes(), options.nodes())) {
-            checkEnded(courier.changeLease(ending(stored), false), options.nodes());
+            checkEnded(sender.changeLease(ending(stored), false), options.nodes());
             stored.setLeaseNodes(List.of());
             stored.save();
         }
@@ -180,7 +180,7 @@ final class LeaseKeeper {
         }
         toldMillis = sentThroughMillis;
         checkpoint
-                .standings()
+                .acceptance()
                 .stopAwaitingBefore(reply.json().path("sealed_before").asLong());
         long lagMillis = reply.json().path("clock").asLong() - System.currentTimeMillis();
         if (reply.status() != 200 && warnings.add("refused")) {

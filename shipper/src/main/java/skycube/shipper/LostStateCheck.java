@@ -20,16 +20,16 @@ record LostStateCheck(
         FollowOptions options,
         ShipperCheckpoint checkpoint,
         LogFollower logs,
-        FileFingerprintClient marks,
+        FileFingerprintClient fingerprints,
         ReadAhead readAhead) {
     void run() throws IOException, InterruptedException {
         List<Long> known = askForMarks();
         if (!known.isEmpty()) {
             List<LogFile> files = logs.filesWithAnyOf(known);
             Predicate<RawLineChunk> isInDoubt = lines -> !Collections.disjoint(known, lines.marks());
-            if ((!files.isEmpty() || checkpoint.backlog().holds(isInDoubt)) && !decideToResend(files)) {
+            if ((!files.isEmpty() || checkpoint.spoolFile().holds(isInDoubt)) && !decideToResend(files)) {
                 logs.skip(files);
-                checkpoint.backlog().discard(isInDoubt);
+                checkpoint.spoolFile().discard(isInDoubt);
             }
             checkpoint.marksToAsk().clear();
             checkpoint.save();
@@ -40,7 +40,7 @@ record LostStateCheck(
     private List<Long> askForMarks() throws IOException, InterruptedException {
         var unasked = new LinkedHashSet<>(checkpoint.marksToAsk());
         while (!unasked.isEmpty()) {
-            Map<Long, Boolean> isKnown = readAhead.during(() -> marks.askForSome(unasked));
+            Map<Long, Boolean> isKnown = readAhead.during(() -> fingerprints.askForSome(unasked));
             unasked.removeAll(isKnown.keySet());
             checkpoint.marksToAsk().removeIf(mark -> !isKnown.getOrDefault(mark, true));
             checkpoint.save();

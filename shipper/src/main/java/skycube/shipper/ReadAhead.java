@@ -13,8 +13,8 @@ import skycube.shipper.follow.LogFollower;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
- * Logs are rotated and deleted also while the site is away, so the shipper reads on whenever it must wait, into its
- * {@link Backlog}.
+ * Reads on into the {@link skycube.shipper.state.ReadAheadSpoolFile} whenever the site keeps the shipper waiting, since
+ * logs are rotated and deleted meanwhile too.
  */
 final class ReadAhead {
     private static final Logger LOG = LoggerFactory.getLogger(ReadAhead.class);
@@ -66,7 +66,7 @@ final class ReadAhead {
 
     /** Returns whether more lines are waiting. */
     private boolean look() throws IOException {
-        boolean isFull = checkpoint.backlog().isFull(limits.maxBacklogBytes());
+        boolean isFull = checkpoint.spoolFile().isFull(limits.maxBacklogBytes());
         boolean isBehind = false;
         if (isFull) {
             if (!wasFull) {
@@ -78,8 +78,8 @@ final class ReadAhead {
         } else {
             LogFollower.Look look = logs.read(LogFollower.Mode.AHEAD);
             isBehind = look.isBehind();
-            if (!look.reading().parts().isEmpty()) {
-                checkpoint.backlog().append(look.reading());
+            if (!look.batchLines().parts().isEmpty()) {
+                checkpoint.spoolFile().append(look.batchLines());
             }
         }
         wasFull = isFull;

@@ -7,9 +7,9 @@ import skycube.shipper.accounting.OldLinesPolicy;
 import skycube.shipper.delivery.RetryingSender;
 
 /**
+ * The settings for sending to a site.
+ *
  * @param nodes the nodes of one site
- * @param connect makes a courier for those, or for the nodes of an earlier start
- * @param resendsRejected whether to send the kept lines again although nothing suggests that they would count now
  */
 public record SendOptions(
         List<URI> nodes,

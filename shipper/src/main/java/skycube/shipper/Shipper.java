@@ -27,7 +27,10 @@ import skycube.shipper.state.ReadAheadSpoolFile;
 import skycube.shipper.state.RejectedLineStore;
 import skycube.shipper.state.ShipperCheckpoint;
 
-/** Reads, notes down, sends, settles the receipt, and begins again. One batch is under way at a time. */
+/**
+ * The shipper's main loop. It reads lines, stores them as the pending batch, sends that, and acts on the receipt. One
+ * batch is under way at a time.
+ */
 public final class Shipper implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
     /** Well inside the 2 s after which a record is late. */
@@ -38,8 +41,8 @@ public final class Shipper implements Closeable {
     private final Limits limits;
     private final ShipperCheckpoint checkpoint;
     private final RejectedLineStore rejected;
-    private final RejectedLinePolicy accounts;
-    private final BatchAssembler bodies;
+    private final RejectedLinePolicy rejectedLines;
+    private final BatchAssembler assembler;
     private final LogFollower logs;
     private final ReadAhead readAhead;
     private final LeaseKeeper lease;
@@ -54,14 +57,14 @@ public final class Shipper implements Closeable {
         this.options = options;
         this.sending = sending;
         this.limits = limits;
-        RetryingSender courier = sending.connect().apply(sending.nodes());
+        RetryingSender sender = sending.connect().apply(sending.nodes());
         Optional<ShipperCheckpoint> stored = ShipperCheckpoint.load(options.state());
         checkpoint = stored.orElseGet(() -> new ShipperCheckpoint(options.state(), newProducerName()));
         rejected = new RejectedLineStore(options.state(), checkpoint);
-        accounts = new RejectedLinePolicy(options.format(), checkpoint, rejected);
-        wasHolding = accounts.holdsLease();
-        bodies = new BatchAssembler(options.format(), sending.oldLines(), checkpoint.standings());
-        logs = new LogFollower(options, checkpoint.progress(), checkpoint.whereabouts());
+        rejectedLines = new RejectedLinePolicy(options.format(), checkpoint, rejected);
+        wasHolding = rejectedLines.holdsLease();
+        assembler = new BatchAssembler(options.format(), sending.oldLines(), checkpoint.acceptance());
+        logs = new LogFollower(options, checkpoint.progress(), checkpoint.locations());
         try {
             beginLogs(stored.isEmpty() || (options.fromEnd() && checkpoint.isUnused()));
         } catch (IOException | RuntimeException e) {
@@ -69,9 +72,9 @@ public final class Shipper implements Closeable {
             throw e;
         }
         readAhead = new ReadAhead(logs, checkpoint, limits);
-        lease = new LeaseKeeper(sending, options.format().delay(), courier, checkpoint, readAhead);
+        lease = new LeaseKeeper(sending, options.format().delay(), sender, checkpoint, readAhead);
         delivery = new BatchDelivery(
-                checkpoint, courier, new FileFingerprintClient(courier), readAhead, options.whenUnsure());
+                checkpoint, sender, new FileFingerprintClient(sender), readAhead, options.whenUnsure());
     }
 
     /**
@@ -105,11 +108,11 @@ public final class Shipper implements Closeable {
 
     /** Any thread may call it. */
     public ShipperStats stats() {
-        ReadAheadSpoolFile.Range backlog = checkpoint.backlog().range();
+        ReadAheadSpoolFile.Range backlog = checkpoint.spoolFile().range();
         return new ShipperStats(
                 checkpoint.producer(),
-                accounts.countedLines(),
-                accounts.keptLines(),
+                rejectedLines.countedLines(),
+                rejectedLines.keptLines(),
                 failingLogs,
                 backlog.end() - backlog.start(),
                 lease.sentThroughMillis());
@@ -128,10 +131,10 @@ public final class Shipper implements Closeable {
     private void beginLogs(boolean isFirstStart) throws IOException {
         boolean skipsPast = isFirstStart && options.fromEnd();
         long nowMillis = System.currentTimeMillis();
-        checkpoint.standings().follow(logs.logs().stream().map(Path::toString).toList());
+        checkpoint.acceptance().follow(logs.logs().stream().map(Path::toString).toList());
         logs.logs().stream()
                 .filter(log -> isFirstStart || logs.isNew(log))
-                .forEach(log -> checkpoint.standings().begin(log.toString(), nowMillis, !skipsPast));
+                .forEach(log -> checkpoint.acceptance().begin(log.toString(), nowMillis, !skipsPast));
         if (skipsPast) {
             checkpoint.marksToAsk().clear();
         }
@@ -146,23 +149,23 @@ public final class Shipper implements Closeable {
         }
         checkpoint.bindTo(Batch.NO_SITE); // The arguments may name another site now.
         lease.begin();
-        new LostStateCheck(options, checkpoint, logs, delivery.marks(), readAhead).run();
+        new LostStateCheck(options, checkpoint, logs, delivery.fingerprints(), readAhead).run();
         String route = options.format().description() + " "
                 + sending.nodes().stream().sorted().toList();
-        if (checkpoint.changeRoute(route) || wasHolding || accounts.holdsLease() || sending.resendsRejected()) {
+        if (checkpoint.changeRoute(route) || wasHolding || rejectedLines.holdsLease() || sending.resendsRejected()) {
             rejected.sendAgain();
             // The kept lines now come first, and those that still do not fit will be awaited anew.
-            checkpoint.standings().stopAwaitingBefore(Long.MAX_VALUE);
+            checkpoint.acceptance().stopAwaitingBefore(Long.MAX_VALUE);
         }
-        if (checkpoint.backlog().isEmpty()) {
+        if (checkpoint.spoolFile().isEmpty()) {
             // Nothing is left to send again, so an operator has taken away any lines that made a log fail.
-            checkpoint.standings().forgetFailures();
+            checkpoint.acceptance().forgetFailures();
         }
     }
 
     /** Returns whether the run is over. */
     private boolean shipBatch(boolean once) throws IOException, InterruptedException {
-        failingLogs = checkpoint.standings().failing().size();
+        failingLogs = checkpoint.acceptance().failing().size();
         if (failingLogs == 0) {
             rejected.deleteExpired(Instant.now());
         }
@@ -172,32 +175,32 @@ public final class Shipper implements Closeable {
                     new ShipperStopException(why + " Mend their cause and start again, or move its files away"), once);
             return false;
         }
-        if (!checkpoint.backlog().isEmpty()) {
-            ship(checkpoint.backlog().take(), once);
+        if (!checkpoint.spoolFile().isEmpty()) {
+            ship(checkpoint.spoolFile().take(), once);
             return false;
         }
         LogFollower.Look look = logs.read(once ? LogFollower.Mode.ONCE : LogFollower.Mode.FOLLOW);
         readAhead.onLook();
-        ship(look.reading(), once);
+        ship(look.batchLines(), once);
         if (!once && !look.isBehind()) {
             Thread.sleep(BATCH_MILLIS);
             checkpoint.progress().advance(BATCH_MILLIS);
         }
-        return once && look.isDone() && checkpoint.backlog().isEmpty();
+        return once && look.isDone() && checkpoint.spoolFile().isEmpty();
     }
 
-    private void ship(BatchLines reading, boolean once) throws IOException, InterruptedException {
-        boolean isIdle = reading.parts().isEmpty();
+    private void ship(BatchLines batchLines, boolean once) throws IOException, InterruptedException {
+        boolean isIdle = batchLines.parts().isEmpty();
         if (!isIdle) {
-            checkpoint.beginBatch(bodies.of(reading.parts()));
+            checkpoint.beginBatch(assembler.of(batchLines.parts()));
             checkpoint.save();
             if (!deliver(true, once)) {
                 return;
             }
         }
-        checkpoint.standings().onSentThrough(reading.throughMillis());
-        if (!accounts.holdsLease()) {
-            lease.onSentThrough(reading.throughMillis());
+        checkpoint.acceptance().onSentThrough(batchLines.throughMillis());
+        if (!rejectedLines.holdsLease()) {
+            lease.onSentThrough(batchLines.throughMillis());
         }
         if (isIdle) {
             checkpoint.saveIfChanged(); // The site forgets a producer that is idle for a week.
@@ -209,8 +212,9 @@ public final class Shipper implements Closeable {
     private boolean deliver(boolean isUnsent, boolean once) throws IOException, InterruptedException {
         do {
             // A lease that stands still is not renewed either, so that an operator can end it.
-            switch (delivery.deliver(isUnsent, accounts.holdsLease() ? OptionalLong.empty() : lease.timeForBatch())) {
-                case BatchVerdict.Receipt receipt -> accounts.settle(receipt);
+            switch (delivery.deliver(
+                    isUnsent, rejectedLines.holdsLease() ? OptionalLong.empty() : lease.timeForBatch())) {
+                case BatchVerdict.Receipt receipt -> rejectedLines.settle(receipt);
                 case BatchVerdict.OtherSite _ -> checkpoint.endBatch();
                 case BatchVerdict.OutOfService(String detail, boolean isForGood) -> {
                     if (isForGood) {
@@ -239,12 +243,12 @@ public final class Shipper implements Closeable {
     }
 
     private List<String> finish() throws IOException, InterruptedException {
-        if (accounts.holdsLease()) {
+        if (rejectedLines.holdsLease()) {
             lease.leaveAsFound(checkpoint);
         } else {
             lease.giveBack();
         }
-        return Stream.concat(accounts.problems().stream(), logs.unreadableEnds().stream())
+        return Stream.concat(rejectedLines.problems().stream(), logs.unreadableEnds().stream())
                 .toList();
     }
 

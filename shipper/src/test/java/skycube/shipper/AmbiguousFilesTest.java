@@ -194,7 +194,7 @@ class AmbiguousFilesTest extends ShippingFixture {
         ship();
 
         assertEachSavedOnce();
-        assertThat(ShipperCheckpoint.load(state).orElseThrow().whereabouts().places())
+        assertThat(ShipperCheckpoint.load(state).orElseThrow().locations().places())
                 .hasSize(RotatedLocationTracker.MAX_PER_LOG);
     }
 

@@ -50,7 +50,7 @@ class CompressedLogTest extends ShippingFixture {
             follower.begin(false);
             for (int look = 0; look < 3; look++) {
                 flush(1_000, Compression.XZ);
-                assertThat(follower.read(LogFollower.Mode.FOLLOW).reading().parts())
+                assertThat(follower.read(LogFollower.Mode.FOLLOW).batchLines().parts())
                         .isNotEmpty();
             }
         }
@@ -68,7 +68,7 @@ class CompressedLogTest extends ShippingFixture {
                 for (int look = 0; look < 4; look++) {
                     flushInto(server, 1_000);
                     parts += follower.read(LogFollower.Mode.FOLLOW)
-                            .reading()
+                            .batchLines()
                             .parts()
                             .size();
                 }
@@ -85,7 +85,8 @@ class CompressedLogTest extends ShippingFixture {
         try (var follower = followerFromState()) {
             follower.begin(false);
             flush(1_000, Compression.GZIP);
-            assertThat(follower.read(LogFollower.Mode.FOLLOW).reading().parts()).isNotEmpty();
+            assertThat(follower.read(LogFollower.Mode.FOLLOW).batchLines().parts())
+                    .isNotEmpty();
             // Only a look that reads the old text again, while other logs wait, can stumble over this.
             byte[] bytes = Files.readAllBytes(log);
             Arrays.fill(bytes, bytes.length / 2, bytes.length / 2 + 100, (byte) -1);
@@ -93,7 +94,7 @@ class CompressedLogTest extends ShippingFixture {
             flush(1_000, Compression.GZIP);
 
             assertThatCode(() -> assertThat(follower.read(LogFollower.Mode.FOLLOW)
-                                    .reading()
+                                    .batchLines()
                                     .parts())
                             .isNotEmpty())
                     .as("reading only the new text")
@@ -147,7 +148,7 @@ class CompressedLogTest extends ShippingFixture {
     private LogFollower followerFromState() throws IOException {
         ShipperCheckpoint stored = ShipperCheckpoint.load(state).orElseThrow();
         var options = new FollowOptions(arguments, state, cluster, format, fromEnd, whenUnsure);
-        return new LogFollower(options, stored.progress(), stored.whereabouts());
+        return new LogFollower(options, stored.progress(), stored.locations());
     }
 
     private void flush(int bytes, Compression compression) throws IOException {

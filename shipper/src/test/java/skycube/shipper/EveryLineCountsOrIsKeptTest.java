@@ -178,7 +178,7 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
         whileFollowing(() -> {
             await(() -> ShipperCheckpoint.load(state).orElseThrow().hasBatch());
             write(log, 10);
-            await(() -> !ShipperCheckpoint.load(state).orElseThrow().backlog().isEmpty());
+            await(() -> !ShipperCheckpoint.load(state).orElseThrow().spoolFile().isEmpty());
         });
         Files.delete(log);
         site.outOfService = "";

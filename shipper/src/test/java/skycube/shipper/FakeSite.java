@@ -23,7 +23,7 @@ import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.delivery.RetryingSender;
 
 /**
- * Keeps the contract's rules of sequences, receipts and leases, and can end the shipper just before or just after it
+ * Keeps the documented rules of sequences, receipts and leases, and can end the shipper just before or just after it
  * saves a batch.
  */
 final class FakeSite implements RetryingSender.Destination {

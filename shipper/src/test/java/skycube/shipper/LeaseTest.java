@@ -320,7 +320,7 @@ class LeaseTest extends TimedLogFixture {
         site.outOfService = "not_yet";
         whileFollowing(() -> await(() -> ShipperCheckpoint.load(state)
                 .orElseThrow()
-                .backlog()
+                .spoolFile()
                 .holds(part -> new String(part.lines(), UTF_8).contains(written.getLast()))));
         site.outOfService = "";
     }

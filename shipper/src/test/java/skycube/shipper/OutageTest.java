@@ -112,7 +112,7 @@ class OutageTest extends ShippingFixture {
                 turn(Rotation.LINK);
                 write(log, 100);
                 Path target = log.toRealPath();
-                await(() -> stored().whereabouts().logs().get(log).contains(target));
+                await(() -> stored().locations().logs().get(log).contains(target));
             }
         });
         assertThat(state.resolve("backlog")).doesNotExist();
@@ -216,7 +216,7 @@ class OutageTest extends ShippingFixture {
     }
 
     private boolean isInBacklog(String line) throws IOException {
-        return stored().backlog().holds(part -> new String(part.lines(), UTF_8).contains(line));
+        return stored().spoolFile().holds(part -> new String(part.lines(), UTF_8).contains(line));
     }
 
     private ShipperCheckpoint stored() throws IOException {

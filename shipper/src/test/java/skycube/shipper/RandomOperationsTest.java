@@ -166,10 +166,10 @@ class RandomOperationsTest {
         boolean fromEnd = !saved().isEmpty() && random.nextBoolean();
         var options =
                 new FollowOptions(arguments(), stateFolder, "cluster", format, fromEnd, UncertainLinesPolicy.REFUSE);
-        var courier = new RetryingSender(List.of(sites.get(site)), _ -> {});
+        var sender = new RetryingSender(List.of(sites.get(site)), _ -> {});
         return new Shipper(
                 options,
-                new SendOptions(List.of(), _ -> courier, false, OldLinesPolicy.SEND, false),
+                new SendOptions(List.of(), _ -> sender, false, OldLinesPolicy.SEND, false),
                 ShippingFixture.NO_READ_AHEAD);
     }
 

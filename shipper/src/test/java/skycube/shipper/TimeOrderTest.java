@@ -76,12 +76,12 @@ class TimeOrderTest extends ShippingFixture {
 
     @Test
     void aBatchFromTheBacklogTakesOnlyWholeLooks() throws Exception {
-        var backlog = new ReadAheadSpoolFile(state, ReadAheadSpoolFile.Range.EMPTY);
+        var spoolFile = new ReadAheadSpoolFile(state, ReadAheadSpoolFile.Range.EMPTY);
         var ofOneLog = new RawLineChunk("log", new byte[LineBoundaries.BATCH_BYTES / 5], RawLineChunk.Origin.LOG);
-        backlog.append(new BatchLines(Collections.nCopies(4, ofOneLog), 0));
-        backlog.append(new BatchLines(Collections.nCopies(4, ofOneLog), 0));
+        spoolFile.append(new BatchLines(Collections.nCopies(4, ofOneLog), 0));
+        spoolFile.append(new BatchLines(Collections.nCopies(4, ofOneLog), 0));
 
-        assertThat(backlog.take().parts()).hasSize(4);
+        assertThat(spoolFile.take().parts()).hasSize(4);
     }
 
     private void serve(Path file, int second, int count) throws IOException {

@@ -2,8 +2,8 @@ package skycube.site;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.Catalog;
-import skycube.wire.KeptFrom;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
@@ -15,8 +15,8 @@ public interface CatalogAndVoteLog {
     Catalog catalog();
 
     /** It has every added field of a {@link #catalog} that was read before. Cheap. */
-    default KeptFrom keptFrom() {
-        return KeptFrom.NONE;
+    default AddedFieldStartTimes keptFrom() {
+        return AddedFieldStartTimes.NONE;
     }
 
     /**

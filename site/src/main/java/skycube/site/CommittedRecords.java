@@ -8,7 +8,9 @@ import skycube.cube.PositionedBatch;
 import skycube.cube.Span;
 import skycube.cube.View;
 
-/** The cube's lower floor: the committed records on this node's disk, and the log's seals. Safe for any thread. */
+/**
+ * The committed records on this node's disk, and the log's seals. The cube is computed from these. Safe for any thread.
+ */
 public interface CommittedRecords {
     /**
      * Hands over, by rising position, each batch up to that position that has a record booked in the span. A batch

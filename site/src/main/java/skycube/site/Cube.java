@@ -14,8 +14,8 @@ import skycube.cube.View;
 import skycube.cube.aggregate.ExactPercentileView;
 
 /**
- * The cube's upper floor, as the uplink sees it: the totals of the standing queries' views. Every node keeps them, so
- * that any can take over in seconds; only the leader cuts. One thread makes these calls, and none of them takes long.
+ * The totals of the standing queries' views, as the uplink sees them. Every node keeps them, so that any can take over
+ * in seconds, but only the leader takes cuts. One thread makes these calls, and none of them takes long.
  */
 public interface Cube {
     /**

@@ -4,7 +4,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
 /**
- * A producer's claim that the site shall wait for its records.
+ * A producer's request that the site wait for its records before it seals their time.
  *
  * <pre>
  * producer address sequence sentThrough holdsFrom renewedAt

@@ -3,8 +3,8 @@ package skycube.site;
 import skycube.cube.Span;
 
 /**
- * What a site keeps of its past. It is part of the replicated state, so all three nodes keep and delete the same. Each
- * seal moves it forward and nothing moves it back, so a longer retention never claims what has already expired.
+ * Says which of its past a site keeps. It is part of the replicated state, so all three nodes keep and delete the same.
+ * Each seal moves it forward and nothing moves it back, so a longer retention never claims what has already expired.
  *
  * @param begunAt the time of the site's first seal, before which no record is booked
  * @param recordsFrom records booked before this may have been deleted; 0 until the first of them is old enough

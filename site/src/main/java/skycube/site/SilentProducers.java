@@ -22,7 +22,7 @@ public record SilentProducers(int present, List<Mark> marks) {
     /** Beyond this many, the two oldest marks become one, which also marks the time between them. */
     static final int MAX_MARKS = 10_000;
 
-    /** That span was sealed although so many producers had not sent through it. */
+    /** Says that the span was sealed although this many producers had not yet sent all their records for it. */
     public record Mark(Span span, int producers) {}
 
     /** The most producers that any seal within the span has passed over. It never changes once the span is sealed. */

@@ -207,8 +207,15 @@ public interface SiteLog extends CatalogAndVoteLog, AutoCloseable {
         NOT_SERVING
     }
 
-    /** @param detail why the node is not serving, and what it waits for */
-    record Health(Role role, String detail) {}
+    /**
+     * @param detail why the node is not serving, and what it waits for
+     * @param isElecting whether the node's leader has gone, and it hears another node with which it can elect the next
+     */
+    record Health(Role role, String detail, boolean isElecting) {
+        public Health(Role role, String detail) {
+            this(role, detail, false);
+        }
+    }
 
     /** A batch that is still being read or parsed. Close it once it has an outcome, or will have none. */
     interface Expected extends AutoCloseable {

@@ -25,7 +25,7 @@ public final class SiteSchema implements Supplier<Schema> {
         present = first;
     }
 
-    /** A fleet that does not fit is forged, or stops the node, and changes nothing here. */
+    /** Ignores a fleet whose schema does not fit this log. Such a fleet is forged, or stops the node elsewhere. */
     @Override
     public synchronized Schema get() {
         Optional<Schema> newest = catalog.get().fleet().map(Fleet::schema);

@@ -14,8 +14,9 @@ import skycube.cube.SiteLocation;
 import skycube.cube.View;
 
 /**
+ * The {@link Plan} that the {@link Compiler} makes.
+ *
  * @param sql what it was compiled from, or the plan that it rolls up
- * @param where with the tests of site and region that the view leaves out
  */
 record CompiledPlan(
         String sql,
@@ -116,6 +117,16 @@ record CompiledPlan(
     @Override
     public boolean hasUpperLimit() {
         return PlanUpperLimitDetector.areIn(this);
+    }
+
+    @Override
+    public boolean onlyShowsPercentiles() {
+        return !percentiles.isEmpty()
+                && limit.isPresent()
+                && !having.usesPercentile()
+                && orderBy.stream()
+                        .noneMatch(sort -> sort.value() instanceof TypedNumber number
+                                && number.term().usesPercentile());
     }
 
     @Override

@@ -93,8 +93,8 @@ final class Compiler {
     private CompiledPlan planOfLines(String sql) {
         var lines = new LogLineQueryBinder(names, select);
         atMost(MAX_SORTS, "terms in ORDER BY", select.orderBy(), SyntaxNode.Sort::value);
-        RecordListingSpec first = lines.first(limit());
-        List<Column> groupBy = lines.keys(first);
+        RecordListingSpec listing = lines.first(limit());
+        List<Column> groupBy = lines.keys(listing);
         List<OutputColumn> outputs = outputs(item -> new Expression.KeyColumn(lines.key(item.value())));
         SyntaxNode where = lines.whereWithoutScalars();
         var view = new View(
@@ -102,7 +102,7 @@ final class Compiler {
                 CompiledPlan.viewKeys(groupBy),
                 List.of(View.Measure.RECORDS),
                 List.of(),
-                first);
+                listing);
         ConditionLimits.check(view, HavingCondition.TRUE);
         return new CompiledPlan(
                 sql,
@@ -112,7 +112,7 @@ final class Compiler {
                 List.of(),
                 outputs,
                 HavingCondition.TRUE,
-                LogLineQueryBinder.orderByKeys(first),
+                LogLineQueryBinder.orderByKeys(listing),
                 limit());
     }
 

@@ -26,9 +26,9 @@ record ConditionalTerm(HavingCondition condition, NumericTerm whenTrue, NumericT
 
     @Override
     public Interval bound(GroupEvaluationCursor group, int depth) {
-        ThreeValuedTruth verdict = group.test(condition, depth);
-        if (verdict != ThreeValuedTruth.MAYBE) {
-            return (verdict == ThreeValuedTruth.YES ? whenTrue : otherwise).bound(group, depth);
+        ThreeValuedTruth truth = group.test(condition, depth);
+        if (truth != ThreeValuedTruth.MAYBE) {
+            return (truth == ThreeValuedTruth.YES ? whenTrue : otherwise).bound(group, depth);
         }
         Interval first = whenTrue.bound(group, depth);
         Interval second = otherwise.bound(group, depth + 1);
@@ -43,6 +43,11 @@ record ConditionalTerm(HavingCondition condition, NumericTerm whenTrue, NumericT
     @Override
     public boolean isSettled(GroupEvaluationCursor group) {
         return isSettled(condition, group) && whenTrue.isSettled(group) && otherwise.isSettled(group);
+    }
+
+    @Override
+    public boolean usesPercentile() {
+        return condition.usesPercentile() || whenTrue.usesPercentile() || otherwise.usesPercentile();
     }
 
     @Override

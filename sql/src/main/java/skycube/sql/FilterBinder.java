@@ -9,7 +9,8 @@ import skycube.cube.Column;
 import skycube.cube.Filter;
 
 /**
- * Gives meaning to conditions on records: WHERE and FILTER. The filters are as written, not yet in {@link FilterNormalizer}.
+ * Turns the conditions on records, in WHERE and FILTER, into filters. They stay as written until the {@link
+ * FilterNormalizer} rewrites them.
  */
 record FilterBinder(Function<SyntaxNode.Word, Column> columns) {
     private static final BigDecimal BELOW_ALL = BigDecimal.valueOf(-1);

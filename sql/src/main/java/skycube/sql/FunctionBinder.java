@@ -108,7 +108,7 @@ record FunctionBinder(Function<SyntaxNode, TypedNumber> numbers, Function<Syntax
         NumericTerm units =
                 new Rounded(value.term(), new Rounded.DropDigits(value.scale() - places, RoundingMode.HALF_UP));
         return new TypedNumber(units, 0, value.top(), 0)
-                .apply(Operator.MULTIPLY, TypedNumber.constant(BigDecimal.TEN.pow(-places), false));
+                .apply(ArithmeticOperator.MULTIPLY, TypedNumber.constant(BigDecimal.TEN.pow(-places), false));
     }
 
     /** DuckDB rounds a decimal to a decimal, and all else to a double. */
@@ -125,8 +125,9 @@ record FunctionBinder(Function<SyntaxNode, TypedNumber> numbers, Function<Syntax
         int more = places - exact.scale();
         if (more >= 0) {
             NumericTerm unit = new NumericTerm.Constant(BigInteger.TEN.pow(more));
-            NumericTerm term =
-                    more == 0 ? exact.term() : new NumericTerm.Arithmetic(Operator.MULTIPLY, exact.term(), unit, false);
+            NumericTerm term = more == 0
+                    ? exact.term()
+                    : new NumericTerm.Arithmetic(ArithmeticOperator.MULTIPLY, exact.term(), unit, false);
             return new TypedNumber(term, places, exact.top() + 4 * more, 0);
         }
         return new TypedNumber(new Rounded(exact.term(), new Rounded.DropDigits(-more, mode)), places, exact.top(), 0);
@@ -137,13 +138,13 @@ record FunctionBinder(Function<SyntaxNode, TypedNumber> numbers, Function<Syntax
     }
 
     private static TypedNumber abs(TypedNumber value, TypedNumber again) {
-        return prefer(NullSkippingTerm.Rule.GREATEST, value, ZERO.apply(Operator.SUBTRACT, again));
+        return prefer(NullSkippingTerm.Rule.GREATEST, value, ZERO.apply(ArithmeticOperator.SUBTRACT, again));
     }
 
     private static TypedNumber divide(TypedNumber dividend, TypedNumber divisor) {
         return dividend.scale() == 0 && divisor.scale() == 0
                 ? new TypedNumber(new IntegerDivision(dividend.term(), divisor.term()), 0, dividend.top(), 0)
-                : dividend.apply(Operator.DIVIDE, divisor);
+                : dividend.apply(ArithmeticOperator.DIVIDE, divisor);
     }
 
     private static TypedNumber choose(HavingCondition condition, TypedNumber whenTrue, TypedNumber otherwise) {

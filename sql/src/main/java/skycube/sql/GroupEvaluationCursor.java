@@ -118,9 +118,9 @@ final class GroupEvaluationCursor implements PartialRecord {
     /** Tests a condition, and leaves the registers before that depth as they are. */
     ThreeValuedTruth test(HavingCondition condition, int depth) {
         firstRegister += depth;
-        ThreeValuedTruth verdict = condition.holds(this);
+        ThreeValuedTruth truth = condition.holds(this);
         firstRegister -= depth;
-        return verdict;
+        return truth;
     }
 
     boolean hasKey() {

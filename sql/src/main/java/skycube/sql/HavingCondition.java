@@ -14,16 +14,24 @@ sealed interface HavingCondition {
 
     String canonical();
 
+    default boolean usesPercentile() {
+        return switch (this) {
+            case Junction junction -> junction.terms.stream().anyMatch(HavingCondition::usesPercentile);
+            case Compare compare -> compare.left.usesPercentile() || compare.right.usesPercentile();
+            case OnKey _ -> false;
+        };
+    }
+
     /** @param all AND rather than OR */
     record Junction(boolean all, List<HavingCondition> terms) implements HavingCondition {
         @Override
         public ThreeValuedTruth holds(GroupEvaluationCursor group) {
-            ThreeValuedTruth verdict = ThreeValuedTruth.of(all);
-            for (int i = 0; i < terms.size() && verdict != ThreeValuedTruth.of(!all); i++) {
+            ThreeValuedTruth truth = ThreeValuedTruth.of(all);
+            for (int i = 0; i < terms.size() && truth != ThreeValuedTruth.of(!all); i++) {
                 ThreeValuedTruth next = terms.get(i).holds(group);
-                verdict = all ? verdict.and(next) : verdict.or(next);
+                truth = all ? truth.and(next) : truth.or(next);
             }
-            return verdict;
+            return truth;
         }
 
         @Override
@@ -38,9 +46,9 @@ sealed interface HavingCondition {
     record Compare(Comparison comparison, NumericTerm left, NumericTerm right) implements HavingCondition {
         @Override
         public ThreeValuedTruth holds(GroupEvaluationCursor group) {
-            ThreeValuedTruth verdict = comparison.holds(left.bound(group, 0), right.bound(group, 1));
-            if (verdict != ThreeValuedTruth.MAYBE || !left.isSettled(group) || !right.isSettled(group)) {
-                return verdict;
+            ThreeValuedTruth truth = comparison.holds(left.bound(group, 0), right.bound(group, 1));
+            if (truth != ThreeValuedTruth.MAYBE || !left.isSettled(group) || !right.isSettled(group)) {
+                return truth;
             }
             return ThreeValuedTruth.of(holdsExactly(group));
         }
@@ -80,8 +88,8 @@ sealed interface HavingCondition {
             if (group.hasKey() && group.isNull(matcher.column())) {
                 return ThreeValuedTruth.NO;
             }
-            ThreeValuedTruth verdict = group.passes(matcher);
-            return negated ? verdict.not() : verdict;
+            ThreeValuedTruth truth = group.passes(matcher);
+            return negated ? truth.not() : truth;
         }
 
         @Override

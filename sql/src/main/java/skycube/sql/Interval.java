@@ -62,7 +62,7 @@ final class Interval {
     }
 
     /** For any operator but division. */
-    Interval apply(Operator operator, Interval right) {
+    Interval apply(ArithmeticOperator operator, Interval right) {
         if (isNull() || right.isNull()) {
             return setNull();
         }
@@ -81,7 +81,7 @@ final class Interval {
         if (isNull() || divisor.isNull() || (divisor.low == 0 && divisor.high == 0)) {
             return setNull();
         }
-        double guess = Operator.DIVIDE.apply(estimate, divisor.estimate);
+        double guess = ArithmeticOperator.DIVIDE.apply(estimate, divisor.estimate);
         boolean mayBeNull = nullable || divisor.nullable || (divisor.low <= 0 && 0 <= divisor.high);
         boolean eitherSign = divisor.low < 0 && 0 < divisor.high;
         double from = eitherSign ? -least : divisor.low == 0 ? least : divisor.low;

@@ -37,7 +37,7 @@ public final class ListedGroups {
         return rows.length;
     }
 
-    /** Those of all the groups that the rows were chosen from. */
+    /** The keys of all the groups that the rows were chosen from. */
     public NumberedKeySet keys() {
         return groups.keys();
     }

@@ -28,16 +28,16 @@ record LogLineQueryBinder(QueryNameResolver names, SyntaxNode.Select select) {
     }
 
     /** The order in terms of the {@link #keys}. */
-    static List<UncertainGroupOrder.Sort> orderByKeys(RecordListingSpec first) {
-        return IntStream.range(0, first.order().size())
+    static List<UncertainGroupOrder.Sort> orderByKeys(RecordListingSpec listing) {
+        return IntStream.range(0, listing.order().size())
                 .mapToObj(term -> new UncertainGroupOrder.Sort(
-                        new Expression.KeyColumn(keyOf(first, term)),
-                        first.order().get(term) instanceof ByColumn by && by.descending()))
+                        new Expression.KeyColumn(keyOf(listing, term)),
+                        listing.order().get(term) instanceof ByColumn by && by.descending()))
                 .toList();
     }
 
-    private static Column keyOf(RecordListingSpec first, int term) {
-        return first.order().get(term) instanceof ByColumn by ? by.column() : new Column.SortKey(term);
+    private static Column keyOf(RecordListingSpec listing, int term) {
+        return listing.order().get(term) instanceof ByColumn by ? by.column() : new Column.SortKey(term);
     }
 
     RecordListingSpec first(OptionalInt limit) {
@@ -50,24 +50,24 @@ record LogLineQueryBinder(QueryNameResolver names, SyntaxNode.Select select) {
                             "a query that lists records needs a LIMIT of at most " + RecordListingSpec.MAX_LIMIT
                                     + "; to have more, total them with GROUP BY, or export them from a site by GET /v1/records");
         }
-        var first = new RecordListingSpec(
+        var listing = new RecordListingSpec(
                 limit.getAsInt(),
                 conjuncts()
                         .filter(LogLineQueryBinder::isScalar)
                         .map(this::scalar)
                         .toList(),
                 select.orderBy().stream().map(this::sort).toList());
-        if (first.scalars().count() > MAX_SCALARS) {
+        if (listing.scalars().count() > MAX_SCALARS) {
             throw SqlException.overLimit(
                     "log lines may be chosen and ordered by " + MAX_SCALARS + " expressions at most");
         }
-        return first;
+        return listing;
     }
 
     /** The columns that decide ties come first, since rows that tie go by their keys. */
-    List<Column> keys(RecordListingSpec first) {
+    List<Column> keys(RecordListingSpec listing) {
         Stream<Column> selected = select.items().stream().map(item -> key(item.value()));
-        Stream<Column> sorted = IntStream.range(0, first.order().size()).mapToObj(term -> keyOf(first, term));
+        Stream<Column> sorted = IntStream.range(0, listing.order().size()).mapToObj(term -> keyOf(listing, term));
         return Stream.of(RecordListingSpec.TIES.stream(), selected, sorted)
                 .flatMap(columns -> columns)
                 .distinct()

@@ -5,8 +5,9 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Filter;
 
 /**
- * The WHERE and FILTER clauses of one query in {@link FilterNormalizer}. That form sorts each literal again at every level above
- * it, and hubs compile on the thread that answers. So each clause is brought into it once, and the work is limited.
+ * Holds the WHERE and FILTER clauses of one query in {@linkplain FilterNormalizer normal form}. Normalizing sorts each
+ * literal again at every level above it, and hubs compile on the thread that answers. So each clause is normalized
+ * once, and the work is limited.
  */
 final class NormalizedFilterCache {
     /** Each literal counts once for every AND, OR and list that holds it. */

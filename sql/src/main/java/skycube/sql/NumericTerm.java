@@ -40,6 +40,10 @@ sealed interface NumericTerm
         return true;
     }
 
+    default boolean usesPercentile() {
+        return this instanceof AggregateTerm.Percentile || operands().stream().anyMatch(NumericTerm::usesPercentile);
+    }
+
     default boolean needsOnly(List<Column> keys) {
         return operands().stream().allMatch(operand -> operand.needsOnly(keys));
     }
@@ -140,7 +144,8 @@ sealed interface NumericTerm
         }
     }
 
-    record Arithmetic(Operator operator, NumericTerm left, NumericTerm right, boolean floating) implements NumericTerm {
+    record Arithmetic(ArithmeticOperator operator, NumericTerm left, NumericTerm right, boolean floating)
+            implements NumericTerm {
         @Override
         public Interval bound(GroupEvaluationCursor group, int depth) {
             Interval result = left.bound(group, depth).apply(operator, right.bound(group, depth + 1));
@@ -194,9 +199,9 @@ sealed interface NumericTerm
             return switch (term) {
                 case AggregateTerm.Count _ -> 1;
                 case Arithmetic(var operator, Constant(var factor), AggregateTerm.Count _, var _)
-                when operator == Operator.MULTIPLY -> Math.abs(factor.doubleValue());
+                when operator == ArithmeticOperator.MULTIPLY -> Math.abs(factor.doubleValue());
                 case Arithmetic(var operator, AggregateTerm.Count _, Constant(var factor), var _)
-                when operator == Operator.MULTIPLY -> Math.abs(factor.doubleValue());
+                when operator == ArithmeticOperator.MULTIPLY -> Math.abs(factor.doubleValue());
                 default -> Interval.NO_LIMIT;
             };
         }

@@ -135,7 +135,10 @@ final class Parser {
         SyntaxNode result = parse.apply(operands.getFirst());
         for (int i = 0; i < operators.size(); i++) {
             result = new SyntaxNode.Arithmetic(
-                    result.at(), Operator.of(operators.get(i).getText()), result, parse.apply(operands.get(i + 1)));
+                    result.at(),
+                    ArithmeticOperator.of(operators.get(i).getText()),
+                    result,
+                    parse.apply(operands.get(i + 1)));
         }
         return result;
     }
@@ -143,7 +146,7 @@ final class Parser {
     private static SyntaxNode factor(DialectParser.FactorContext factor) {
         Position at = at(factor.start);
         if (factor.sign != null) {
-            return signed(at, Operator.of(factor.sign.getText()), factor(factor.factor()));
+            return signed(at, ArithmeticOperator.of(factor.sign.getText()), factor(factor.factor()));
         }
         if (factor.cast() != null) {
             var cast = factor.cast();
@@ -166,9 +169,9 @@ final class Parser {
         };
     }
 
-    private static SyntaxNode signed(Position at, Operator sign, SyntaxNode operand) {
+    private static SyntaxNode signed(Position at, ArithmeticOperator sign, SyntaxNode operand) {
         if (operand instanceof SyntaxNode.Numeral(var _, var value, boolean floating)) {
-            return new SyntaxNode.Numeral(at, sign == Operator.ADD ? value : value.negate(), floating);
+            return new SyntaxNode.Numeral(at, sign == ArithmeticOperator.ADD ? value : value.negate(), floating);
         }
         return new SyntaxNode.Arithmetic(at, sign, new SyntaxNode.Numeral(at, BigDecimal.ZERO, false), operand);
     }

@@ -72,10 +72,12 @@ final class PlanUpperLimitDetector {
             case NumericTerm.Floating floating -> partsOf(floating.whole());
             case NumericTerm.Quotient quotient ->
                 product(partsOf(quotient.dividend()), inverse(partsOf(quotient.divisor())));
-            case NumericTerm.Arithmetic(Operator operator, NumericTerm left, NumericTerm right, boolean _) ->
-                operator == Operator.MULTIPLY
+            case NumericTerm.Arithmetic(ArithmeticOperator operator, NumericTerm left, NumericTerm right, boolean _) ->
+                operator == ArithmeticOperator.MULTIPLY
                         ? product(partsOf(left), partsOf(right))
-                        : sum(partsOf(left), operator == Operator.SUBTRACT ? negated(partsOf(right)) : partsOf(right));
+                        : sum(
+                                partsOf(left),
+                                operator == ArithmeticOperator.SUBTRACT ? negated(partsOf(right)) : partsOf(right));
             // Means, extremes, percentiles and keys stay as they are.
             default -> STEADY;
         };

@@ -34,7 +34,7 @@ final class RowPicker {
         return first;
     }
 
-    /** The same array if all of them pass. */
+    /** Returns the rows that pass, in the same array if all do. */
     static int[] where(int[] rows, IntPredicate test) {
         var passed = new IntArrayList();
         for (int row : rows) {

@@ -88,11 +88,11 @@ final class RowSelector {
         int count = 0;
         for (int row = 0; row < rows.length; row++) {
             boolean exists = cursor.at(row).low(0) > 0 || plan.groupBy().isEmpty();
-            ThreeValuedTruth verdict = exists ? plan.having().holds(cursor) : ThreeValuedTruth.NO;
-            if (verdict != ThreeValuedTruth.NO) {
+            ThreeValuedTruth truth = exists ? plan.having().holds(cursor) : ThreeValuedTruth.NO;
+            if (truth != ThreeValuedTruth.NO) {
                 rows[count++] = row;
             }
-            if (verdict == ThreeValuedTruth.MAYBE) {
+            if (truth == ThreeValuedTruth.MAYBE) {
                 doubtful.set(row);
             }
         }

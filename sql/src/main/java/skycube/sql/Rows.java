@@ -22,8 +22,8 @@ public interface Rows {
     List<Row> page(int offset, int limit);
 
     /**
-     * The beginning of that {@link #page}: at least one row of it, and no more than have about {@link #PORTION_BYTES} of
-     * keys. Strangers choose how long a key is, so a limit on rows alone does not bound memory.
+     * The beginning of that {@link #page}: at least one row of it, and no more than have about {@link #PORTION_BYTES}
+     * of keys. Keys come from records and can be long, so a limit on rows alone does not bound memory.
      */
     default List<Row> portion(int offset, int limit) {
         return page(offset, limit);

@@ -34,7 +34,8 @@ sealed interface SyntaxNode {
 
     record Text(Position at, String value) implements SyntaxNode {}
 
-    record Arithmetic(Position at, Operator operator, SyntaxNode left, SyntaxNode right) implements SyntaxNode {}
+    record Arithmetic(Position at, ArithmeticOperator operator, SyntaxNode left, SyntaxNode right)
+            implements SyntaxNode {}
 
     /** A TIMESTAMP, in milliseconds since the epoch. */
     record Timestamp(Position at, BigDecimal millis) implements SyntaxNode {}

@@ -92,17 +92,17 @@ record TypedNumber(NumericTerm term, int scale, int top, int grain) implements E
         return top <= MAX_EXPONENT && grain <= MAX_EXPONENT && scale <= MAX_SCALE;
     }
 
-    TypedNumber apply(Operator operator, TypedNumber other) {
+    TypedNumber apply(ArithmeticOperator operator, TypedNumber other) {
         if (givesSingleWith(other)) {
             return single().floating()
                     .apply(operator, other.single().floating())
                     .single();
         }
-        if (operator == Operator.DIVIDE) {
+        if (operator == ArithmeticOperator.DIVIDE) {
             return floating().dividedBy(other.floating());
         }
         boolean floating = isFloating() || other.isFloating();
-        boolean product = operator == Operator.MULTIPLY;
+        boolean product = operator == ArithmeticOperator.MULTIPLY;
         TypedNumber left = product && !floating ? this : like(other);
         TypedNumber right = product && !floating ? other : other.like(this);
         var result = new NumericTerm.Arithmetic(operator, left.term, right.term, floating);
@@ -154,7 +154,9 @@ record TypedNumber(NumericTerm term, int scale, int top, int grain) implements E
             return givesSingleWith(other) ? single() : floating();
         }
         int places = other.scale - scale;
-        return places <= 0 ? this : apply(Operator.MULTIPLY, constant(BigDecimal.ONE.setScale(places), false));
+        return places <= 0
+                ? this
+                : apply(ArithmeticOperator.MULTIPLY, constant(BigDecimal.ONE.setScale(places), false));
     }
 
     TypedNumber floating() {

@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A random query in the dialect, and the same with the contract's order for ties spelled out for DuckDB. */
+/** A random query in the dialect, and the same with the documented order for ties spelled out for DuckDB. */
 record RandomQuery(String sql, String oracleSql, String ungatedSql, int keyCount) {
     private static final List<String> KEYS =
             List.of("domain", "path", "status", "site", "region", "parent_domain", "section", "status_class");

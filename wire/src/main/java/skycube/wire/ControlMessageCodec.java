@@ -89,8 +89,8 @@ public final class ControlMessageCodec {
         };
     }
 
-    public static byte[] encode(SealDigestHistory trail) {
-        return SealDigestHistoryCodec.toProto(trail).toByteArray();
+    public static byte[] encode(SealDigestHistory digestHistory) {
+        return SealDigestHistoryCodec.toProto(digestHistory).toByteArray();
     }
 
     public static SealDigestHistory decodeTrail(byte[] bytes) {
@@ -106,7 +106,7 @@ public final class ControlMessageCodec {
         votes.accepted().ifPresent(motion -> out.setAccepted(toProto(motion)));
         votes.logs()
                 .forEach((site, log) -> out.addLogsBuilder()
-                        .setLog(SealDigestHistoryCodec.toProto(site, log.trail()))
+                        .setLog(SealDigestHistoryCodec.toProto(site, log.digestHistory()))
                         .setLossEpoch(log.lossEpoch()));
         return out.build().toByteArray();
     }
@@ -115,9 +115,9 @@ public final class ControlMessageCodec {
         Proto.Votes in = parse(Proto.Votes.parser(), bytes);
         var logs = new TreeMap<String, VoterState.WitnessedLog>();
         for (Proto.WitnessedLog one : in.getLogsList()) {
-            SealDigestHistory trail =
+            SealDigestHistory digestHistory =
                     SealDigestHistoryCodec.trailOf(one.getLog().getTrail());
-            logs.put(one.getLog().getSite(), new VoterState.WitnessedLog(one.getLossEpoch(), trail));
+            logs.put(one.getLog().getSite(), new VoterState.WitnessedLog(one.getLossEpoch(), digestHistory));
         }
         return new VoterState.Stored(
                 in.getVersion(),
@@ -169,7 +169,9 @@ public final class ControlMessageCodec {
         return new FleetMotion(
                 in.getFleetDigest(),
                 new Ballot(in.getRound(), in.getNonce()),
-                in.getNextFleet().isEmpty() ? Optional.empty() : Optional.of(Fleet.read(reader(in.getNextFleet()))),
+                in.getNextFleet().isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(FleetFormat.read(reader(in.getNextFleet()))),
                 EntryProof.read(reader(in.getProof())));
     }
 

@@ -1,21 +1,15 @@
 package skycube.wire;
 
 import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.CorruptException;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.cube.SchemaGrowth;
@@ -24,13 +18,7 @@ import skycube.wire.vote.FinalWindowClaims;
 /**
  * The one description of the cluster that decides what an answer is about. It travels in the {@link Catalog}, so both
  * hubs and every site's log have a copy. Each version comes from the one before it, by a vote of that one's sites.
- * A topology file only asks for a change.
- *
- * <pre>
- * version foundedAt schema hubs(name joinedIn)* sites* [0 flags [format]] finalsMillis history [isVoter* claims]
- * </pre>
- *
- * The flags say which parts follow. A fleet of an earlier release has no part in brackets, and keeps its bytes, since those are signed.
+ * A topology file only asks for a change. {@link FleetFormat} has its bytes.
  *
  * @param version 0 for a draft, which a hub reads from its file and uses only until it has heard the others
  * @param foundedAt when a hub made version 1
@@ -55,14 +43,8 @@ public record Fleet(
     /** Of all sites together. None can be forgotten, because a question about the past goes by the regions of its time. */
     public static final int MAX_REGION_CHANGES = 256;
 
-    public static final String HUBS = "hubs";
-    public static final String FINALS = "retention.finals";
-
     /** The format of a fleet whose bytes name none. */
-    private static final int FIRST_FORMAT = 8;
-
-    private static final int IS_VOTED = 1;
-    private static final int HAS_FORMAT = 2;
+    static final int FIRST_FORMAT = 8;
 
     /** The last two keys only decide between hubs that each founded a new cluster at the same time. */
     private static final Comparator<Fleet> PRECEDENCE = Comparator.comparingLong(Fleet::version)
@@ -170,7 +152,7 @@ public record Fleet(
                 hubs,
                 sites,
                 finalsMillis,
-                earlier.history.after(earlier.settings(), settings()),
+                earlier.history.after(FleetSettings.of(earlier), FleetSettings.of(this)),
                 voting,
                 format);
     }
@@ -179,35 +161,8 @@ public record Fleet(
         return new Fleet(version, foundedAt, schema, hubs, sites, finalsMillis, next, voting, format);
     }
 
-    /** The values that a topology file can ask to change, by their names. */
-    public SortedMap<String, String> settings() {
-        var values = new TreeMap<>(Map.of(HUBS, hubNames().toString(), FINALS, String.valueOf(finalsMillis)));
-        for (FleetSite site : sites) {
-            values.put(regionOf(site), site.place().region());
-            if (site.since() != Long.MIN_VALUE) {
-                values.put(sinceOf(site), String.valueOf(site.since()));
-            }
-            if (site.until() != Long.MAX_VALUE) {
-                values.put(untilOf(site), String.valueOf(site.until()));
-            }
-        }
-        return values;
-    }
-
-    public static String regionOf(FleetSite site) {
-        return "the region of " + site.name();
-    }
-
     public int regionChanges() {
         return sites.stream().mapToInt(site -> site.regionChanges().size()).sum();
-    }
-
-    public static String sinceOf(FleetSite site) {
-        return "the since of " + site.name();
-    }
-
-    public static String untilOf(FleetSite site) {
-        return "the until of " + site.name();
     }
 
     public Fleet withSchema(Schema next) {
@@ -263,7 +218,7 @@ public record Fleet(
     /** Whether that hub was one of the fleet's, as far as the history goes back, and is not now. */
     public boolean hasRemoved(String name) {
         return hub(name).isEmpty()
-                && history.entries().stream().flatMap(Fleet::hubsIn).anyMatch(name::equals);
+                && history.entries().stream().flatMap(FleetSettings::hubsIn).anyMatch(name::equals);
     }
 
     /** The names of the earlier version's sites that begin later in this one. */
@@ -319,60 +274,7 @@ public record Fleet(
 
     @Override
     public void write(ByteWriter out) {
-        SchemaFormat.write(schema, out.varint(version).signed(foundedAt));
-        out.list(hubs, hub -> out.text(hub.name).varint(hub.joinedIn)).list(sites, site -> site.write(out));
-        int flags = (voting.isPresent() ? IS_VOTED : 0) | (format > FIRST_FORMAT ? HAS_FORMAT : 0);
-        if (flags != 0 || finalsMillis == 0) {
-            out.varint(0).varint(flags);
-        }
-        if (format > FIRST_FORMAT) {
-            out.varint(format);
-        }
-        history.write(out.varint(finalsMillis));
-        voting.ifPresent(present -> {
-            Set<String> voters = Set.copyOf(present.voters);
-            sites.forEach(site -> out.flag(voters.contains(site.name())));
-            present.claims.write(out);
-        });
-    }
-
-    public static Fleet read(ByteReader in) {
-        long version = in.varint();
-        long foundedAt = in.signed();
-        Schema schema = SchemaFormat.read(in);
-        List<Hub> hubs = in.list(() -> new Hub(in.text(), in.varint()));
-        List<FleetSite> sites = in.list(() -> FleetSite.read(in));
-        long first = in.varint();
-        int flags = first == 0 ? in.below(2 * HAS_FORMAT) : 0;
-        int format = (flags & HAS_FORMAT) == 0 ? FIRST_FORMAT : in.below(Integer.MAX_VALUE);
-        long finalsMillis = first == 0 ? in.varint() : first;
-        var fleet = new Fleet(version, foundedAt, schema, hubs, sites, finalsMillis, SettingHistory.read(in))
-                .withFormat(format);
-        for (SettingHistory.Entry entry : fleet.history.entries()) {
-            if (entry.setting().equals(HUBS)
-                    && !(entry.value().startsWith("[") && entry.value().endsWith("]"))) {
-                throw new CorruptException("expected a list of hubs in a fleet's history, found " + entry.value());
-            }
-        }
-        return (flags & IS_VOTED) != 0 ? fleet.withVoting(fleet.readVoters(in), FinalWindowClaims.read(in)) : fleet;
-    }
-
-    private List<String> readVoters(ByteReader in) {
-        var voters = new ArrayList<String>();
-        for (FleetSite site : sites) {
-            if (in.flag()) {
-                voters.add(site.name());
-            }
-        }
-        return voters;
-    }
-
-    /** Reads the list of names that {@link #settings} wrote. */
-    private static Stream<String> hubsIn(SettingHistory.Entry entry) {
-        return entry.setting().equals(HUBS)
-                ? Stream.of(
-                        entry.value().substring(1, entry.value().length() - 1).split(", "))
-                : Stream.empty();
+        FleetFormat.write(this, out);
     }
 
     /** A view of {@link #sites}, which are sorted by name. */

@@ -23,7 +23,7 @@ final class FleetMessageFormats {
                     17,
                     Proposal.class,
                     (m, out) -> pack(out.fixed(m.base()), m.next()::write),
-                    (in, maxBytes) -> new Proposal(in.fixed(), Fleet.read(unpack(in, maxBytes)))),
+                    (in, maxBytes) -> new Proposal(in.fixed(), FleetFormat.read(unpack(in, maxBytes)))),
             format(
                     18,
                     Rejection.class,
@@ -35,7 +35,7 @@ final class FleetMessageFormats {
                     26,
                     Removed.class,
                     (m, out) -> pack(out, m.fleet()::write),
-                    (in, maxBytes) -> new Removed(Fleet.read(unpack(in, maxBytes)))),
+                    (in, maxBytes) -> new Removed(FleetFormat.read(unpack(in, maxBytes)))),
             format(
                             80,
                             ToVoter.class,

@@ -22,12 +22,12 @@ import skycube.cube.Span;
  * {@code hasWriteOff} is 0 without a write-off, 1 if {@code heardUpTo} is left out since it equals {@code agreedBy}, 3 with
  * {@code lostUpTo}, or else 2.
  *
- * @param firstPlace where the site was when it joined the fleet
+ * @param firstLocation where the site was when it joined the fleet
  * @param regionChanges the oldest first
  * @param losses the oldest first
  */
 public record FleetSite(
-        SiteLocation firstPlace,
+        SiteLocation firstLocation,
         List<RegionChange> regionChanges,
         long since,
         long until,
@@ -87,7 +87,7 @@ public record FleetSite(
     }
 
     public String name() {
-        return firstPlace.site();
+        return firstLocation.site();
     }
 
     /** Where the site is after its last change of region, which may lie a few seconds ahead. */
@@ -103,7 +103,7 @@ public record FleetSite(
                 return new SiteLocation(name(), change.region);
             }
         }
-        return firstPlace;
+        return firstLocation;
     }
 
     /** Puts the site in that region from that time on, or from just after its last change if that is later. */
@@ -114,7 +114,7 @@ public record FleetSite(
         var next = new ArrayList<>(regionChanges);
         long earliest = next.isEmpty() ? time : Math.max(time, next.getLast().from + 1);
         next.add(new RegionChange(Math.ceilDiv(earliest, Span.SLICE_MILLIS) * Span.SLICE_MILLIS, region));
-        return new FleetSite(firstPlace, next, since, until, writeOff, losses);
+        return new FleetSite(firstLocation, next, since, until, writeOff, losses);
     }
 
     public boolean existsIn(Span window) {
@@ -158,14 +158,14 @@ public record FleetSite(
     }
 
     public FleetSite withTimes(long newSince, long newUntil) {
-        return new FleetSite(firstPlace, regionChanges, newSince, newUntil, writeOff, losses);
+        return new FleetSite(firstLocation, regionChanges, newSince, newUntil, writeOff, losses);
     }
 
     /** A second write-off can only move the first to an earlier time. */
     public FleetSite with(WriteOff next) {
         return writeOff.filter(off -> off.from <= next.from).isPresent()
                 ? this
-                : new FleetSite(firstPlace, regionChanges, since, until, Optional.of(next), losses);
+                : new FleetSite(firstLocation, regionChanges, since, until, Optional.of(next), losses);
     }
 
     public FleetSite with(DataLoss loss) {
@@ -176,7 +176,7 @@ public record FleetSite(
             DataLoss second = next.getFirst();
             next.set(0, new DataLoss(Math.min(oldest.from, second.from), second.agreedBy, second.log));
         }
-        return new FleetSite(firstPlace, regionChanges, since, until, writeOff, next);
+        return new FleetSite(firstLocation, regionChanges, since, until, writeOff, next);
     }
 
     long firstDifferenceFrom(FleetSite earlier) {
@@ -194,7 +194,7 @@ public record FleetSite(
     }
 
     void write(ByteWriter out) {
-        out.text(name()).text(firstPlace.region());
+        out.text(name()).text(firstLocation.region());
         out.list(regionChanges, change -> out.signed(change.from).text(change.region));
         out.signed(since).signed(until);
         writeOff.ifPresentOrElse(off -> write(off, out), () -> out.varint(0));

@@ -3,7 +3,8 @@ package skycube.wire;
 import java.util.List;
 
 /**
- * Facts from one site, applied whole and in the order of their chain, or not at all.
+ * The reports of one site that cross in one message. A hub applies a frame whole and in the order of its chain, or not
+ * at all.
  *
  * @param heapBytes about what it takes of the heap. Its larger tables may have spilled
  */

@@ -52,11 +52,11 @@ public sealed interface FrameMessage extends Message {
      * @param checkedEpoch the id of the newest epoch that began on copies, and through which every hub has followed the log
      *     without missing a record; or 0. A hub that has lost its disk need not wait for the other to check it again.
      */
-    record Origin(long schemaDigest, LogHistory log, long checkedEpoch, KeptFrom keptFrom) {
+    record Origin(long schemaDigest, LogHistory log, long checkedEpoch, AddedFieldStartTimes keptFrom) {
         public static final int EPOCHS = 32;
 
         public Origin(long schemaDigest, LogHistory log, long checkedEpoch) {
-            this(schemaDigest, log, checkedEpoch, KeptFrom.NONE);
+            this(schemaDigest, log, checkedEpoch, AddedFieldStartTimes.NONE);
         }
     }
 
@@ -67,7 +67,7 @@ public sealed interface FrameMessage extends Message {
      * @param cutAgeMillis at most this long before, the site had saved no batch beyond that position
      * @param clock the leader's, which crosses to the nearest second
      * @param silentProducers how many producers with a lease have fallen silent
-     * @param mark the log's newest, which was read after the cut
+     * @param sealDigest the log's newest, which was read after the cut
      */
     record Progress(
             long position,
@@ -77,7 +77,7 @@ public sealed interface FrameMessage extends Message {
             long kilobytesPerSecond,
             long backlogKilobytes,
             int silentProducers,
-            SealDigest mark) {
+            SealDigest sealDigest) {
         public Progress(
                 long position,
                 long cutAgeMillis,

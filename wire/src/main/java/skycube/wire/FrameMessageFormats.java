@@ -56,7 +56,7 @@ final class FrameMessageFormats {
                 .varint(progress.kilobytesPerSecond())
                 .varint(progress.backlogKilobytes())
                 .varint(progress.silentProducers());
-        write(progress.mark(), progress.sealedBefore(), out);
+        write(progress.sealDigest(), progress.sealedBefore(), out);
         if (frame.number() == 0) {
             Origin origin = frame.origin().orElseThrow();
             origin.log().write(out.fixed(origin.schemaDigest()));
@@ -80,7 +80,7 @@ final class FrameMessageFormats {
     }
 
     private static Origin readOrigin(ByteReader in) {
-        var origin = new Origin(in.fixed(), LogHistory.read(in), in.varint(), KeptFrom.read(in));
+        var origin = new Origin(in.fixed(), LogHistory.read(in), in.varint(), AddedFieldStartTimes.read(in));
         if (origin.log().epochs().isEmpty() || origin.log().epochs().size() > LogHistory.MAX_EPOCHS) {
             throw new CorruptException(
                     "a chain's log has " + origin.log().epochs().size() + " epochs");
@@ -104,11 +104,16 @@ final class FrameMessageFormats {
     }
 
     /** A mark's time is given in slices beyond the frame's sealed time. */
-    private static void write(SealDigest mark, long sealedBefore, ByteWriter out) {
-        out.flag(!mark.equals(SealDigest.NONE));
-        if (!mark.equals(SealDigest.NONE)) {
-            out.signed((mark.sealedBefore() - sealedBefore) / Span.SLICE_MILLIS);
-            out.raw(ByteBuffer.allocate(Integer.BYTES).putInt(mark.digest()).array(), 0, Integer.BYTES);
+    private static void write(SealDigest sealDigest, long sealedBefore, ByteWriter out) {
+        out.flag(!sealDigest.equals(SealDigest.NONE));
+        if (!sealDigest.equals(SealDigest.NONE)) {
+            out.signed((sealDigest.sealedBefore() - sealedBefore) / Span.SLICE_MILLIS);
+            out.raw(
+                    ByteBuffer.allocate(Integer.BYTES)
+                            .putInt(sealDigest.digest())
+                            .array(),
+                    0,
+                    Integer.BYTES);
         }
     }
 

@@ -41,7 +41,7 @@ public final class HubVoteMessageCodec {
         Proto.HubState in = ControlMessageCodec.parse(Proto.HubState.parser(), bytes);
         List<Fleet> undecided = in.getUndecidedFleetsList().stream()
                 .map(ControlMessageCodec::reader)
-                .map(Fleet::read)
+                .map(FleetFormat::read)
                 .toList();
         return new HubState(in.getFleetDigest(), in.getVouches(), in.getClaimant(), undecided);
     }

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import skycube.cube.Now;
 
 /**
- * Finds what a link can carry from how fast it acknowledges, and keeps little more than a round trip's worth on it, so
- * that a tenfold drop costs seconds.
+ * Estimates a link's rate from how fast messages are acknowledged. It keeps little more than a round trip's worth in
+ * flight, so a tenfold drop of the rate costs only seconds.
  *
  * <p>When a message is acknowledged, it and all that was in flight before it have been delivered in the time it took.
  * If that time was longer than a round trip and the {@linkplain #QUEUE_MILLIS allowed queue}, the link was the limit,
@@ -25,10 +25,10 @@ public final class LinkCongestionController implements LinkControl {
     private static final double LEAST_RATE = 4_000;
     /** Links are seldom thinner than 2 Mbit/s. A rate below that more often comes of a moment without CPU. */
     private static final double THIN_RATE = 250_000;
-    /** The delay of less than this says more about the far end's disk than about the link. */
+    /** The delay of a smaller message says more about the far end's disk than about the link. */
     private static final long TELLING_BYTES = 8_000;
 
-    /** Longer than a collection of garbage stops either end. */
+    /** No garbage collection stops either end for this long. */
     private static final long LONGEST_PAUSE_MILLIS = 2_000;
 
     /** A link that has idled may have dropped unnoticed. So a burst begins with this much, and doubles as it arrives. */

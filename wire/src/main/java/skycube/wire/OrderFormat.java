@@ -20,7 +20,7 @@ final class OrderFormat {
         out.varint(orders.seen());
         out.list(orders.steers(), steer -> {
             out.fixed(steer.view()).varint(steer.length() / Span.SLICE_MILLIS);
-            writeSieves(steer.sieves(), out);
+            writeThresholds(steer.sieves(), out);
             out.flag(steer.anew())
                     .list(steer.watch(), name -> out.bytes(name.bytes()))
                     .list(steer.watchByTag(), tag -> out.varint(tag))
@@ -29,7 +29,7 @@ final class OrderFormat {
         });
         out.list(orders.asks(), ask -> {
             StatelessValueCodec.write(ask.window(), out.fixed(ask.view()));
-            writeSieves(ask.sieves(), out.flag(ask.restart()));
+            writeThresholds(ask.sieves(), out.flag(ask.restart()));
             out.list(ask.groups(), name -> out.bytes(name.bytes()))
                     .list(ask.ranges(), range -> StatelessValueCodec.write(range, out))
                     .list(ask.filters(), filter -> filter.write(out));
@@ -51,7 +51,7 @@ final class OrderFormat {
                 in.list(() -> new Steer(
                         in.fixed(),
                         in.varint() * Span.SLICE_MILLIS,
-                        readSieves(in),
+                        readThresholds(in),
                         in.flag(),
                         readNames(in),
                         in.list(() -> in.below(Integer.MAX_VALUE)),
@@ -61,7 +61,7 @@ final class OrderFormat {
                         in.fixed(),
                         StatelessValueCodec.readSpan(in),
                         in.flag(),
-                        readSieves(in),
+                        readThresholds(in),
                         readNames(in),
                         in.list(() -> StatelessValueCodec.readRange(in)),
                         in.list(() -> KeyBloomFilter.read(in)))),
@@ -77,7 +77,7 @@ final class OrderFormat {
     }
 
     /** A share keeps its exponent and six bits, which rounds it down by under 2%. */
-    private static void writeSieves(List<SendThreshold> sieves, ByteWriter out) {
+    private static void writeThresholds(List<SendThreshold> sieves, ByteWriter out) {
         out.list(sieves, threshold -> {
             out.varint(threshold.measure())
                     .varint(threshold.floor())
@@ -86,7 +86,7 @@ final class OrderFormat {
         });
     }
 
-    private static List<SendThreshold> readSieves(ByteReader in) {
+    private static List<SendThreshold> readThresholds(ByteReader in) {
         return in.list(() -> new SendThreshold(
                 in.below(Integer.MAX_VALUE),
                 in.varint(),

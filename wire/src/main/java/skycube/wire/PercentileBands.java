@@ -7,7 +7,8 @@ import skycube.cube.ByteWriter;
 import skycube.cube.HistogramBuckets;
 
 /**
- * The buckets of one group's histograms that cross one by one, because its percentiles lie there. Each gap between them crosses as one {@link BucketRangeNumbering}.
+ * The buckets of one group's histograms that cross one by one, because its percentiles lie there. Each gap between them
+ * crosses as one {@linkplain BucketRangeNumbering run}.
  *
  * @param buckets never changed
  */

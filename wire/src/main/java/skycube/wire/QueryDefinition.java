@@ -5,9 +5,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.CorruptException;
 import skycube.cube.Digest;
 import skycube.cube.Span;
 import skycube.cube.WindowSeries;
@@ -50,7 +48,7 @@ public record QueryDefinition(
     /** The most windows of one query that may be open at once. */
     public static final long MAX_SLIDES = 60;
 
-    /** Of a standing query. */
+    /** The longest window of a standing query. */
     public static final long MAX_WINDOW_MILLIS = 86_400_000;
 
     /** The latest time and the longest duration. Sums of a few of them cannot overflow. */
@@ -60,20 +58,11 @@ public record QueryDefinition(
     static final Comparator<QueryDefinition> PRECEDENCE =
             Comparator.comparingLong(QueryDefinition::deletedAt).thenComparing(QueryDefinition::name);
 
-    /** The name of every look back: a query with one window, which lives only while someone waits for its answer. */
-    public static final String LOOK_BACK = "~look-back";
-
     /**
-     * The bits of the byte that says which optional parts follow it, in this order. A definition without the later parts
-     * has the bytes, and so the signature, that earlier releases gave it.
+     * The name of every one-time question, or <em>look back</em>: a query with one window, which lives only while
+     * someone waits for its answer.
      */
-    private static final int HAS_DELETION = 1;
-
-    private static final int HAS_ALERT = 2;
-    private static final int HAS_CUT = 4;
-    private static final int HAS_LOOKUP_PIECE = 8;
-    private static final int MAY_USE_PANES = 16;
-    private static final int ALL_PARTS = HAS_DELETION | HAS_ALERT | HAS_CUT | HAS_LOOKUP_PIECE | MAY_USE_PANES;
+    public static final String LOOK_BACK = "~look-back";
 
     /** The name of every entry that carries a piece of a lookup. */
     private static final String LOOKUP = "~lookup";
@@ -243,67 +232,10 @@ public record QueryDefinition(
 
     @Override
     public void write(ByteWriter out) {
-        out.fixed(id).text(name).text(sql);
-        StatelessValueCodec.write(windows, out);
-        out.varint(refreshMillis)
-                .flag(bounded)
-                .text(owner)
-                .varint(createdAt)
-                .varint(priorDeletions)
-                .oneByte((deleted() ? HAS_DELETION : 0)
-                        | (alert.isPresent() ? HAS_ALERT : 0)
-                        | (cut.isPresent() ? HAS_CUT : 0)
-                        | (lookupPiece.isPresent() ? HAS_LOOKUP_PIECE : 0)
-                        | (mayUsePanes ? MAY_USE_PANES : 0));
-        if (deleted()) {
-            out.varint(deletedAt);
-        }
-        alert.ifPresent(rule -> rule.write(out));
-        cut.ifPresent(stored -> stored.write(out));
-        lookupPiece.ifPresent(piece -> piece.write(out));
+        QueryDefinitionFormat.write(this, out);
     }
 
-    /** @throws CorruptException also for durations that no hub accepts, since they could stop every node that has them */
-    public static QueryDefinition read(ByteReader in) {
-        long id = in.fixed();
-        String name = in.text();
-        String sql = in.text();
-        WindowSeries windows = StatelessValueCodec.readSeries(in);
-        long refreshMillis = in.varint();
-        boolean bounded = in.flag();
-        String owner = in.text();
-        long createdAt = in.varint();
-        long priorDeletions = in.varint();
-        int parts = in.below(ALL_PARTS + 1);
-        long deletedAt = (parts & HAS_DELETION) != 0 ? in.varint() : NEVER;
-        Optional<AlertRule> alert = (parts & HAS_ALERT) != 0 ? Optional.of(AlertRule.read(in)) : Optional.empty();
-        Optional<StoredQueryDecomposition> cut =
-                (parts & HAS_CUT) != 0 ? Optional.of(StoredQueryDecomposition.read(in)) : Optional.empty();
-        Optional<LookupPiece> piece =
-                (parts & HAS_LOOKUP_PIECE) != 0 ? Optional.of(LookupPiece.read(in)) : Optional.empty();
-        var definition = new QueryDefinition(
-                id,
-                name,
-                sql,
-                windows,
-                refreshMillis,
-                bounded,
-                owner,
-                createdAt,
-                priorDeletions,
-                deletedAt,
-                alert,
-                cut,
-                piece,
-                (parts & MAY_USE_PANES) != 0);
-        if (!definition.hasUsableTimes()) {
-            throw new CorruptException("the query %s has the windows %s and a refresh of %d ms, which no hub accepts"
-                    .formatted(definition.idText(), definition.windows, definition.refreshMillis));
-        }
-        return definition;
-    }
-
-    private boolean hasUsableTimes() {
+    boolean hasUsableTimes() {
         return refreshMillis > 0
                 && refreshMillis <= MAX_MILLIS
                 && windows.length() > 0

@@ -21,16 +21,16 @@ final class SealDigestHistoryCodec {
                 .toList();
     }
 
-    static Proto.SiteTrail toProto(String site, SealDigestHistory trail) {
+    static Proto.SiteTrail toProto(String site, SealDigestHistory digestHistory) {
         return Proto.SiteTrail.newBuilder()
                 .setSite(site)
-                .setTrail(toProto(trail))
+                .setTrail(toProto(digestHistory))
                 .build();
     }
 
-    static Proto.Trail toProto(SealDigestHistory trail) {
-        var out = Proto.Trail.newBuilder().setTimes(toProto(trail.times()));
-        trail.marks().forEach(mark -> out.addDigests(mark.digest()));
+    static Proto.Trail toProto(SealDigestHistory digestHistory) {
+        var out = Proto.Trail.newBuilder().setTimes(toProto(digestHistory.times()));
+        digestHistory.sealDigests().forEach(sealDigest -> out.addDigests(sealDigest.digest()));
         return out.build();
     }
 

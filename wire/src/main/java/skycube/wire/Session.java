@@ -17,9 +17,9 @@ import skycube.wire.SessionMessage.Hello;
 import skycube.wire.SessionMessage.Pulse;
 
 /**
- * What every connection does, between a site and a hub or between two hubs: it greets, shows that it is alive, and
- * keeps the two ends' catalogs alike. Catalogs that agree at the start cost 16 bytes. Otherwise {@link CatalogDiff} finds what
- * each end lacks, and {@link CatalogSender} sends that and all later changes.
+ * The part of the protocol that all connections share, between a site and a hub or between two hubs. A session greets,
+ * sends heartbeats, and keeps the two ends' catalogs alike. Catalogs that agree at the start cost 16 bytes. Otherwise
+ * {@link CatalogDiff} finds what each end lacks, and {@link CatalogSender} sends that and all later changes.
  */
 public final class Session {
     /** A piece that is not stored for so long may never be, and the rest of the peer's catalog waits behind it. */
@@ -154,7 +154,7 @@ public final class Session {
         transmit(message, now);
     }
 
-    /** Returns whether the message was the session's own business. */
+    /** Returns whether the session has handled the message itself. */
     public boolean handle(Message message) {
         switch (message) {
             case Hello hello -> onHello(hello);

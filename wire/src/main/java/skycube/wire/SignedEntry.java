@@ -118,8 +118,8 @@ public record SignedEntry(Catalog.Entry entry, EntryProof proof) {
 
     private static Catalog.Entry readEntry(int kind, ByteReader in) {
         return switch (kind) {
-            case 0 -> QueryDefinition.read(in);
-            case 1 -> Fleet.read(in);
+            case 0 -> QueryDefinitionFormat.read(in);
+            case 1 -> FleetFormat.read(in);
             default -> DeletedIds.read(in);
         };
     }

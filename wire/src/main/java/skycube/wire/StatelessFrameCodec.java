@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
-/** Named rows of varints under zstd, with no memory between frames. */
+/**
+ * The baseline that the lab measures other codecs against, and in which it records frames. It writes named rows of
+ * varints under zstd, and remembers nothing between frames. No node uses it.
+ */
 public final class StatelessFrameCodec implements FrameCodec {
     @Override
     public Encoder encoder() {

@@ -24,7 +24,7 @@ import skycube.wire.Report.Coarse;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
-/** Facts as self-contained bytes, field after field, for disks and for messages that have no chain to lean on. */
+/** Writes values as self-contained bytes, field after field, for disks and for messages that belong to no chain. */
 public final class StatelessValueCodec {
     static final int MAX_PLAIN_BYTES = 1 << 28;
 

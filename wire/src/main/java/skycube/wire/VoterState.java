@@ -18,7 +18,7 @@ import skycube.wire.vote.SealDigestHistory;
  */
 public final class VoterState {
     /** @param lossEpoch names the site's newest accepted loss when the trail began, or is 0 */
-    record WitnessedLog(long lossEpoch, SealDigestHistory trail) {}
+    record WitnessedLog(long lossEpoch, SealDigestHistory digestHistory) {}
 
     /** The promise and the proposal belong to the version with that number and digest. */
     record Stored(
@@ -135,12 +135,12 @@ public final class VoterState {
                 .map(VoterState::lossEpochOf)
                 .orElse(0L);
         SealDigestHistory held = logs.get(name) instanceof WitnessedLog log && log.lossEpoch == lossEpoch
-                ? log.trail
+                ? log.digestHistory
                 : SealDigestHistory.EMPTY;
         if (!held.isEmpty() && !offered.contains(held.newest()) && !held.contains(offered.newest())) {
             return Optional.of(held);
         }
-        logs.put(name, new WitnessedLog(lossEpoch, held.with(offered.marks())));
+        logs.put(name, new WitnessedLog(lossEpoch, held.with(offered.sealDigests())));
         return Optional.empty();
     }
 

@@ -42,6 +42,6 @@ public final class WitnessCommittees {
 
     /** A site's first region never changes, so a later one moves no witness. */
     private static String regionOf(FleetSite site) {
-        return site.firstPlace().region();
+        return site.firstLocation().region();
     }
 }

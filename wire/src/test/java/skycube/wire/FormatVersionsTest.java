@@ -45,7 +45,9 @@ class FormatVersionsTest {
         var out = new ByteWriter();
         later.write(out);
 
-        assertThat(Fleet.read(new ByteReader(out.toArray()))).isEqualTo(later).returns(12, Fleet::format);
+        assertThat(FleetFormat.read(new ByteReader(out.toArray())))
+                .isEqualTo(later)
+                .returns(12, Fleet::format);
         assertThat(first.withFormat(12).hasTermsOf(first)).isFalse();
     }
 

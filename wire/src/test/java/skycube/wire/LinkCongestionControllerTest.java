@@ -16,7 +16,7 @@ final class LinkCongestionControllerTest {
     private static final class Link {
         private record Packet(LinkControl.Flight flight, long acknowledgedAt) {}
 
-        final LinkCongestionController budget = new LinkCongestionController();
+        final LinkCongestionController congestion = new LinkCongestionController();
         final Deque<Packet> packets = new ArrayDeque<>();
         final long roundTripMillis;
         long now;
@@ -27,7 +27,7 @@ final class LinkCongestionControllerTest {
 
         Link(long roundTripMillis) {
             this.roundTripMillis = roundTripMillis;
-            budget.onDelivered(budget.onSent(20, new Now(-roundTripMillis, 0)), new Now(0, 0));
+            congestion.onDelivered(congestion.onSent(20, new Now(-roundTripMillis, 0)), new Now(0, 0));
         }
 
         /** Returns the share of the link that was used. */
@@ -37,12 +37,14 @@ final class LinkCongestionControllerTest {
             for (long end = now + 1_000L * seconds; now < end; now += 10) {
                 while (!packets.isEmpty() && packets.element().acknowledgedAt <= now) {
                     delivered += packets.element().flight.bytes();
-                    budget.onDelivered(packets.remove().flight, new Now(now, 0));
+                    congestion.onDelivered(packets.remove().flight, new Now(now, 0));
                 }
-                while (budget.hasRoom()) {
-                    long bytes = Math.min(isBold ? 500_000 : budget.boldestBytes(), budget.bytesPerSecond() / 5);
+                while (congestion.hasRoom()) {
+                    long bytes =
+                            Math.min(isBold ? 500_000 : congestion.boldestBytes(), congestion.bytesPerSecond() / 5);
                     busyUntil = Math.max(busyUntil, now) + 1_000.0 * bytes / bytesPerSecond;
-                    packets.add(new Packet(budget.onSent(bytes, new Now(now, 0)), (long) busyUntil + roundTripMillis));
+                    packets.add(
+                            new Packet(congestion.onSent(bytes, new Now(now, 0)), (long) busyUntil + roundTripMillis));
                 }
                 longestQueueMillis = Math.max(longestQueueMillis, (long) busyUntil - now);
             }
@@ -54,15 +56,15 @@ final class LinkCongestionControllerTest {
     void aRateThatHasFallenRisesAgainWhileTheFarEndIsBusy() {
         var link = new Link(100);
         link.run(10_000, 300);
-        link.packets.forEach(packet -> link.budget.onAbandoned(packet.flight));
-        long fallen = link.budget.bytesPerSecond();
+        link.packets.forEach(packet -> link.congestion.onAbandoned(packet.flight));
+        long fallen = link.congestion.bytesPerSecond();
 
         for (long now = link.now; now < link.now + 10_000; now += 1_000) {
-            LinkControl.Flight flight = link.budget.onSent(link.budget.bytesPerSecond() / 2, new Now(now, 0));
-            link.budget.onDeliveredLate(flight, new Now(now + 400, 0));
+            LinkControl.Flight flight = link.congestion.onSent(link.congestion.bytesPerSecond() / 2, new Now(now, 0));
+            link.congestion.onDeliveredLate(flight, new Now(now + 400, 0));
         }
 
-        assertThat(link.budget.bytesPerSecond()).isGreaterThan(10 * fallen);
+        assertThat(link.congestion.bytesPerSecond()).isGreaterThan(10 * fallen);
     }
 
     @ParameterizedTest(name = "round trip {0} ms")

@@ -97,7 +97,7 @@ class VoterStateTest {
         assertThat(witness(trail(1, 2, 2))).as("a hub that is behind").isEmpty();
 
         assertThat(witness(trail(1, 6, 7))).as("a gap").containsEntry("fra", trail(1, 1, 5));
-        SealDigestHistory fork = trail(1, 1, 3).with(trail(2, 4, 9).marks());
+        SealDigestHistory fork = trail(1, 1, 3).with(trail(2, 4, 9).sealDigests());
         assertThat(witness(fork)).as("another history").containsEntry("fra", trail(1, 1, 5));
     }
 
@@ -113,13 +113,13 @@ class VoterStateTest {
 
     @Test
     void aTrailOfADayKeepsAMarkNearEveryAge() {
-        SealDigestHistory trail = SealDigestHistory.EMPTY;
+        SealDigestHistory digestHistory = SealDigestHistory.EMPTY;
         int seals = 17_280;
         for (int seal = 1; seal <= seals; seal++) {
-            trail = trail.with(trail(1, seal, seal).marks());
+            digestHistory = digestHistory.with(trail(1, seal, seal).sealDigests());
         }
 
-        List<Long> ages = trail.times().stream()
+        List<Long> ages = digestHistory.times().stream()
                 .map(time -> seals + 1 - time / Span.SLICE_MILLIS)
                 .toList();
         assertThat(ages)
@@ -137,8 +137,8 @@ class VoterStateTest {
                 .toList());
     }
 
-    private Map<String, SealDigestHistory> witness(SealDigestHistory trail) {
-        var request = new VoteRequest.Witness(1, fleet.digest(), new TreeMap<>(Map.of("fra", trail)));
+    private Map<String, SealDigestHistory> witness(SealDigestHistory digestHistory) {
+        var request = new VoteRequest.Witness(1, fleet.digest(), new TreeMap<>(Map.of("fra", digestHistory)));
         return ((VoteReply.Witnessed) apply(request)).unmatched();
     }
 

@@ -16,7 +16,10 @@ import skycube.hub.alerts.Alert;
 import skycube.hub.alerts.Alerting;
 import skycube.hub.alerts.RuleAlerts;
 
-/** A hub's alerts as {@code /v1/alerts}, {@code /v1/status} and {@code /metrics} show them. None waits for the hub's thread. */
+/**
+ * Renders a hub's alerts for {@code /v1/alerts}, {@code /v1/status} and {@code /metrics}. It never waits for the hub's
+ * thread.
+ */
 public final class AlertRenderer {
     private final Alerting alerting;
     private final List<AlertmanagerSender> senders;

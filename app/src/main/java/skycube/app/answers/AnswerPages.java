@@ -3,25 +3,20 @@ package skycube.app.answers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import skycube.app.SystemClock;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
-import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.hub.model.Answer;
 import skycube.outer.OneTimeQuestion;
@@ -30,17 +25,11 @@ import skycube.outer.UnansweredException;
 import skycube.sql.Rows;
 
 /**
- * Cuts answers into pages, and keeps a revision for as long as a cursor may ask for it. A cursor is a pin's id, an
- * offset, and the {@link RowSelection} if there is one. It outlasts the process by its {@link PinRecoveryFile}. The id of a final answer is also a digest of what
- * decides its rows, so a node that has no ticket can look the answer up again and know it.
- * Safe for any thread.
+ * Cuts answers into pages, and keeps a revision for as long as a {@link PageCursor} may ask for it. After a restart, a
+ * {@link PinRecoveryFile} leads back to the revision. A final answer needs no such file: its id is a digest of what decides its
+ * rows, so any node can look the answer up again and recognize it. Safe for any thread.
  */
 public final class AnswerPages {
-    private static final int DEFAULT_LIMIT = 1_000;
-    public static final int MAX_LIMIT = 100_000;
-    private static final String FINAL = "final_";
-    private static final Pattern CURSOR =
-            Pattern.compile("((?:" + FINAL + ")?[0-9a-f]{16})-(\\d{1,9})(?:\\.([\\w-]+))?");
     private static final Duration TIDY_PAUSE = Duration.ofMillis(100);
     /** The files of cursors may take this many times their memory. */
     private static final long DISK_FACTOR = 16;
@@ -55,16 +44,16 @@ public final class AnswerPages {
     private final Supplier<Schema> schema;
     private final CursorFolder folder;
     private final PinnedAnswers pins;
-    private final PinnedAnswerWriter mover;
+    private final PinnedAnswerWriter writer;
     private final RowSelectionRunner selections;
-    private final RowJsonCache text = new RowJsonCache();
+    private final RowJsonCache rowJson = new RowJsonCache();
     private final LongAdder refusals = new LongAdder();
 
     AnswerPages(Supplier<Schema> schema, long memoryBytes, CursorFolder folder, LongSupplier elapsed) {
         this.schema = schema;
         this.folder = folder;
         this.pins = new PinnedAnswers(memoryBytes, elapsed);
-        this.mover = new PinnedAnswerWriter(pins, folder, elapsed);
+        this.writer = new PinnedAnswerWriter(pins, folder, elapsed);
         this.selections = new RowSelectionRunner(memoryBytes / RUN_DIVISOR);
     }
 
@@ -87,7 +76,7 @@ public final class AnswerPages {
     }
 
     void tidy() {
-        mover.tidy();
+        writer.tidy();
     }
 
     /** Gives the answer, or throws a {@link Problem}. */
@@ -140,18 +129,10 @@ public final class AnswerPages {
     /** The cursor of a final answer can be worked out by anybody, so a token with a condition must be given that answer itself. */
     private static void requireOwn(HttpCall call, @Nullable String query, Source source)
             throws IOException, InterruptedException {
-        Matcher parts = CURSOR.matcher(Objects.requireNonNullElse(call.parameter("cursor"), ""));
-        if (parts.matches() && parts.group(1).startsWith(FINAL) && call.scope().isLimited()) {
-            lookUp(parts.group(1), query, source);
+        Optional<String> id = PageCursor.finalIdIn(call.parameter("cursor"));
+        if (id.isPresent() && call.scope().isLimited()) {
+            lookUp(id.get(), query, source);
         }
-    }
-
-    public static int limit(HttpCall call) {
-        long limit = call.number("limit").orElse(DEFAULT_LIMIT);
-        if (limit > MAX_LIMIT) {
-            throw new Problem(400, "limit: expected 0 to " + MAX_LIMIT + ", found " + limit);
-        }
-        return (int) limit;
     }
 
     Optional<AnswerPage> first(@Nullable String query, Answer answer, int limit) {
@@ -167,7 +148,7 @@ public final class AnswerPages {
             return Optional.of(page(heading, rows, null, request));
         }
         // A pin's rows come in the query's order, which a selection that sorts them has no use for.
-        return pin(finalId(heading, request.heading(), answer), heading, rows)
+        return pin(PageCursor.finalId(heading, request.heading(), answer), heading, rows)
                 .map(pin -> page(heading, request.selection().isSorted() ? rows : pin.rows, pin, request));
     }
 
@@ -178,29 +159,24 @@ public final class AnswerPages {
 
     AnswerPage next(@Nullable String query, String cursor, PageRequest request, Source source, LookBackSource store)
             throws IOException, InterruptedException {
-        Matcher parts = CURSOR.matcher(cursor);
-        if (!parts.matches()) {
-            throw new Problem(400, "cursor: pass one from an earlier page, unchanged");
-        }
-        RowSelection selection = parts.group(3) == null ? RowSelection.ALL : RowSelection.decode(parts.group(3));
+        PageCursor place = PageCursor.parse(cursor);
         if (request.offset() > 0
                 || !(request.selection().equals(RowSelection.ALL)
-                        || request.selection().equals(selection))) {
+                        || request.selection().equals(place.selection()))) {
             throw new Problem(
                     400,
                     "cursor: it keeps its own place, sort and search; leave out offset, and change neither of the others");
         }
-        String id = parts.group(1);
+        String id = place.pinId();
         PinnedAnswers.Pin pin = pins.find(id).orElse(null);
         if (pin == null) {
             PinRecoveryFile.Revision revision = recover(id, query, source, store);
             pin = pin(id, revision.heading(), revision.rows()).orElseThrow(AnswerPages::noRoom);
         }
-        int offset = Integer.parseInt(parts.group(2));
-        if (!Objects.equals(pin.heading.query(), query) || offset > pin.rows.count()) {
+        if (!Objects.equals(pin.heading.query(), query) || place.offset() > pin.rows.count()) {
             throw ofAnotherAnswer();
         }
-        return page(pin.heading, pin.rows, pin, new PageRequest(request.limit(), offset, selection));
+        return page(pin.heading, pin.rows, pin, new PageRequest(request.limit(), place.offset(), place.selection()));
     }
 
     private AnswerPage nextOfLookBack(
@@ -227,7 +203,7 @@ public final class AnswerPages {
                 "skycube_cursor_refusals_total", "Pages put off for want of room for their cursor.", refusals.sum());
     }
 
-    /** As the contract spells them, in its order. */
+    /** The words of {@code degraded_by}, in the order that the API promises. */
     public static List<String> words(Set<Answer.Degradation> degradations) {
         return degradations.stream()
                 .sorted()
@@ -236,7 +212,7 @@ public final class AnswerPages {
     }
 
     private Optional<PinnedAnswers.Pin> pin(@Nullable String id, AnswerHeading heading, Rows rows) {
-        Optional<PinnedAnswers.Pin> pin = mover.pin(id, heading, rows);
+        Optional<PinnedAnswers.Pin> pin = writer.pin(id, heading, rows);
         if (pin.isEmpty()) {
             refusals.increment();
         }
@@ -251,10 +227,8 @@ public final class AnswerPages {
             Rows rows = selections.select(pin == null ? null : pin.id, all, heading.columns(), selection);
             int from = Math.min(request.offset(), rows.count());
             int to = Math.min(rows.count(), from + request.limit());
-            String cursor = pin == null || to == rows.count()
-                    ? null
-                    : pin.id + "-" + to + (selection.equals(RowSelection.ALL) ? "" : "." + selection.encoded());
-            return new AnswerPage(heading, rows, from, to, cursor, text, hold);
+            String cursor = pin == null || to == rows.count() ? null : new PageCursor(pin.id, to, selection).text();
+            return new AnswerPage(heading, rows, from, to, cursor, rowJson, hold);
         }
     }
 
@@ -273,7 +247,7 @@ public final class AnswerPages {
                 }
             }
             case null -> {
-                if (!id.startsWith(FINAL)) {
+                if (!PageCursor.isFinalId(id)) {
                     throw PinnedAnswers.gone();
                 }
                 return lookUp(id, query, source);
@@ -295,7 +269,7 @@ public final class AnswerPages {
         }
         for (HeadingDetailLevel form : HeadingDetailLevel.values()) {
             var heading = AnswerHeading.of(query, answer, form);
-            if (id.equals(finalId(heading, form, answer))) {
+            if (id.equals(PageCursor.finalId(heading, form, answer))) {
                 return new PinRecoveryFile.Revision(heading, answer.rows());
             }
         }
@@ -308,23 +282,6 @@ public final class AnswerPages {
         } catch (UnansweredException e) {
             throw Problem.of(e);
         }
-    }
-
-    /**
-     * A final answer's rows follow from its plan, its window and what it covers of each site. So neither a write-off nor
-     * another query under the same name can give other rows the same id. Null unless the answer is final.
-     */
-    private static @Nullable String finalId(AnswerHeading heading, HeadingDetailLevel form, Answer answer) {
-        OptionalLong fingerprint = answer.rows().fingerprint();
-        if (fingerprint.isEmpty() || !answer.isFinal()) {
-            return null;
-        }
-        String unsaid = form == HeadingDetailLevel.FULL
-                ? ""
-                : AnswerHeading.of(heading.query(), answer, HeadingDetailLevel.FULL)
-                        .before();
-        String facts = fingerprint.getAsLong() + " " + answer.rows().count() + " " + heading.before() + unsaid;
-        return FINAL + HexFormat.of().toHexDigits(Digest.of(facts));
     }
 
     private static Problem ofAnotherAnswer() {

@@ -8,10 +8,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
+import skycube.cube.FileOperations;
 
 /**
  * Blocks of bytes, one after another in a file. Their places and checksums stay in memory, and
@@ -93,8 +93,6 @@ final class BlockFile {
     }
 
     static int checksum(byte[] block) {
-        var crc = new CRC32C();
-        crc.update(block);
-        return (int) crc.getValue();
+        return FileOperations.checksum(block, 0, block.length);
     }
 }

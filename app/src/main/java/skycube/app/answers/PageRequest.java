@@ -10,6 +10,9 @@ import skycube.app.http.Problem;
  * @param offset how many rows of the selection come before the page
  */
 public record PageRequest(int limit, int offset, RowSelection selection, HeadingDetailLevel heading) {
+    private static final int DEFAULT_LIMIT = 1_000;
+    public static final int MAX_LIMIT = 100_000;
+
     /** It bounds the passes that one request can cause. A cursor goes further. */
     private static final int MAX_OFFSET = 100_000;
 
@@ -33,7 +36,14 @@ public record PageRequest(int limit, int offset, RowSelection selection, Heading
         if (offset > MAX_OFFSET) {
             throw new Problem(400, "offset: expected 0 to " + MAX_OFFSET + "; go further with the page's cursor");
         }
-        return new PageRequest(
-                AnswerPages.limit(call), (int) offset, RowSelection.of(call), HeadingDetailLevel.of(call));
+        return new PageRequest(limitOf(call), (int) offset, RowSelection.of(call), HeadingDetailLevel.of(call));
+    }
+
+    public static int limitOf(HttpCall call) {
+        long limit = call.number("limit").orElse(DEFAULT_LIMIT);
+        if (limit > MAX_LIMIT) {
+            throw new Problem(400, "limit: expected 0 to " + MAX_LIMIT + ", found " + limit);
+        }
+        return (int) limit;
     }
 }

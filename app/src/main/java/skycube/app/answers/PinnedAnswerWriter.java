@@ -60,7 +60,7 @@ final class PinnedAnswerWriter {
         Optional<PinnedAnswers.Pin> pin = pins.pin(id, heading, rows).or(() -> makeRoomAndPin(id, heading, rows));
         if (pin.isPresent()) {
             try (var _ = pins.hold(pin.get())) {
-                tryDisk(() -> pin.get().ticket.writeTo(folder));
+                tryDisk(() -> pin.get().recoveryFile.writeTo(folder));
             }
         }
         return pin;

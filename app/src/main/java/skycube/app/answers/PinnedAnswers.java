@@ -38,7 +38,7 @@ final class PinnedAnswers {
         final String id;
         final AnswerHeading heading;
         final PinnedRows rows;
-        final PinRecoveryFile ticket;
+        final PinRecoveryFile recoveryFile;
 
         private final Share share;
         private long expiresAt;
@@ -48,7 +48,7 @@ final class PinnedAnswers {
             this.id = id;
             this.heading = heading;
             this.rows = share.rows;
-            this.ticket = new PinRecoveryFile(id, heading, rows);
+            this.recoveryFile = new PinRecoveryFile(id, heading, rows);
             this.share = share;
         }
     }
@@ -188,7 +188,7 @@ final class PinnedAnswers {
         Share share = pin.share;
         share.pins.remove(pin);
         heldBytes -= ownBytes(pin.heading);
-        discards.add(pin.ticket::discard);
+        discards.add(pin.recoveryFile::discard);
         if (share.pins.isEmpty()) {
             share.rows.original().ifPresent(shares::remove);
             discharge(share);

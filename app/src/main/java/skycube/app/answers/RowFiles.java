@@ -133,7 +133,7 @@ final class RowFiles implements PinnedRowsOnDisk {
     /** The sorted file. Long keys make for blocks of fewer rows. */
     private final class Sorted implements DiskBlockRows {
         private final BlockFile file;
-        /** Of each block, and then the number of rows. */
+        /** The first row of each block, and then the number of all rows. */
         private final List<Integer> firstRows;
 
         Sorted(BlockFile file, List<Integer> firstRows) {

@@ -52,7 +52,7 @@ final class RowSelectionRunner {
 
     /** What the passes so far have learnt of one selection. */
     private static final class Progress {
-        /** By the number of rows before them. */
+        /** The bookmarks, by the number of rows before each. */
         final NavigableMap<Integer, Bookmark> bookmarks = new ConcurrentSkipListMap<>(Map.of(0, new Bookmark(null, 0)));
 
         volatile int matches = -1;

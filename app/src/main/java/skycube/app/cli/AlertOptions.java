@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that make a new query an alert rule. Any of them does. */
+/** The options for alerts. Giving any of them makes a new query an alert rule. */
 final class AlertOptions {
     @Option(names = "--alert", description = "Make each row of its answers an alert.")
     private boolean isAlert;

@@ -41,19 +41,23 @@ final class AnswerText {
                     .collect(Collectors.joining(", ", "There may be rows beyond all of these, each with ", ""))));
         }
         if (!answer.path("rollups").isEmpty()) {
-            var columns = answer.get("rollups")
-                    .get(0)
-                    .propertyStream()
-                    .map(Map.Entry::getKey)
-                    .filter(name -> !Set.of("_bounds", "_maybe").contains(name))
-                    .toList();
-            lines.add("Rolled up, listed or not (the " + ROLLUPS_SHOWN + " largest at most):\n"
-                    + table(
-                            timeColumnsOf(answer),
-                            columns,
-                            answer.get("rollups").valueStream().limit(ROLLUPS_SHOWN)));
+            lines.add(rollups(answer));
         }
         return String.join("\n", lines) + "\n";
+    }
+
+    private static String rollups(JsonNode answer) {
+        var columns = answer.get("rollups")
+                .get(0)
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(name -> !Set.of("_bounds", "_maybe").contains(name))
+                .toList();
+        return "Rolled up, listed or not (the " + ROLLUPS_SHOWN + " largest at most):\n"
+                + table(
+                        timeColumnsOf(answer),
+                        columns,
+                        answer.get("rollups").valueStream().limit(ROLLUPS_SHOWN));
     }
 
     static String headline(JsonNode answer) {

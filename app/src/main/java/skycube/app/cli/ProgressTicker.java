@@ -3,7 +3,9 @@ package skycube.app.cli;
 import java.util.function.Supplier;
 import skycube.app.SystemClock;
 
-/** Tells standard error every few seconds how long work is getting on, until it is closed. Short work says nothing. */
+/**
+ * Prints the progress of long work to standard error every few seconds, until it is closed. Short work prints nothing.
+ */
 final class ProgressTicker implements AutoCloseable {
     private static final long EVERY_MILLIS = 3_000;
 

@@ -20,8 +20,9 @@ import skycube.app.SystemClock;
 import skycube.wire.ConnectionLimit;
 
 /**
- * One HTTP connection, which is always counted against one of its port's limits. It begins among the strangers. A
- * request with a valid token moves it to the {@link RequestBudget}, and afterwards it waits for the next.
+ * One HTTP connection, which is always counted against one of its port's limits. It begins among the
+ * <em>strangers</em>, which have shown no token. A request with a valid token moves it to the {@link RequestBudget},
+ * and afterwards it waits for the next.
  *
  * <p>It extends an internal class of Jetty's, because Jetty has no setting for the number of header fields and no event
  * for headers that are still arriving.

@@ -8,7 +8,7 @@ import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SelectorManager;
 import skycube.app.SystemClock;
 
-/** Jetty's watch over a port's sockets, with the pauses that a {@link ReadPacer} asks for. */
+/** Jetty's selector for a port's sockets, with the pauses that a {@link ReadPacer} asks for. */
 final class PacedSelector extends ManagedSelector {
     private final ReadPacer pacer;
 

@@ -1,9 +1,10 @@
 package skycube.app.http;
 
 /**
- * Decides when a port leaves new requests in their sockets for a moment. A busy site saves batches about eleven times a second, so a
- * batch that comes just after that has to wait anyway. Read one after another, batches find the code in the processor's cache, and share
- * their wake-ups. The pacer learns that rhythm from the receipts, which leave in bursts. Times are elapsed milliseconds. Safe for any thread.
+ * Decides when a port leaves new requests in their sockets for a moment. A busy site saves batches about eleven times a
+ * second, so a batch that comes just after that has to wait anyway. Reading such batches together saves wake-ups and
+ * misses of the processor's cache. The pacer learns the rhythm from the receipts, which leave in bursts. Times are
+ * elapsed milliseconds. Safe for any thread.
  */
 final class ReadPacer {
     /** A producer that is behind has sent its next batch so long after the first receipt of a burst. */

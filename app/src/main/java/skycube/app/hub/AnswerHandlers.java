@@ -8,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import skycube.app.answers.AnswerPages;
+import skycube.app.answers.PageRequest;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
@@ -20,7 +21,7 @@ import skycube.outer.ReaderScope;
 import skycube.outer.UnansweredException;
 import skycube.wire.QueryDefinition;
 
-/** Reading answers: one window, the latest as metrics, or a look back. */
+/** Serves the requests for answers: for one window, for the latest as metrics, and for a one-time question. */
 final class AnswerHandlers {
 
     /** In characters. Each scrape holds its text in the heap, where it may take twice its length. */
@@ -72,7 +73,7 @@ final class AnswerHandlers {
         if (!which.equals("ended") && !which.equals("open")) {
             throw new Problem(400, "window: expected \"ended\" or \"open\"");
         }
-        int limit = call.number("limit").isPresent() ? AnswerPages.limit(call) : AnswerPages.MAX_LIMIT;
+        int limit = call.number("limit").isPresent() ? PageRequest.limitOf(call) : PageRequest.MAX_LIMIT;
         ReaderScope scope = call.scope();
         OptionalLong id = QueryHandlers.id(call);
         QueryDefinition definition = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, scope, name, id));

@@ -22,24 +22,9 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
     /** Reports rows until there are that many, or until the text is that long, and then says how many are left out. */
     void report(int limit, long maxLength, Metrics metrics) {
         String[] labels = {"query", query};
-        metrics.gauge(
-                "skycube_answer_window_end_timestamp_seconds",
-                "When the answer's window ends.",
-                answer.window().end() / 1e3,
-                labels);
-        metrics.flag("skycube_answer_final", "Whether the answer is final.", answer.isFinal(), labels);
-        metrics.flag(
-                "skycube_answer_exact",
-                "Whether the answer is exact for the sites that it covers.",
-                answer.exact(),
-                labels);
-        metrics.gauge(
-                "skycube_answer_rows",
-                "Rows in the answer, those beyond the limit included.",
-                answer.rows().count(),
-                labels);
+        reportHeading(labels, metrics);
         reportSites(metrics);
-        // Strangers choose the labels, and could give them all one hash.
+        // Labels come from records, so an attacker could give them all one hash. A sorted map stays fast.
         var seen = new TreeMap<String[], Integer>(Arrays::compare);
         int wanted = Math.min(limit, answer.rows().count());
         int reported = 0;
@@ -59,6 +44,25 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
         if (answer.unlisted() != null) {
             answer.unlisted().forEach((column, bounds) -> reportUnlisted(column, bounds, metrics));
         }
+    }
+
+    private void reportHeading(String[] labels, Metrics metrics) {
+        metrics.gauge(
+                "skycube_answer_window_end_timestamp_seconds",
+                "When the answer's window ends.",
+                answer.window().end() / 1e3,
+                labels);
+        metrics.flag("skycube_answer_final", "Whether the answer is final.", answer.isFinal(), labels);
+        metrics.flag(
+                "skycube_answer_exact",
+                "Whether the answer is exact for the sites that it covers.",
+                answer.exact(),
+                labels);
+        metrics.gauge(
+                "skycube_answer_rows",
+                "Rows in the answer, those beyond the limit included.",
+                answer.rows().count(),
+                labels);
     }
 
     private void reportUnlisted(String column, Row.Bounded bounds, Metrics metrics) {

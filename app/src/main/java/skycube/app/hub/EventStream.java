@@ -22,7 +22,7 @@ import skycube.cube.Span;
 
 /** Writes the answers of one query or of many as server-sent events, on the request's thread, until either side ends it. */
 final class EventStream {
-    /** Proxies keep the connection for it, a client can tell a dead hub by it, and writing it finds a dead client. */
+    /** A heartbeat keeps proxies from closing the connection, and lets each end notice that the other has gone. */
     private static final long HEARTBEAT_MILLIS = 3_000;
 
     private static final long REFUSED_PAUSE_MILLIS = 250;
@@ -36,17 +36,20 @@ final class EventStream {
      * @param idOffset it is added to a window's start to give an event's id
      * @param farewell the data of the event that tells of the query's deletion
      */
-    record Source(String query, UnsentRevisions mailbox, long idOffset, String farewell) {
+    record Source(String query, UnsentRevisions unsent, long idOffset, String farewell) {
         /** The ids of a stream of one query are starts of windows. */
-        static Source alone(String query, UnsentRevisions mailbox) {
-            return new Source(query, mailbox, 0, "{}");
+        static Source alone(String query, UnsentRevisions unsent) {
+            return new Source(query, unsent, 0, "{}");
         }
 
-        /** Those of a stream of many are ends, or a day's window would have a whole day of short ones sent again. */
-        static Source amongOthers(String query, UnsentRevisions mailbox, long windowMillis) {
+        /**
+         * The ids of a stream of many queries are ends of windows. With starts, resuming within a day's window would
+         * send a whole day of short windows again.
+         */
+        static Source amongOthers(String query, UnsentRevisions unsent, long windowMillis) {
             return new Source(
                     query,
-                    mailbox,
+                    unsent,
                     windowMillis,
                     Json.object().put("query", query).toString());
         }
@@ -77,7 +80,7 @@ final class EventStream {
         this.pages = pages;
         ids = new long[sources.size()];
         long unfinishedFrom = sources.stream()
-                .mapToLong(source -> source.mailbox.unfinishedFrom())
+                .mapToLong(source -> source.unsent.unfinishedFrom())
                 .min()
                 .orElseThrow();
         call.replyHeader("Cache-Control", "no-store")
@@ -98,11 +101,11 @@ final class EventStream {
     void run(Runnable requireRunning) throws IOException, InterruptedException {
         IntStream.range(0, ids.length).forEach(source -> {
             noteId(source);
-            sources.get(source).mailbox.listen(() -> changed.add(source));
+            sources.get(source).unsent.listen(() -> changed.add(source));
         });
         while (deleted.cardinality() < ids.length) {
             List<Integer> due = changed.takeAll(Math.max(0, wroteAt + HEARTBEAT_MILLIS - SystemClock.elapsed()));
-            if (due.stream().anyMatch(source -> !sources.get(source).mailbox.isOpen())) {
+            if (due.stream().anyMatch(source -> !sources.get(source).unsent.isOpen())) {
                 return;
             }
             call.bearer(); // throws once the token is revoked
@@ -133,14 +136,14 @@ final class EventStream {
     }
 
     private boolean sendAll(int source) throws IOException {
-        UnsentRevisions mailbox = sources.get(source).mailbox;
-        boolean hasEnded = mailbox.hasEnded();
+        UnsentRevisions unsent = sources.get(source).unsent;
+        boolean hasEnded = unsent.hasEnded();
         boolean isAllSent = true;
         noteId(source);
-        for (Span window : mailbox.due()) {
+        for (Span window : unsent.due()) {
             isAllSent &= send(source, window);
         }
-        if (hasEnded && isAllSent && mailbox.isOpen()) {
+        if (hasEnded && isAllSent && unsent.isOpen()) {
             write("event: deleted\ndata: " + sources.get(source).farewell + "\n\n");
             deleted.set(source);
             ids[source] = Long.MAX_VALUE;
@@ -150,7 +153,7 @@ final class EventStream {
 
     private boolean send(int source, Span window) throws IOException {
         Source from = sources.get(source);
-        Optional<AnswerPage> page = from.mailbox.take(window, answer -> pages.first(from.query, answer, request));
+        Optional<AnswerPage> page = from.unsent.take(window, answer -> pages.first(from.query, answer, request));
         if (page.isPresent()) {
             noteId(source);
             write("event: answer\n" + idLine() + "data: ");
@@ -161,7 +164,7 @@ final class EventStream {
     }
 
     private void noteId(int source) {
-        ids[source] = sources.get(source).mailbox.resumeFrom() + sources.get(source).idOffset;
+        ids[source] = sources.get(source).unsent.resumeFrom() + sources.get(source).idOffset;
     }
 
     private long lowestId() {

@@ -72,15 +72,7 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
                                 .flatMap(part -> part.sites().stream())
                                 .distinct()
                                 .toList())
-                .putPOJO(
-                        "shared_with",
-                        hubCaller.ask((hub, _) -> parts.stream()
-                                .flatMap(part -> part.sharedWith().stream())
-                                .distinct()
-                                .filter(name -> hub.definition(name)
-                                        .map(scope::includes)
-                                        .orElse(!scope.isLimited()))
-                                .toList()))
+                .putPOJO("shared_with", visibleSharers(parts, scope))
                 .put(
                         "where",
                         only.map(Plan::sql)
@@ -89,7 +81,21 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
                 .putPOJO("dimensions", only.map(part -> dimensionsOf(cut, part)).orElse(Map.of()))
                 .put("at_hub", cut.hasOuter() ? cut.outer() : null)
                 .putPOJO("warnings", cut.warnings());
-        ArrayNode atSites = reply.putArray("at_sites");
+
+        describeParts(cut, parts, reply.putArray("at_sites"));
+        return reply;
+    }
+
+    /** The queries that share a view with one of the parts, and that the reader may know of. */
+    private List<String> visibleSharers(List<QueryExplanation> parts, ReaderScope scope) {
+        return hubCaller.ask((hub, _) -> parts.stream()
+                .flatMap(part -> part.sharedWith().stream())
+                .distinct()
+                .filter(name -> hub.definition(name).map(scope::includes).orElse(!scope.isLimited()))
+                .toList());
+    }
+
+    private static void describeParts(CutQuery cut, List<QueryExplanation> parts, ArrayNode atSites) {
         for (int part = 0; part < parts.size(); part++) {
             atSites.addObject()
                     .put("table", CutQuery.tableOfPart(part))
@@ -97,7 +103,6 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
                     .put("view", parts.get(part).view())
                     .putPOJO("sites", parts.get(part).sites());
         }
-        return reply;
     }
 
     /** Empty unless the query reads the records once, in words that a user could write into another query. */

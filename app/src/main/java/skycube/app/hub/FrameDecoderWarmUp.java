@@ -14,8 +14,8 @@ import skycube.wire.FrameCodec;
 import skycube.wire.Report;
 
 /**
- * Decodes made-up frames while the hub starts. Every site begins with its largest frames as soon as the hub takes links, and
- * many threads in code that is still being profiled fight over its counters.
+ * Decodes made-up frames while the hub starts, so that the JVM compiles the decoder. All sites begin with their largest
+ * frames at once, and code that is still being profiled is slow on many threads, which contend for its counters.
  */
 final class FrameDecoderWarmUp {
     private static final ViewShape SHAPE =

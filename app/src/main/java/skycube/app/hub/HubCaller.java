@@ -15,8 +15,8 @@ import skycube.hub.model.Answer;
 import skycube.outer.hub.HubThreadCaller;
 import skycube.sql.SqlException;
 
-/** Where requests put questions to the hub. A question runs on the loop's thread, while the request's own waits. */
-record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard reserve) implements HubThreadCaller {
+/** Lets a request's thread call the hub. Each call runs on the hub's own thread, while the request's thread waits. */
+record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard diskGuard) implements HubThreadCaller {
     private static final long PATIENCE_MILLIS = 20_000;
 
     /** A busy machine can stall a hub for some seconds. A request waits this long for it to go on, and is then refused. */
@@ -36,8 +36,9 @@ record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard reserve) implements HubTh
             try {
                 return awaitOnce(expectedMillis, question);
             } catch (Problem refusal) {
-                boolean mayPass =
-                        refusal.status() == 503 && reserve.shortage().isEmpty() && hub.isInterrupted(SystemClock.now());
+                boolean mayPass = refusal.status() == 503
+                        && diskGuard.shortage().isEmpty()
+                        && hub.isInterrupted(SystemClock.now());
                 if (!mayPass || SystemClock.elapsed() - began >= INTERRUPTION_MILLIS) {
                     throw refusal;
                 }
@@ -58,7 +59,7 @@ record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard reserve) implements HubTh
         hub.waitingFor().ifPresent(HubCaller::refuseWhileCatchingUp);
     }
 
-    /** As {@link #requireServing}, but it waits out an interruption as a question would. */
+    /** As {@link #requireServing}, but it waits out an interruption as a call would. */
     void awaitServing() {
         if (standstill().isPresent() || hub.waitingFor().isPresent()) {
             ask((_, _) -> true);
@@ -79,7 +80,8 @@ record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard reserve) implements HubTh
 
     /** Why the hub's thread stands still, if it does. This does not wait for that thread. */
     Optional<String> standstill() {
-        return reserve.shortage()
+        return diskGuard
+                .shortage()
                 .or(() -> hub.isStalled(SystemClock.now())
                         ? Optional.of(
                                 "this hub has stood still for some seconds, perhaps for its disk; ask the other hub")

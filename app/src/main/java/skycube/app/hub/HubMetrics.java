@@ -15,10 +15,11 @@ final class HubMetrics {
 
     private HubMetrics() {}
 
-    static void report(HubCaller hubCaller, HubStatusCache monitor, Metrics metrics) {
-        boolean isPaused = hubCaller.reserve().shortage().isPresent();
+    static void report(HubCaller hubCaller, HubStatusCache statusCache, Metrics metrics) {
+        boolean isPaused = hubCaller.diskGuard().shortage().isPresent();
         metrics.flag("skycube_hub_disk_full", "Whether the hub is paused until its disk has room.", isPaused);
-        Optional<HubStatus> reading = hubCaller.standstill().isPresent() ? Optional.empty() : monitor.statusIfRead();
+        Optional<HubStatus> reading =
+                hubCaller.standstill().isPresent() ? Optional.empty() : statusCache.statusIfRead();
         if (reading.isEmpty()) {
             metrics.flag("skycube_hub_serving", SERVING, false);
             return;
@@ -49,7 +50,7 @@ final class HubMetrics {
         metrics.gauge("skycube_views", "Distinct views that the standing queries need.", status.views());
         status.sites().stream().filter(site -> !site.isRetired()).forEach(site -> report(site, metrics));
         status.sites().forEach(site -> reportDoubt(site, metrics));
-        monitor.queries().forEach(query -> report(query, metrics));
+        statusCache.queries().forEach(query -> report(query, metrics));
     }
 
     private static void report(SiteStatus site, Metrics metrics) {
@@ -73,6 +74,11 @@ final class HubMetrics {
                 "What the site believes its link can carry.",
                 site.linkRate(),
                 labels);
+        reportBacklog(site, labels, metrics);
+        reportDegradation(site, metrics);
+    }
+
+    private static void reportBacklog(SiteStatus site, String[] labels, Metrics metrics) {
         metrics.gauge("skycube_site_backlog_bytes", "What the site has yet to send.", site.backlogBytes(), labels);
         metrics.gauge(
                 "skycube_site_windows_owed",
@@ -89,6 +95,9 @@ final class HubMetrics {
                 "Until those windows are expected to be final.",
                 seconds(site.millisToFinal()),
                 labels);
+    }
+
+    private static void reportDegradation(SiteStatus site, Metrics metrics) {
         for (var way : Answer.Degradation.values()) {
             metrics.flag(
                     "skycube_site_degraded",
@@ -131,6 +140,6 @@ final class HubMetrics {
     }
 
     private static double seconds(long millis) {
-        return SiteHandlers.known(millis) == null ? Double.POSITIVE_INFINITY : millis / 1e3;
+        return SiteJson.known(millis) == null ? Double.POSITIVE_INFINITY : millis / 1e3;
     }
 }

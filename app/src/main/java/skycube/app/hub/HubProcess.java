@@ -49,11 +49,11 @@ record HubProcess(HttpServer http) {
             new StoreFolder(node.data().path()).noteIfDamage(cause);
             Halt.because(cause);
         });
-        var reserve = FullDiskGuard.of(node.data().path());
-        SpillGcTrigger.start(node.data().path(), reserve::spareBytes);
-        Hub hub = recover(node, loop, reserve);
+        var diskGuard = FullDiskGuard.of(node.data().path());
+        SpillGcTrigger.start(node.data().path(), diskGuard::spareBytes);
+        Hub hub = recover(node, loop, diskGuard);
         applyOptions.accept(hub);
-        var sql = OuterSqlComponents.of(new HubCaller(loop, hub, reserve));
+        var sql = OuterSqlComponents.of(new HubCaller(loop, hub, diskGuard));
         var alerts = new AlertService(node, new HubAnswerFeed(hub, sql.standing()::follow), hub.store());
         warmUp.await();
         var addresses = node.topology().hub(node.name());
@@ -64,11 +64,12 @@ record HubProcess(HttpServer http) {
         FormatVersionGuard.start(node.data(), () -> hub.fleet().format());
         BusyHubHeartbeat.start(loop);
         alerts.start(loop);
-        SqlWarmUp.start(sql, addresses.postgres().isPresent());
+
         var pages = AnswerPages.start(
                 hub::schema,
                 Runtime.getRuntime().maxMemory() / 4,
                 node.data().path().resolve("cursors"));
+        SqlWarmUp.start(sql, pages, addresses.postgres().isPresent());
         var http = node.serve(HubRoutes.of(node, sql, pages, alerts.reports(), directory::byPeer));
         LOG.info(
                 "Hub {} takes links on {} and serves {}",
@@ -79,14 +80,14 @@ record HubProcess(HttpServer http) {
     }
 
     /** All that a hub stores is also at the other hub or the sites, so a damaged store costs only time. */
-    private static Hub recover(NodeSetup node, LinkLoop loop, FullDiskGuard reserve) throws IOException {
+    private static Hub recover(NodeSetup node, LinkLoop loop, FullDiskGuard diskGuard) throws IOException {
         var folder = new StoreFolder(node.data().path());
         try {
-            return open(node, loop, RocksStore.open(folder, reserve));
+            return open(node, loop, RocksStore.open(folder, diskGuard));
         } catch (CorruptException damage) {
             LOG.error(
                     "The store is damaged. Moving it to {} and catching up from the others", folder.setAside(), damage);
-            return open(node, loop, RocksStore.open(folder, reserve));
+            return open(node, loop, RocksStore.open(folder, diskGuard));
         }
     }
 

@@ -26,20 +26,15 @@ final class HubRoutes {
             AlertRenderer alerts,
             Supplier<SortedMap<String, Nodes>> peersNodes) {
         HubCaller hubCaller = sql.hubCaller();
-        var monitor = HubStatusCache.start(hubCaller);
-        var queries = new QueryHandlers(hubCaller, monitor, sql.standing(), sql.quotas());
-        var lookups = new LookupHandlers(hubCaller, sql.lookups());
+        var statusCache = HubStatusCache.start(hubCaller);
         var answers = new AnswerHandlers(hubCaller, sql, pages);
         var streams = new StreamHandlers(hubCaller, sql.standing(), pages);
         AuditLog audit = node.openAudit();
         var postgres = PostgresPort.open(node, sql, audit);
-        var sites = new SiteHandlers(hubCaller, monitor, node, alerts);
-        var schema = new SchemaHandlers(hubCaller, node);
-        var nodes = new NodeHandlers(hubCaller, monitor, node, peersNodes);
         var routes = new Routes().auditedBy(audit);
         ConsoleFileHandler.addTo(routes);
 
-        return routes.health(() -> {
+        routes.health(() -> {
                     hubCaller.requireHealthy();
                     return "hub";
                 })
@@ -49,9 +44,24 @@ final class HubRoutes {
                     streams.report(metrics);
                     postgres.ifPresent(port -> port.report(metrics));
                     alerts.report(metrics);
-                    HubMetrics.report(hubCaller, monitor, metrics);
-                })
-                .add("GET", "/v1/queries", SCOPED, queries::list)
+                    HubMetrics.report(hubCaller, statusCache, metrics);
+                });
+        addQueries(routes, sql, statusCache);
+        addAnswers(routes, answers, streams);
+        addAlerts(routes, hubCaller, alerts);
+        addFleet(
+                routes,
+                new SiteHandlers(hubCaller, statusCache, node, alerts),
+                new SchemaHandlers(hubCaller, node),
+                new NodeHandlers(hubCaller, statusCache, node, peersNodes));
+        return routes;
+    }
+
+    private static void addQueries(Routes routes, OuterSqlComponents sql, HubStatusCache statusCache) {
+        HubCaller hubCaller = sql.hubCaller();
+        var queries = new QueryHandlers(hubCaller, statusCache, sql.standing(), sql.quotas());
+        var lookups = new LookupHandlers(hubCaller, sql.lookups());
+        routes.add("GET", "/v1/queries", SCOPED, queries::list)
                 .add("PUT", "/v1/queries/{name}", SCOPED, queries::put)
                 .add("GET", "/v1/queries/{name}", SCOPED, queries::get, "id")
                 .add("DELETE", "/v1/queries/{name}", SCOPED, queries::delete, "id")
@@ -59,8 +69,11 @@ final class HubRoutes {
                 .add("GET", "/v1/lookups", OPERATOR, lookups::list)
                 .add("PUT", "/v1/lookups/{name}", OPERATOR, lookups::put)
                 .add("GET", "/v1/lookups/{name}", OPERATOR, lookups::get)
-                .add("DELETE", "/v1/lookups/{name}", OPERATOR, lookups::delete)
-                .add(
+                .add("DELETE", "/v1/lookups/{name}", OPERATOR, lookups::delete);
+    }
+
+    private static void addAnswers(Routes routes, AnswerHandlers answers, StreamHandlers streams) {
+        routes.add(
                         "GET",
                         "/v1/queries/{name}/windows/{start}",
                         SCOPED,
@@ -74,18 +87,24 @@ final class HubRoutes {
                         PageRequest.parametersAnd("id", "from", "after"))
                 .add("GET", "/v1/stream", SCOPED, streams::many, PageRequest.parametersAnd("queries", "ending_from"))
                 .add("GET", "/v1/queries/{name}/metrics", SCOPED, answers::metrics, "id", "limit", "window")
-                .add("POST", "/v1/sql", SCOPED_QUESTION, answers::lookBack, PageRequest.parametersAnd("cursor"))
-                .add(
-                        "GET",
-                        "/v1/alerts",
-                        OPERATOR,
-                        call -> {
-                            hubCaller.requireServing();
-                            alerts.list(call);
-                        },
-                        "limit",
-                        "name")
-                .add("GET", "/v1/status", SCOPED, sites::status)
+                .add("POST", "/v1/sql", SCOPED_QUESTION, answers::lookBack, PageRequest.parametersAnd("cursor"));
+    }
+
+    private static void addAlerts(Routes routes, HubCaller hubCaller, AlertRenderer alerts) {
+        routes.add(
+                "GET",
+                "/v1/alerts",
+                OPERATOR,
+                call -> {
+                    hubCaller.requireServing();
+                    alerts.list(call);
+                },
+                "limit",
+                "name");
+    }
+
+    private static void addFleet(Routes routes, SiteHandlers sites, SchemaHandlers schema, NodeHandlers nodes) {
+        routes.add("GET", "/v1/status", SCOPED, sites::status)
                 .add("GET", "/v1/schema", SCOPED, schema::get)
                 .add("PUT", "/v1/schema", ADMIN, schema::put)
                 .add("PUT", "/v1/sites/{site}", ADMIN, sites::put)

@@ -60,9 +60,9 @@ final class HubStatusCache {
     }
 
     static HubStatusCache start(HubCaller hubCaller) {
-        var monitor = new HubStatusCache(hubCaller);
-        Thread.ofVirtual().name("hub-monitor").start(monitor::keepReading);
-        return monitor;
+        var statusCache = new HubStatusCache(hubCaller);
+        Thread.ofVirtual().name("hub-monitor").start(statusCache::keepReading);
+        return statusCache;
     }
 
     /** The one question that a hub answers while it is catching up. */

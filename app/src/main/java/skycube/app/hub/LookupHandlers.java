@@ -15,7 +15,10 @@ import skycube.hub.model.LookupUpload;
 import skycube.outer.LookupTable;
 import skycube.outer.Lookups;
 
-/** Uploading, reading and deleting lookups. Any operator reads all; only its owner replaces or deletes one. */
+/**
+ * Serves the requests that upload, read and delete lookups. Any operator reads all, but only its owner replaces or
+ * deletes one.
+ */
 final class LookupHandlers {
     /** The second machine may be behind a thin link. */
     private static final long CONFIRM_MILLIS = 60_000;

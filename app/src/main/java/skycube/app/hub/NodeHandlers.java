@@ -15,24 +15,27 @@ import skycube.hub.model.SiteStatus;
 import skycube.wire.NodeInfo;
 import skycube.wire.SessionMessage.Nodes;
 
-/** What each node runs with, and the confirmation of a release. */
+/** Serves the requests that list what each node runs with, and that confirm a release. */
 record NodeHandlers(
-        HubCaller hubCaller, HubStatusCache monitor, NodeSetup node, Supplier<SortedMap<String, Nodes>> peersNodes) {
+        HubCaller hubCaller,
+        HubStatusCache statusCache,
+        NodeSetup node,
+        Supplier<SortedMap<String, Nodes>> peersNodes) {
     void list(HttpCall call) throws IOException {
-        FleetNodesSnapshot census = census();
-        ObjectNode reply = confirmedFormat().putPOJO("unheard", census.unheard());
+        FleetNodesSnapshot snapshot = snapshot();
+        ObjectNode reply = confirmedFormat().putPOJO("unheard", snapshot.unheard());
         ArrayNode nodes = reply.putArray("nodes");
-        census.heard().forEach((member, its) -> its.answering().forEach(info -> nodes.add(json(member, info))));
+        snapshot.heard().forEach((member, its) -> its.answering().forEach(info -> nodes.add(json(member, info))));
         call.reply(200, reply);
     }
 
     void confirmRelease(HttpCall call) throws IOException {
-        FleetNodesSnapshot census = census();
-        if (census.newestFormat() > hubCaller.hub().fleet().format()
-                && census.objectionToConfirming().orElse(null) instanceof String reason) {
+        FleetNodesSnapshot snapshot = snapshot();
+        if (snapshot.newestFormat() > hubCaller.hub().fleet().format()
+                && snapshot.objectionToConfirming().orElse(null) instanceof String reason) {
             throw new Problem(409, "nothing has changed, because " + reason);
         }
-        SiteHandlers.requireMade(hubCaller.await((hub, now) -> hub.confirmFormat(census.newestFormat(), now)));
+        SiteHandlers.requireMade(hubCaller.await((hub, now) -> hub.confirmFormat(snapshot.newestFormat(), now)));
         call.reply(200, confirmedFormat());
     }
 
@@ -40,10 +43,10 @@ record NodeHandlers(
         return Json.object().put("format", hubCaller.hub().fleet().format());
     }
 
-    private FleetNodesSnapshot census() {
+    private FleetNodesSnapshot snapshot() {
         var heard = new TreeMap<>(peersNodes.get());
         heard.put(node.name(), node.asHub());
-        Stream<String> sites = monitor.status().sites().stream()
+        Stream<String> sites = statusCache.status().sites().stream()
                 .filter(site -> !site.isRetired())
                 .map(SiteStatus::site);
         return new FleetNodesSnapshot(

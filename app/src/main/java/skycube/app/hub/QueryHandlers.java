@@ -33,7 +33,7 @@ import skycube.wire.QueryDefinition;
 
 /** Putting, listing and deleting standing queries. A token reads those in its scope; only its owner deletes one. */
 record QueryHandlers(
-        HubCaller hubCaller, HubStatusCache monitor, StandingAnswerService standing, QuotaEnforcer quotas) {
+        HubCaller hubCaller, HubStatusCache statusCache, StandingAnswerService standing, QuotaEnforcer quotas) {
     private static final String AMBIGUOUS =
             "an earlier query named \"%1$s\" has been deleted, and another has that name now, so nothing was changed. If"
                     + " this request was a repeat, there is nothing left to do. To delete the query that has the name now,"
@@ -105,7 +105,7 @@ record QueryHandlers(
     private Stream<StandingQuery> listed() {
         hubCaller.awaitServing();
         Map<String, StandingQuery> read =
-                monitor.queries().stream().collect(Collectors.toMap(StandingQuery::name, query -> query));
+                statusCache.queries().stream().collect(Collectors.toMap(StandingQuery::name, query -> query));
         return hubCaller.hub().definitions().entrySet().stream()
                 .map(query -> read.get(query.getKey()) instanceof StandingQuery known
                                 && known.definition().id() == query.getValue().id()

@@ -54,33 +54,33 @@ public final class RocksStore implements Store, AutoCloseable {
     }
 
     private final StoreFolder folder;
-    private final FullDiskGuard reserve;
+    private final FullDiskGuard diskGuard;
     private final Options options;
     private final RocksDB database;
-    private final WriteGapCheck chain;
-    private final SharedMemoryWriteMarker hint;
+    private final WriteGapCheck gapCheck;
+    private final SharedMemoryWriteMarker writeMarker;
     private final boolean isKnownCurrent;
     private final boolean isKnownOld;
     private final WriteOptions unsynced = new WriteOptions();
     private final AtomicInteger slowSyncs = new AtomicInteger();
     private volatile Consumer<CorruptException> onDamage = _ -> {};
 
-    private RocksStore(StoreFolder folder, FullDiskGuard reserve, Options options, RocksDB database)
+    private RocksStore(StoreFolder folder, FullDiskGuard diskGuard, Options options, RocksDB database)
             throws IOException {
         this.folder = folder;
-        this.reserve = reserve;
+        this.diskGuard = diskGuard;
         this.options = options;
         this.database = database;
         var markers = new ArrayList<byte[]>();
         iterate(new byte[] {WriteGapCheck.TABLE}, entry -> markers.add(entry.key()));
-        this.chain = new WriteGapCheck(markers);
-        hint = new SharedMemoryWriteMarker(SharedMemoryFolder.usual(), folder.data());
-        isKnownCurrent = hint.recall().filter(chain::hasReached).isPresent();
-        isKnownOld = !isKnownCurrent && hint.recall().isPresent();
+        this.gapCheck = new WriteGapCheck(markers);
+        writeMarker = new SharedMemoryWriteMarker(SharedMemoryFolder.usual(), folder.data());
+        isKnownCurrent = writeMarker.recall().filter(gapCheck::hasReached).isPresent();
+        isKnownOld = !isKnownCurrent && writeMarker.recall().isPresent();
         if (isKnownCurrent) {
-            hint.begin();
+            writeMarker.begin();
         } else {
-            hint.forget();
+            writeMarker.forget();
         }
     }
 
@@ -90,8 +90,8 @@ public final class RocksStore implements Store, AutoCloseable {
     }
 
     /** Like each write, this waits while the disk is full. */
-    static RocksStore open(StoreFolder folder, FullDiskGuard reserve) throws IOException {
-        reserve.awaitRoom();
+    static RocksStore open(StoreFolder folder, FullDiskGuard diskGuard) throws IOException {
+        diskGuard.awaitRoom();
         folder.prepare();
         folder.loadNativeLibrary();
         Options options = options();
@@ -101,7 +101,7 @@ public final class RocksStore implements Store, AutoCloseable {
             if (database.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_BYTES) {
                 database.verifyChecksum();
             }
-            return new RocksStore(folder, reserve, options, database);
+            return new RocksStore(folder, diskGuard, options, database);
         } catch (RocksDBException | CorruptException e) {
             if (database != null) {
                 database.close();
@@ -138,7 +138,7 @@ public final class RocksStore implements Store, AutoCloseable {
         if (changes.isEmpty()) {
             return;
         }
-        reserve.awaitRoom();
+        diskGuard.awaitRoom();
         var written = new TreeSet<byte[]>(Arrays::compareUnsigned);
         boolean deletes = changes.stream().anyMatch(Delete.class::isInstance);
         try (var batch = new WriteBatch()) {
@@ -154,9 +154,9 @@ public final class RocksStore implements Store, AutoCloseable {
                     case Delete(byte[] prefix) -> delete(stored(prefix), written, batch);
                 }
             }
-            chain.extend(batch);
+            gapCheck.extend(batch);
             database.write(unsynced, batch);
-            hint.write(chain.newest());
+            writeMarker.write(gapCheck.newest());
         } catch (RocksDBException e) {
             throw failure(folder, e);
         }
@@ -181,7 +181,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public long freeBytes() {
-        return reserve.spareBytes();
+        return diskGuard.spareBytes();
     }
 
     @Override
@@ -196,13 +196,13 @@ public final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public synchronized void markCurrent() {
-        hint.begin();
-        hint.write(chain.newest());
+        writeMarker.begin();
+        writeMarker.write(gapCheck.newest());
     }
 
     @Override
     public void close() {
-        hint.close();
+        writeMarker.close();
         database.close();
         unsynced.close();
         options.close();

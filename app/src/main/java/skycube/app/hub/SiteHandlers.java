@@ -6,31 +6,27 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import skycube.app.NodeSetup;
 import skycube.app.SystemClock;
 import skycube.app.Version;
 import skycube.app.alerts.AlertRenderer;
-import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
 import skycube.app.topology.ConfigValueReader;
 import skycube.app.topology.Times;
 import skycube.cube.Column;
-import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.HubStatus;
-import skycube.hub.model.SiteStatus;
 import skycube.wire.ClusterLayout;
 import skycube.wire.FleetSite;
 
-/** What the hub knows of the sites, and what an operator can do about a site that has lost data. */
-record SiteHandlers(HubCaller hubCaller, HubStatusCache monitor, NodeSetup node, AlertRenderer alerts) {
+/** Serves a hub's status, and the requests that add or change a site, write one off, or accept its loss of data. */
+record SiteHandlers(HubCaller hubCaller, HubStatusCache statusCache, NodeSetup node, AlertRenderer alerts) {
     void status(HttpCall call) throws IOException {
-        HubStatus status = monitor.status();
+        HubStatus status = statusCache.status();
         Schema schema = hubCaller.hub().schema();
         ObjectNode reply = Json.object()
                 .put("hub", node.name())
@@ -55,7 +51,8 @@ record SiteHandlers(HubCaller hubCaller, HubStatusCache monitor, NodeSetup node,
                 .putPOJO("columns", schema.columns().stream().map(Column::name).toList());
         describeColumns(schema, reply.putObject("dimensions"), reply.putArray("measures"));
         alerts.addTo(reply);
-        reply.putArray("sites").addAll(status.sites().stream().map(this::json).toList());
+        reply.putArray("sites")
+                .addAll(status.sites().stream().map(SiteJson::statusOf).toList());
         call.reply(200, reply);
     }
 
@@ -88,14 +85,7 @@ record SiteHandlers(HubCaller hubCaller, HubStatusCache monitor, NodeSetup node,
                 body.get("until").as(Times::plausibleInstant, Long.MAX_VALUE))));
         requireMade(hubCaller.await((hub, now) -> hub.putSite(wanted, now)));
         FleetSite inForce = hubCaller.hub().fleet().site(wanted.name()).orElseThrow();
-        call.reply(200, entryOf(inForce).put("region", inForce.place().region()));
-    }
-
-    private static ObjectNode entryOf(FleetSite site) {
-        return Json.object()
-                .put("site", site.name())
-                .put("since", site.since() == Long.MIN_VALUE ? null : site.since())
-                .put("until", site.until() == Long.MAX_VALUE ? null : site.until());
+        call.reply(200, SiteJson.entryOf(inForce).put("region", inForce.place().region()));
     }
 
     void writeOff(HttpCall call) throws IOException {
@@ -112,7 +102,7 @@ record SiteHandlers(HubCaller hubCaller, HubStatusCache monitor, NodeSetup node,
         String site = siteToChange(call);
         requireMade(hubCaller.await((hub, now) -> hub.acceptLoss(site, now)));
         FleetSite member = hubCaller.hub().fleet().site(site).orElseThrow();
-        call.reply(200, Json.object().put("site", site).putPOJO("data_losses", lossesOf(member)));
+        call.reply(200, Json.object().put("site", site).putPOJO("data_losses", SiteJson.lossesOf(member)));
     }
 
     private static void describeColumns(Schema schema, ObjectNode dimensions, ArrayNode measures) {
@@ -139,68 +129,5 @@ record SiteHandlers(HubCaller hubCaller, HubStatusCache monitor, NodeSetup node,
             case ChangeOutcome.Refused(String reason) -> throw new Problem(409, reason);
             case ChangeOutcome.Unsettled(String reason) -> throw new Problem(503, reason);
         }
-    }
-
-    private static List<ObjectNode> lossesOf(FleetSite site) {
-        return site.losses().stream()
-                .map(loss -> Json.object().put("from", loss.from()).put("to", loss.to()))
-                .toList();
-    }
-
-    private static List<ObjectNode> regionChangesOf(FleetSite site) {
-        return site.regionChanges().stream()
-                .map(change -> Json.object()
-                        .put("from", change.from())
-                        .put("region", change.region())
-                        .put("before", site.placeAt(change.from() - 1).region()))
-                .toList();
-    }
-
-    /** The hub tells "never" and "unknown" by durations that no real one reaches. */
-    static @Nullable Long known(long millis) {
-        return millis < 0 || millis > -Now.LONG_AGO / 2 ? null : millis;
-    }
-
-    private ObjectNode json(SiteStatus site) {
-        FleetSite member = site.member();
-        return entryOf(member)
-                .put("region", site.region())
-                .putPOJO("region_changes", regionChangesOf(member))
-                .put("route", site.route().isEmpty() ? null : site.route())
-                .put("reachable", site.reachable())
-                .put("retired", site.isRetired())
-                .put("refused", site.refusal().orElse(null))
-                .put(
-                        "written_off_from",
-                        member.writeOff().map(FleetSite.WriteOff::from).orElse(null))
-                .putPOJO("data_losses", lossesOf(member))
-                .putPOJO(
-                        "finals_may_differ",
-                        site.finalsInDoubt()
-                                .map(span ->
-                                        Json.object().put("from", span.start()).put("to", span.end()))
-                                .orElse(null))
-                .put(
-                        "finals_held_after",
-                        site.finalsHeldAfter().isPresent()
-                                ? site.finalsHeldAfter().getAsLong()
-                                : null)
-                .put("needed_from", site.keeping().neededFrom())
-                .putPOJO("keeps_for", site.keeping().awaited())
-                .put(
-                        "keeps",
-                        site.keeping().awaited().isEmpty()
-                                ? null
-                                : site.keeping().asRecords() ? "records" : "totals")
-                .put("silent_ms", known(site.silentMillis()))
-                .put("position", site.position())
-                .put("bytes_received", site.bytesReceived())
-                .put("bytes_per_minute", site.bytesPerMinute())
-                .put("link_bytes_per_second", site.linkRate())
-                .put("backlog_bytes", site.backlogBytes())
-                .put("windows_owed", site.windowsOwed())
-                .put("silent_producers", site.silentProducers())
-                .put("ms_to_final", known(site.millisToFinal()))
-                .putPOJO("degraded_by", AnswerPages.words(site.degradedBy()));
     }
 }

@@ -25,7 +25,7 @@ import skycube.outer.ReaderScope;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.wire.QueryDefinition;
 
-/** Following queries: one on a stream of its own, or many on one stream. */
+/** Serves the streams of answers, of one query or of many. */
 final class StreamHandlers {
     /** Streams get half of the room for requests, so a token that has them all can still ask for something else. */
     private static final int MAX_STREAMS =
@@ -127,7 +127,7 @@ final class StreamHandlers {
             new EventStream(call, wanted.stream().map(Wanted::source).toList(), request, pages)
                     .run(hubCaller::requireRunning);
         } finally {
-            wanted.forEach(one -> one.source.mailbox().close());
+            wanted.forEach(one -> one.source.unsent().close());
             followed.release(wanted.size());
             streams.release();
         }
@@ -136,7 +136,7 @@ final class StreamHandlers {
     private void follow(Hub hub, Wanted one, @Nullable String after, Now now) {
         String name = one.source.query();
         QueryHandlers.definition(hub, ReaderScope.EVERYTHING, name, OptionalLong.of(one.query.id()));
-        Supplier<Boolean> follow = () -> standing.follow(hub, name, one.from, after, one.source.mailbox(), now);
+        Supplier<Boolean> follow = () -> standing.follow(hub, name, one.from, after, one.source.unsent(), now);
         // Only a revision from the client excuses an IllegalArgumentException.
         if (!(after == null ? follow.get() : Problem.ifInvalid(follow))) {
             throw QueryHandlers.unknown(name);

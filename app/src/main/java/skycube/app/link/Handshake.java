@@ -9,7 +9,10 @@ import javax.net.ssl.SSLSocket;
 import skycube.app.security.Tls;
 import skycube.wire.ReloadableTrustManager;
 
-/** Turns a TCP connection into a mutually authenticated one, offering one of everything so as to send little. */
+/**
+ * Turns a TCP connection into a mutually authenticated one. It offers only one of each algorithm, which keeps the
+ * handshake small.
+ */
 final class Handshake {
     /** For the whole exchange, however the peer spreads out its bytes. */
     static final int TIMEOUT_MILLIS = 10_000;

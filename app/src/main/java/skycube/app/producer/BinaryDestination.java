@@ -11,7 +11,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Json;
 import skycube.cube.BatchCodec;
@@ -45,12 +44,6 @@ final class BinaryDestination implements RetryingSender.Destination {
         this.node = node;
         this.token = token;
         this.offered = offered;
-    }
-
-    static HttpClient newClient(@Nullable SSLContext tls) {
-        var client =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
-        return (tls == null ? client : client.sslContext(tls)).build();
     }
 
     @Override

@@ -15,6 +15,7 @@ import skycube.cube.Schema;
 import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.BatchVerdict;
 import skycube.shipper.delivery.RetryingSender;
+import skycube.shipper.delivery.SiteClient;
 import skycube.shipper.refusal.ShipperStopException;
 
 /**
@@ -39,7 +40,7 @@ public final class RecordProducer {
     private static final long LINE_BYTES_PER_CHARACTER = 6;
 
     private final Settings settings;
-    private final RetryingSender courier;
+    private final RetryingSender sender;
     /** The newest that a node has told. */
     private final AtomicReference<Schema> offered = new AtomicReference<>(new Schema("", List.of(), List.of()));
 
@@ -57,8 +58,8 @@ public final class RecordProducer {
      */
     public RecordProducer(Settings settings) throws InterruptedException {
         this.settings = settings;
-        HttpClient http = BinaryDestination.newClient(settings.tls());
-        courier = new RetryingSender(
+        HttpClient http = SiteClient.httpClient(settings.tls());
+        sender = new RetryingSender(
                 settings.nodes().stream()
                         .<RetryingSender.Destination>map(
                                 node -> new BinaryDestination(http, node, settings.token(), offered))
@@ -122,7 +123,7 @@ public final class RecordProducer {
     }
 
     private BatchVerdict.Receipt deliver(Batch batch) throws InterruptedException {
-        return switch (courier.deliver(batch)) {
+        return switch (sender.deliver(batch)) {
             case BatchVerdict.Receipt receipt -> receipt;
             case BatchVerdict.OutOfService verdict -> throw new ShipperStopException(verdict.detail());
             case BatchVerdict.OtherSite other ->

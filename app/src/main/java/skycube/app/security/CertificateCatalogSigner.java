@@ -31,7 +31,7 @@ public final class CertificateCatalogSigner implements CatalogSigner {
 
     private final FormerAuthorities former;
 
-    /** By proofs without their signatures. */
+    /** The certificates that have signed proofs, by the proof without its signature. */
     private final Map<EntryProof, X509Certificate> knownSigners = new ConcurrentHashMap<>();
 
     /** Goes by the files as they are now. Nodes use {@link NodeCredentials}. Only a hub's credential makes valid proofs. */

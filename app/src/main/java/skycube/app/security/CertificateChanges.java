@@ -43,7 +43,7 @@ public final class CertificateChanges {
         return TrustFile.read(secrets.authorityCertificate());
     }
 
-    /** Those of the node's certificates in this folder. */
+    /** The serial numbers of the node's certificates in this folder. */
     public List<String> serialNumbersOf(String node) {
         return credentialsOf(node).map(Credential::serialNumber).toList();
     }

@@ -25,7 +25,7 @@ final class ReloadingKeyManager extends X509ExtendedKeyManager {
 
     private final Path file;
     private final Consumer<X509Certificate> check;
-    private final FileErrorLogger complaints = new FileErrorLogger(LOG, "Keeping the certificate that is in use");
+    private final FileErrorLogger errorLog = new FileErrorLogger(LOG, "Keeping the certificate that is in use");
     private final AtomicLong renewals = new AtomicLong();
     private volatile Credential current;
     /** A handshake asks for the certificate and the key in separate calls, and a renewal may fall between them. */
@@ -41,7 +41,7 @@ final class ReloadingKeyManager extends X509ExtendedKeyManager {
 
     /** Takes up the file's credential if it is new and sound, and returns the one in use. */
     synchronized Credential refresh() {
-        complaints.attempt(() -> {
+        errorLog.attempt(() -> {
             Credential read = Credential.read(file);
             if (!read.certificate().equals(current.certificate())) {
                 takeUp(checked(read));

@@ -30,7 +30,7 @@ final class ReloadingTrustStore {
             CompletableFuture.delayedExecutor(3, SECONDS, Thread::startVirtualThread);
 
     private final Path file;
-    private final FileErrorLogger complaints = new FileErrorLogger(LOG, "Keeping the authorities that are in use");
+    private final FileErrorLogger errorLog = new FileErrorLogger(LOG, "Keeping the authorities that are in use");
 
     /** The peer's chain, by socket or engine. Nothing reports the end of a connection, so the garbage collector removes them. */
     private final Map<Object, List<X509Certificate>> connections = new WeakHashMap<>();
@@ -46,7 +46,7 @@ final class ReloadingTrustStore {
         keysSinceStart.addAll(current.keys());
     }
 
-    /** Those of all authorities that this process has trusted. */
+    /** The keys of all authorities that this process has trusted. */
     List<PublicKey> keysSinceStart() {
         return List.copyOf(keysSinceStart);
     }
@@ -61,7 +61,7 @@ final class ReloadingTrustStore {
 
     /** @param check throws a {@link CommandFailure} for new content that must not be taken up */
     synchronized void refresh(Consumer<TrustFile> check) {
-        complaints.attempt(() -> {
+        errorLog.attempt(() -> {
             TrustFile read = TrustFile.read(file);
             if (!read.equals(current)) {
                 check.accept(read);

@@ -89,7 +89,7 @@ public final class ConsumeCommand implements Subcommand, Callable<Integer> {
     }
 
     private List<String> consume() throws IOException, InterruptedException {
-        var couriers = site.couriers(site.token(!once));
+        var senders = site.senders(site.token(!once));
         var source = new KafkaSource(new SourceOptions(
                 topic,
                 requireNonNullElse(group, "skycube-" + topic),
@@ -97,7 +97,7 @@ public final class ConsumeCommand implements Subcommand, Callable<Integer> {
                 clientSettings(),
                 Optional.ofNullable(start),
                 format.lineFormat(),
-                () -> couriers.apply(site.nodes())));
+                () -> senders.apply(site.nodes())));
         return SourceRunner.untilStopped(
                 () -> {
                     try (source) { // Closing leaves the group, which hands the partitions on at once.

@@ -136,7 +136,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
         }
         LineFormat lineFormat = format.lineFormat();
         IngestToken token = site.token(!once);
-        var sending = new SendOptions(site.nodes(), site.couriers(token), !noLease, oldLines, resendRejected);
+        var sending = new SendOptions(site.nodes(), site.senders(token), !noLease, oldLines, resendRejected);
         DataFolder folder = DataFolder.lock(state, "shipper");
         var options = new FollowOptions(files, folder.path(), token.text(), lineFormat, fromEnd, whenUnsure);
         try (var shipper = new Shipper(options, sending, Limits.USUAL);

@@ -45,8 +45,8 @@ final class SiteOptions {
         return new IngestToken(() -> SecretsFolder.read(requireNonNull(tokenFile)), waitsForAnother);
     }
 
-    /** Makes a courier to some nodes. All of them share their connections. */
-    Function<List<URI>, RetryingSender> couriers(IngestToken token) {
+    /** Gives a function that makes a sender to some nodes. All its senders share their connections. */
+    Function<List<URI>, RetryingSender> senders(IngestToken token) {
         HttpClient http = SiteClient.httpClient(authority == null ? null : Tls.forClients(authority));
         return some -> new RetryingSender(
                 SiteClient.connect(http, some, token, schema -> new BinaryBodyMaker(schema)::convert), Thread::sleep);

@@ -15,11 +15,11 @@ import skycube.site.CatalogAndVoteLog;
 import skycube.site.SiteSchema;
 import skycube.site.log.ReplicatedLog;
 import skycube.sql.Plan;
+import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.Catalog;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
-import skycube.wire.KeptFrom;
 import skycube.wire.SignedEntry;
 import skycube.wire.TopologyRefusedException;
 import skycube.wire.VoteReply;
@@ -27,20 +27,23 @@ import skycube.wire.VoteRequest;
 import skycube.wire.vote.SealDigest;
 
 /**
- * The log's catalog, shown only once its SQL is compiled and the cube keeps its views. That happens on a thread of its
- * own, on every node, so thousands of new queries hold up neither the log nor the link, and a new leader has no work
- * left to do.
+ * Publishes the log's catalog only once its SQL is compiled and the cube keeps its views. Every node does that on a
+ * separate thread, so thousands of new queries hold up neither the log nor the link, and a new leader has no work left
+ * to do.
  */
 final class CompiledCatalog implements CatalogAndVoteLog {
     private static final Logger LOG = LoggerFactory.getLogger(CompiledCatalog.class);
 
-    /** Each change has the cube and the uplink go through all their views. So those that come in a rest after it are taken together. */
+    /**
+     * Each change makes the cube and the uplink go through all their views. So a pause follows it, whose changes are
+     * taken together.
+     */
     private static final long REST_FACTOR = 20;
 
     private static final long LONGEST_REST_NANOS = 500_000_000;
 
     /** They are replaced together, so that a reader of the demands then finds their columns in the catalog. */
-    private record Shown(Catalog catalog, KeptFrom keptFrom, List<ViewDemand> demands) {}
+    private record Shown(Catalog catalog, AddedFieldStartTimes keptFrom, List<ViewDemand> demands) {}
 
     private final ReplicatedLog log;
     private final FoundingSchemaState confirmed;
@@ -49,7 +52,7 @@ final class CompiledCatalog implements CatalogAndVoteLog {
     private final SiteDemands compiler;
     private long restsUntilNanos = System.nanoTime();
     private Catalog compiling = Catalog.EMPTY;
-    private volatile Shown shown = new Shown(Catalog.EMPTY, KeptFrom.NONE, List.of());
+    private volatile Shown shown = new Shown(Catalog.EMPTY, AddedFieldStartTimes.NONE, List.of());
     private volatile OptionalLong shownInTerm = OptionalLong.empty();
 
     CompiledCatalog(
@@ -72,7 +75,7 @@ final class CompiledCatalog implements CatalogAndVoteLog {
     }
 
     @Override
-    public KeptFrom keptFrom() {
+    public AddedFieldStartTimes keptFrom() {
         return shown.keptFrom();
     }
 
@@ -156,7 +159,7 @@ final class CompiledCatalog implements CatalogAndVoteLog {
                     .filter(region ->
                             !region.equals(regionIn(shown.catalog()).orElse("")) && !region.equals(place.region()))
                     .ifPresent(this::warnOfOtherRegion);
-            shown = new Shown(committed, log.fleetNews().keptFrom(), next);
+            shown = new Shown(committed, log.hubCheckResults().keptFrom(), next);
             restsUntilNanos =
                     System.nanoTime() + Math.min(REST_FACTOR * (System.nanoTime() - began), LONGEST_REST_NANOS);
         }

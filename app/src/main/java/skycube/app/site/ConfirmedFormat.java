@@ -12,12 +12,12 @@ import skycube.wire.SignedEntry;
 /** The format of the fleet in a site's log, or 0. A stolen key can forge that fleet, so a format that stops the node needs a hub's proof. */
 final class ConfirmedFormat implements IntSupplier {
     private final Supplier<Catalog> catalog;
-    private final CatalogSigner keys;
+    private final CatalogSigner signer;
     private @Nullable SignedEntry unproved;
 
-    ConfirmedFormat(Supplier<Catalog> catalog, CatalogSigner keys) {
+    ConfirmedFormat(Supplier<Catalog> catalog, CatalogSigner signer) {
         this.catalog = catalog;
-        this.keys = keys;
+        this.signer = signer;
     }
 
     @Override
@@ -27,7 +27,7 @@ final class ConfirmedFormat implements IntSupplier {
             return 0;
         }
         int format = ((Fleet) signed.entry()).format();
-        if (FormatVersions.FOLDER.contains(format) || keys.verifies(signed)) {
+        if (FormatVersions.FOLDER.contains(format) || signer.verifies(signed)) {
             return format;
         }
         unproved = signed;

@@ -35,6 +35,9 @@ import skycube.wire.SchemaFormat;
 final class FoundingSchemaFinder implements Endpoint {
     private static final long LIMIT_MILLIS = 5_000;
 
+    /** @param atHub the cluster's schema if a hub has just shown it, and otherwise the one with which the log began */
+    record Finding(FoundingSchemaState founding, Schema atHub) {}
+
     private final Connection.Dialer dialer;
     private final List<String> hubs;
     private final Set<Connection> awaited = new HashSet<>();
@@ -47,11 +50,11 @@ final class FoundingSchemaFinder implements Endpoint {
     }
 
     /** @throws CommandFailure if the node has no log yet, and its dimensions or measures do not fit the cluster's */
-    static FoundingSchemaState run(NodeSetup node) throws IOException, InterruptedException {
+    static Finding run(NodeSetup node) throws IOException, InterruptedException {
         Schema file = node.topology().schema();
         var noted = new FoundingSchemaState(node, firstWithin(file, FoundingSchemaState.notedAt(node).stream()));
         if (noted.isConfirmed()) {
-            return noted;
+            return new Finding(noted, noted.schema());
         }
         Optional<Schema> clusters = askHubs(node);
         boolean hasLog = ReplicatedLog.existsIn(SiteNode.logFolder(node));
@@ -70,7 +73,7 @@ final class FoundingSchemaFinder implements Endpoint {
                                 .formatted(SchemaFormat.describe(file), SchemaFormat.describe(schema)));
             }
         }
-        return found;
+        return new Finding(found, clusters.filter(_ -> found.isConfirmed()).orElse(found.schema()));
     }
 
     /** This costs no time, since a node without a log cannot serve before it has heard the others. */

@@ -25,14 +25,14 @@ final class IngestWarmUp {
     private IngestWarmUp() {}
 
     static void run(Schema schema) throws IOException {
-        var intake = new IngestService(
+        var ingest = new IngestService(
                 schema, () -> SiteTime.exactly(0), submission -> pretendToSave(schema, submission), 0);
         byte[] body = new WarmUpLineGenerator(schema).next(LINES, 0);
         for (int batch = 0; batch < BATCHES; batch++) {
             var sequence = new IngestService.Sequence("rehearsal", batch);
             var request = new IngestService.Request(
                     new ByteArrayInputStream(body), Format.NDJSON, BodyCompression.IDENTITY, sequence, "");
-            Json.MAPPER.writeValueAsBytes(ReceiptReplies.toJson((Receipt) intake.take(request)));
+            Json.MAPPER.writeValueAsBytes(ReceiptReplies.toJson((Receipt) ingest.take(request)));
         }
     }
 

@@ -12,7 +12,7 @@ import skycube.site.log.ReplicatedLog;
  * follower applies a batch a moment after the receipt, and only after an election if the leader is lost in that moment.
  * No hub takes part.
  */
-record ReadBarrier(ReplicatedLog log, AppliedPositionTracker progress) {
+record ReadBarrier(ReplicatedLog log, AppliedPositionTracker appliedPosition) {
     /** An election begins after 1 to 2 s of silence, so this allows for several. */
     static final long LIMIT_MILLIS = 8_000;
 
@@ -29,7 +29,7 @@ record ReadBarrier(ReplicatedLog log, AppliedPositionTracker progress) {
         while (true) {
             SiteLog.Health health = log.health();
             boolean serves = health.role() != SiteLog.Role.NOT_SERVING;
-            if (serves && progress.mark().orElse(null) instanceof AppliedPositionTracker.Mark mark) {
+            if (serves && appliedPosition.mark().orElse(null) instanceof AppliedPositionTracker.Mark mark) {
                 if (end <= mark.sealedBefore()) {
                     return mark;
                 }

@@ -34,7 +34,7 @@ import skycube.wire.FleetSite;
 /** {@code POST /v1/records}, and the sample of what it rejected. */
 record RecordsApi(
         Supplier<FleetSite> member,
-        IngestService intake,
+        IngestService ingest,
         UnsequencedRequestOutcomes attempts,
         Runnable requireServing,
         Consumer<HttpCall> adviseProducer,
@@ -71,9 +71,9 @@ record RecordsApi(
     void listRejected(HttpCall call) throws IOException {
         call.noteReadOfRecords();
         ObjectNode reply =
-                Json.object().put("rejected_count", intake.rejectedLines().count());
+                Json.object().put("rejected_count", ingest.rejectedLines().count());
         var samples = reply.putArray("samples");
-        for (RejectedLines.Sample sample : intake.rejectedLines().newestFirst()) {
+        for (RejectedLines.Sample sample : ingest.rejectedLines().newestFirst()) {
             samples.addObject()
                     .put("at", sample.atMillis())
                     .put("source", sample.source())
@@ -134,7 +134,7 @@ record RecordsApi(
                     call.peer(),
                     unnamed);
             requireServing.run(); // Until it serves, a node does not know the site's time, by which lines are judged.
-            Receipt receipt = receiptOf(intake.take(request));
+            Receipt receipt = receiptOf(ingest.take(request));
             call.noteReceipt();
             return receipt;
         } catch (BodyException e) {
@@ -144,7 +144,10 @@ record RecordsApi(
         }
     }
 
-    /** Plain lines come from a program that is written for this API, and whose slips should show. All else comes from log agents. */
+    /**
+     * Plain lines come from a program that is written for this API, so they are parsed strictly. All else comes from
+     * log agents.
+     */
     private LineSyntax syntaxOf(HttpCall call, Format format) {
         if (!namesSyntax(call)) {
             return format == Format.NDJSON ? LineSyntax.STRICT : LineSyntax.LOOSE;
@@ -152,7 +155,7 @@ record RecordsApi(
         return Problem.ifInvalid(() -> LineSyntax.of(
                 requireNonNullElse(call.parameter("format"), "json"),
                 requireNonNullElse(call.parameter("map"), "").replace(';', '\n'),
-                intake.schema()));
+                ingest.schema()));
     }
 
     private static boolean namesSyntax(HttpCall call) {

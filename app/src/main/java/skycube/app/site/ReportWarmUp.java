@@ -41,7 +41,7 @@ final class ReportWarmUp {
     private final NdjsonReader reader;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final SiteCube cube;
-    private final DryRunFrameScheduler feed;
+    private final DryRunFrameScheduler scheduler;
     private long position;
     private long elapsedMillis;
 
@@ -59,7 +59,7 @@ final class ReportWarmUp {
                 schema, uplink.site().place(), () -> noRecords, List::of, new MemoryPaneStore(), tasks::add, settings));
         cube.onReset(position, TIME);
         cube.keepFor(plan.demands());
-        feed = new DryRunFrameScheduler(uplink, cube, plan.demands(), now());
+        scheduler = new DryRunFrameScheduler(uplink, cube, plan.demands(), now());
     }
 
     /** Returns how many bytes the frames had. It asks before each batch and each frame whether it may go on. */
@@ -79,7 +79,7 @@ final class ReportWarmUp {
         long bytes = 0;
         for (int frame = 0; frame < FRAMES_PER_ROUND && mayGoOn.getAsBoolean(); frame++) {
             elapsedMillis += FRAME_GAP_MILLIS;
-            bytes += feed.buildFrame(now());
+            bytes += scheduler.buildFrame(now());
             runTasks();
         }
         return bytes;

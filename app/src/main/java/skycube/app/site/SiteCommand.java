@@ -26,6 +26,7 @@ public final class SiteCommand implements Subcommand, Callable<Integer> {
         var site = new SiteNode(node, FoundingSchemaFinder.run(node));
         IngestWarmUp.run(node.topology().schema()); // while the log looks for its peers
         HttpServer server = node.serve(site.routes());
+        Runtime.getRuntime().addShutdownHook(new Thread(site::drain, "drain"));
         OverwriteDetector.watch(node.data());
         LOG.info(
                 "{} serves {}", node.name(), node.topology().url(node.topology().httpOf(node.name())));

@@ -13,7 +13,7 @@ import skycube.site.uplink.Uplink;
 import skycube.site.views.SiteCube;
 
 /** What a site node adds to {@code /metrics}. It waits neither for the link loop nor for the cube, whose turns can take seconds. */
-record SiteMetrics(ReplicatedLog log, SiteCube cube, IngestService intake, LinkLoop loop, Uplink uplink) {
+record SiteMetrics(ReplicatedLog log, SiteCube cube, IngestService ingest, LinkLoop loop, Uplink uplink) {
     void report(Metrics metrics) {
         reportLog(metrics);
         reportIntake(metrics);
@@ -118,7 +118,7 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, IngestService intake, LinkL
     }
 
     private void reportIntake(Metrics metrics) {
-        IngestService.Stats stats = intake.stats();
+        IngestService.Stats stats = ingest.stats();
         metrics.counter("skycube_ingest_bytes_total", "Bytes of bodies, once decoded.", stats.decodedBytes());
         metrics.counter("skycube_ingest_records_total", "Records in this node's receipts.", stats.savedRecords());
         metrics.counter("skycube_ingest_late_records_total", "Of those, the late ones.", stats.lateRecords());
@@ -129,7 +129,7 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, IngestService intake, LinkL
         metrics.counter(
                 "skycube_ingest_rejected_lines_total",
                 "Bad lines. GET /v1/rejected shows the latest.",
-                intake.rejectedLines().count());
+                ingest.rejectedLines().count());
         metrics.gauge("skycube_ingest_held_bytes", "Memory set aside for requests under way.", stats.heldBytes());
     }
 

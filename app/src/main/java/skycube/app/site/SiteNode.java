@@ -48,7 +48,7 @@ import skycube.site.log.PeerSchemas;
 import skycube.site.log.ReplicatedLog;
 import skycube.site.log.port.NodeInfoExchange;
 import skycube.site.log.port.NodeTls;
-import skycube.site.log.state.FactsFromHubs;
+import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
@@ -83,25 +83,27 @@ final class SiteNode {
     private final Schema firstSchema;
 
     private final SiteSchema schema;
+    private final AddedFieldsWait addedFields;
     private final LinkLoop loop = new LinkLoop();
     /** The cube must exist before the log, but needs its records, possibly before {@code open} has returned. */
     private final CompletableFuture<ReplicatedLog> opened = new CompletableFuture<>();
 
     private final SiteCube cube;
-    private final AppliedPositionTracker progress;
+    private final AppliedPositionTracker appliedPosition;
     private final ReplicatedLog log;
     private final CompiledCatalog catalog;
     private final Uplink uplink;
     private final ServicePeriodCheck service;
-    private final IngestService intake;
+    private final IngestService ingest;
     private final AnswerPages pages;
     /** Until the uplink exists, nothing may expire. */
     private volatile LongSupplier hubsNeedFrom = () -> 0;
 
-    SiteNode(NodeSetup node, FoundingSchemaState confirmed) throws IOException {
+    SiteNode(NodeSetup node, FoundingSchemaFinder.Finding schemas) throws IOException {
         this.node = node;
-        firstSchema = confirmed.schema();
+        firstSchema = schemas.founding().schema();
         schema = new SiteSchema(firstSchema, () -> opened.join().catalog());
+        addedFields = new AddedFieldsWait(schemas.atHub(), schema, SystemClock::elapsed);
         node.site()
                 .nodes()
                 .forEach(each -> urlsByNode.put(
@@ -113,11 +115,11 @@ final class SiteNode {
         cube.evaluateWith(new DuckDbExpressionEvaluator(new DuckDbPool(DuckDbExpressionEvaluator.LIMITS)));
         cube.followSchema(schema);
         cube.announceLoadsWith(loop::wake);
-        progress = new AppliedPositionTracker(cube);
+        appliedPosition = new AppliedPositionTracker(cube);
         log = ReplicatedLog.open(logConfig());
         cube.rollUpBy(() -> log.settings().rollUp());
         opened.complete(log);
-        catalog = new CompiledCatalog(log, confirmed, place(), cube::keepFor);
+        catalog = new CompiledCatalog(log, schemas.founding(), place(), cube::keepFor);
         TlsDialer dialer = node.dialer(loop);
         log.serveTunnelsWith(new TunnelServer(dialer)::serve);
         Uplink.Parts uplinkParts = uplinkParts(dialer, new OutboxBudget(HEAP_BYTES, spill::capacityBytes));
@@ -125,7 +127,7 @@ final class SiteNode {
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
         service = new ServicePeriodCheck(firstSchema, this::member, log::sealedBefore, log::append);
-        intake = new IngestService(schema, log::time, service::append, HEAP_BYTES / 4);
+        ingest = new IngestService(schema, log::time, service::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(withNodeDirectory(uplink));
         FormatVersionGuard.start(
@@ -137,8 +139,9 @@ final class SiteNode {
         repeat("catalog", PAUSE, () -> {
             catalog.refresh();
             long regionsKnownThrough = uplink.confirmRegions(log.figures().sealedBefore());
-            long checkedEpoch = uplink.confirmEpoch(log.fleetNews().checkedEpoch());
-            log.note(new FactsFromHubs(regionsKnownThrough, uplink.schemaConflict(), checkedEpoch, uplink.copyCheck()));
+            long checkedEpoch = uplink.confirmEpoch(log.hubCheckResults().checkedEpoch());
+            log.note(new HubCheckResults(
+                    regionsKnownThrough, uplink.schemaConflict(), checkedEpoch, uplink.copyCheck()));
             cube.follow(log.leadersPanes());
             if (!catalog.isBehind() && log.health().role() != SiteLog.Role.NOT_SERVING) {
                 log.awaitChange(QUIET_PAUSE);
@@ -150,23 +153,28 @@ final class SiteNode {
         return node.data().path().resolve("log");
     }
 
+    /** Finishes the batches in hand, so that no producer is left in doubt when the process ends. */
+    void drain() {
+        log.drain();
+    }
+
     Routes routes() {
         var records = new RecordsApi(
                 this::member,
-                intake,
+                ingest,
                 log.attempts(),
                 this::awaitServing,
                 this::adviseProducer,
                 log::expect,
                 new LaggingSenderSealHold(log::expect));
-        var barrier = new ReadBarrier(log, progress);
+        var barrier = new ReadBarrier(log, appliedPosition);
         var export = new ExportApi(this::member, schema, log.records(), barrier);
-        var sql = new SqlApi(schema, this::member, log::fleetNews, log::catalog, cube, barrier, pages);
+        var sql = new SqlApi(schema, this::member, log::hubCheckResults, log::catalog, cube, barrier, pages);
         var leases = new LeasesApi(node.site().name(), log, service, barrier);
         return new Routes()
                 .auditedBy(node.openAudit())
                 .health(this::health)
-                .metrics(node, new SiteMetrics(log, cube, intake, loop, uplink)::report)
+                .metrics(node, new SiteMetrics(log, cube, ingest, loop, uplink)::report)
                 .add("POST", "/v1/records", Access.INGEST, records::save, "format", "map")
                 .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save, "format", "map")
                 .add("PUT", "/v1/leases/{name}", Access.INGEST, leases::renew)
@@ -192,9 +200,9 @@ final class SiteNode {
 
     private WarmUpScheduler rehearser(Uplink.Parts uplinkParts) {
         return new WarmUpScheduler(
-                progress::awaitsFirstBatch,
+                appliedPosition::awaitsFirstBatch,
                 () -> catalog.leadingTerm().isPresent() ? catalog.demands() : List.of(),
-                demands -> new ReportWarmUp(uplinkParts, demands).run(progress::awaitsFirstBatch));
+                demands -> new ReportWarmUp(uplinkParts, demands).run(appliedPosition::awaitsFirstBatch));
     }
 
     private static void repeat(String name, Duration pause, Turn turn) {
@@ -211,18 +219,17 @@ final class SiteNode {
     }
 
     private void awaitServing() {
-        log.awaitLeader();
-        var _ = role();
+        var _ = roleOf(log.awaitLeader());
     }
 
     /** @throws Problem if the node cannot serve */
-    private String role() {
-        SiteLog.Health health = log.health();
-        return switch (health.role()) {
-            case LEADER -> "leader";
-            case FOLLOWER -> "follower";
-            case NOT_SERVING -> throw new Problem(503, health.detail() + "; try another node of the site");
-        };
+    private String roleOf(SiteLog.Health health) {
+        if (health.role() == SiteLog.Role.NOT_SERVING) {
+            throw new Problem(503, health.detail() + "; try another node of the site");
+        } else if (!addedFields.isOver()) {
+            throw new Problem(503, "waiting for a hub to send the columns that were added to the cluster");
+        }
+        return health.role() == SiteLog.Role.LEADER ? "leader" : "follower";
     }
 
     /** A producer spares the site the forwarding of its batches if it sends to the leader, and the parsing if it knows the schema. */
@@ -235,7 +242,7 @@ final class SiteNode {
 
     /** Operators replace the next disk once this succeeds, so it also waits for the roll-up. Saving records does not. */
     private String health() {
-        String role = role();
+        String role = roleOf(log.health());
         cube.rollUpObstacle().ifPresent(obstacle -> {
             throw new Problem(503, obstacle);
         });
@@ -274,7 +281,7 @@ final class SiteNode {
                 () -> hubsNeedFrom.getAsLong(),
                 cube::rolledUpBefore,
                 cube::retainedBefore,
-                progress,
+                appliedPosition,
                 cube,
                 cube,
                 SiteNode::halt);

@@ -34,7 +34,7 @@ import skycube.outer.OneTimeSqlRunner;
 import skycube.outer.PartAnswerSource;
 import skycube.outer.ReaderScope;
 import skycube.site.RecordsBehindException;
-import skycube.site.log.state.FactsFromHubs;
+import skycube.site.log.state.HubCheckResults;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.RollUpPendingException;
 import skycube.site.views.SiteCube;
@@ -56,7 +56,7 @@ final class SqlApi implements PartAnswerSource {
 
     private final Function<ReaderScope, OneTimeSqlRunner> sql;
     private final Supplier<FleetSite> member;
-    private final Supplier<FactsFromHubs> news;
+    private final Supplier<HubCheckResults> hubChecks;
     private final SiteCube cube;
     private final ReadBarrier barrier;
     private final AnswerPages pages;
@@ -65,7 +65,7 @@ final class SqlApi implements PartAnswerSource {
     SqlApi(
             Supplier<Schema> schema,
             Supplier<FleetSite> member,
-            Supplier<FactsFromHubs> news,
+            Supplier<HubCheckResults> hubChecks,
             Supplier<Catalog> catalog,
             SiteCube cube,
             ReadBarrier barrier,
@@ -76,7 +76,7 @@ final class SqlApi implements PartAnswerSource {
         this.sql = scope -> new OneTimeSqlRunner(
                 schema.get(), children, quotas.limiting(this, scope), scope.lookupsOf(lookups.catalog()), scope);
         this.member = member;
-        this.news = news;
+        this.hubChecks = hubChecks;
         this.cube = cube;
         this.barrier = barrier;
         this.pages = pages;
@@ -93,7 +93,7 @@ final class SqlApi implements PartAnswerSource {
     @Override
     public long newestSealed() {
         return PartAnswerSource.endOfQuestion(
-                barrier.progress()
+                barrier.appliedPosition()
                         .mark()
                         .map(AppliedPositionTracker.Mark::sealedBefore)
                         .orElse(0L),
@@ -144,7 +144,8 @@ final class SqlApi implements PartAnswerSource {
     private Answer compute(Plan plan, SpanSnapshotReader look, Span span, long deadline)
             throws InterruptedException, ExecutionException, TimeoutException {
         // A site that is cut off cannot know whether the hubs have given it another region.
-        boolean knowsPlace = !plan.usesRegion() || span.start() <= news.get().regionsKnownThrough();
+        boolean knowsPlace =
+                !plan.usesRegion() || span.start() <= hubChecks.get().regionsKnownThrough();
         FleetSite site = member.get();
         SiteLocation place = site.placeAt(span.start());
         boolean isSettled = look.isComplete() && knowsPlace;
@@ -168,7 +169,7 @@ final class SqlApi implements PartAnswerSource {
                 Set.of(),
                 site.hasLossIn(span),
                 look.silentProducers(),
-                news.get().keptFrom().only(plan.view().fieldNames()));
+                hubChecks.get().keptFrom().only(plan.view().fieldNames()));
         return answer(plan, span, List.of(coverage), result, isSettled);
     }
 

@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 import skycube.cube.Column;
 import skycube.cube.Schema;
 
-/** NDJSON for rehearsals. As in real traffic, a few values are common and most are rare. */
+/** Makes up NDJSON for warming up the JVM. As in real traffic, a few values are common and most are rare. */
 final class WarmUpLineGenerator {
     private final Schema schema;
     private final RandomGenerator random = new SplittableRandom(0);

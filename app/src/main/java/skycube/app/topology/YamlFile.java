@@ -16,8 +16,9 @@ import org.snakeyaml.engine.v2.nodes.Tag;
 import org.snakeyaml.engine.v2.schema.CoreSchema;
 
 /**
- * Reads a file that holds one YAML 1.2 document, with its aliases resolved. Every value but null stays the text that was
- * typed, so {@code 010} and {@code 1.10} are not taken for numbers: the reader of each {@link ConfigValueReader} decides what it means.
+ * Reads a file that holds one YAML 1.2 document, with its aliases resolved. Every value but null stays the text that
+ * was typed, so {@code 010} and {@code 1.10} are not taken for numbers. A {@link ConfigValueReader} later decides what
+ * each means.
  */
 public final class YamlFile {
     /** Each of a thousand sites may use several. */

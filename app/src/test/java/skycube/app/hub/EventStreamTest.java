@@ -45,7 +45,7 @@ class EventStreamTest {
     private HttpServer server;
     private Web web;
     private BufferedReader reader;
-    private UnsentRevisions mailbox;
+    private UnsentRevisions unsent;
 
     @BeforeEach
     void follow(@TempDir Path folder) throws Exception {
@@ -79,7 +79,7 @@ class EventStreamTest {
                 .send(web.request("/stream").build(), HttpResponse.BodyHandlers.ofInputStream())
                 .body();
         reader = new BufferedReader(new InputStreamReader(body, UTF_8));
-        mailbox = following.get();
+        unsent = following.get();
     }
 
     @AfterEach
@@ -92,10 +92,10 @@ class EventStreamTest {
         var rows = new Answers.Counting(100_000);
         for (int window = 0; window < 20; window++) {
             for (int revision = 0; revision < 100; revision++) {
-                mailbox.onAnswer(Answers.of(5_000L * window, Integer.toString(revision), revision == 99, rows));
+                unsent.onAnswer(Answers.of(5_000L * window, Integer.toString(revision), revision == 99, rows));
             }
         }
-        mailbox.onEnd();
+        unsent.onEnd();
 
         var lines = reader.lines()
                 .filter(line -> !line.isEmpty() && !line.equals(":"))
@@ -115,13 +115,13 @@ class EventStreamTest {
     @Test
     void aReaderThatFallsAMinuteBehindIsDisconnected() throws Exception {
         for (int window = 0; window < 200; window++) {
-            mailbox.onAnswer(Answers.of(5_000L * window, "r", true, new Answers.Counting(100_000)));
+            unsent.onAnswer(Answers.of(5_000L * window, "r", true, new Answers.Counting(100_000)));
         }
         elapsed.addAndGet(UnsentRevisions.MAX_LAG_MILLIS + 1);
 
-        mailbox.onAnswer(Answers.of(0));
+        unsent.onAnswer(Answers.of(0));
 
-        assertThat(mailbox.isOpen()).isFalse();
+        assertThat(unsent.isOpen()).isFalse();
         handlerEnded.get();
         assertThatThrownBy(() -> reader.transferTo(Writer.nullWriter())).isInstanceOf(IOException.class);
     }
@@ -202,19 +202,19 @@ class EventStreamTest {
 
     @Test
     void aReaderIsGivenAnIdBeforeAnyAnswerAndWithEach() {
-        mailbox.onSettled(5_000);
+        unsent.onSettled(5_000);
         assertThat(reader.lines().filter(line -> line.startsWith("id")).findFirst())
                 .contains("id: 5000");
 
-        mailbox.onAnswer(Answers.of(5_000, "r", false, new Answers.Counting(1)));
+        unsent.onAnswer(Answers.of(5_000, "r", false, new Answers.Counting(1)));
         assertThat(reader.lines().dropWhile(line -> !line.startsWith("event")).limit(2))
                 .containsExactly("event: answer", "id: 5000");
     }
 
     @Test
     void aStreamOfManyResumesAtTheEarliestEndThatAnyQueryOwesAndOutlivesADeletion() throws Exception {
-        UnsentRevisions seconds = both.getFirst().mailbox();
-        UnsentRevisions hours = both.getLast().mailbox();
+        UnsentRevisions seconds = both.getFirst().unsent();
+        UnsentRevisions hours = both.getLast().unsent();
         seconds.onSettled(600_000);
         Iterator<String> lines = web.client()
                 .send(web.request("/both").build(), HttpResponse.BodyHandlers.ofLines())

@@ -12,25 +12,25 @@ import skycube.wire.SessionMessage.Nodes;
 class FleetNodesSnapshotTest {
     @Test
     void aFormatCanBeConfirmedOnceEveryNodeIsHeardAndReadsIt() {
-        FleetNodesSnapshot census = census(new Nodes(List.of(node("fra-1", 9), node("fra-2", 9)), List.of()), "fra");
+        FleetNodesSnapshot snapshot = census(new Nodes(List.of(node("fra-1", 9), node("fra-2", 9)), List.of()), "fra");
 
-        assertThat(census.objectionToConfirming()).isEmpty();
-        assertThat(census.newestFormat()).isEqualTo(9);
+        assertThat(snapshot.objectionToConfirming()).isEmpty();
+        assertThat(snapshot.newestFormat()).isEqualTo(9);
     }
 
     @Test
     void aNodeOfTheOlderReleasePreventsThatAlsoAtASiteThatHasNotBegun() {
-        FleetNodesSnapshot census = census(new Nodes(List.of(node("fra-1", 9), node("fra-2", 8)), List.of()));
+        FleetNodesSnapshot snapshot = census(new Nodes(List.of(node("fra-1", 9), node("fra-2", 8)), List.of()));
 
-        assertThat(census.objectionToConfirming().orElseThrow()).startsWith("fra-2 cannot read format 9");
+        assertThat(snapshot.objectionToConfirming().orElseThrow()).startsWith("fra-2 cannot read format 9");
     }
 
     @Test
     void soDoesASilentNodeSiteOrHub() {
-        FleetNodesSnapshot census =
+        FleetNodesSnapshot snapshot =
                 census(new Nodes(List.of(node("fra-1", 9)), List.of("fra-3")), "fra", "gru", "west");
 
-        assertThat(census.objectionToConfirming().orElseThrow()).contains("does not hear fra-3, gru, west,");
+        assertThat(snapshot.objectionToConfirming().orElseThrow()).contains("does not hear fra-3, gru, west,");
     }
 
     private static FleetNodesSnapshot census(Nodes fra, String... expected) {

@@ -23,13 +23,13 @@ class PostgresPortTest {
     void itTakesOnlyAnOperatorsTokenAndOnlyUnderTheClustersCertificate(@TempDir Path folder) throws Exception {
         SmallCluster cluster = withPostgres(SmallCluster.in(folder, true));
         NodeSetup node = cluster.open("east");
-        var reserve = new FullDiskGuard(folder, 0, () -> 0);
+        var diskGuard = new FullDiskGuard(folder, 0, () -> 0);
         var loop = new LinkLoop();
         String verified = "sslmode=verify-full&sslrootcert=" + cluster.secrets().authorityCertificate();
         Path operator = cluster.secrets().operatorToken();
-        try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
+        try (var store = RocksStore.open(new StoreFolder(node.data().path()), diskGuard)) {
             var hubCaller =
-                    new HubCaller(loop, new Hub(HubProcess.parts(node, loop, store), SystemClock.now()), reserve);
+                    new HubCaller(loop, new Hub(HubProcess.parts(node, loop, store), SystemClock.now()), diskGuard);
             try (var server = PostgresPort.open(node, OuterSqlComponents.of(hubCaller), node.openAudit())
                             .orElseThrow()
                             .server();

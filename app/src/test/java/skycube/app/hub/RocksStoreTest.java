@@ -281,12 +281,12 @@ class RocksStoreTest {
     void aWriteWaitsWhileTheDiskIsFullAndThenGoesOn() throws Exception {
         var free = new AtomicLong(1_000);
         var checksWhileFull = new Semaphore(0);
-        var reserve = new FullDiskGuard(folder.data(), 100, () -> {
+        var diskGuard = new FullDiskGuard(folder.data(), 100, () -> {
             long bytes = free.get();
             checksWhileFull.release(bytes < 1_000 ? 1 : 0);
             return bytes;
         });
-        try (var store = RocksStore.open(folder, reserve)) {
+        try (var store = RocksStore.open(folder, diskGuard)) {
             free.set(99);
             var write = CompletableFuture.runAsync(() -> put(store, 1));
             checksWhileFull.acquire();
@@ -294,7 +294,7 @@ class RocksStoreTest {
             checksWhileFull.acquire(2);
 
             assertThat(keys(store)).isEmpty();
-            assertThatThrownBy(new HubCaller(null, null, reserve)::requireHealthy)
+            assertThatThrownBy(new HubCaller(null, null, diskGuard)::requireHealthy)
                     .hasMessageContaining("is full");
 
             free.set(150);

@@ -26,16 +26,16 @@ class StalledHubTest {
             throws Exception {
         var cluster = SmallCluster.in(folder, false);
         NodeSetup node = cluster.open("east");
-        var reserve = new FullDiskGuard(folder, 0, () -> 0);
+        var diskGuard = new FullDiskGuard(folder, 0, () -> 0);
         var loop = new LinkLoop();
         var pages = AnswerPages.start(cluster.topology()::schema, 256 << 20, folder.resolve("cursors"));
-        try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
+        try (var store = RocksStore.open(new StoreFolder(node.data().path()), diskGuard)) {
             var lastRan =
                     new Now(SystemClock.elapsed() - 6_000, SystemClock.now().wall() - 6_000);
             var hub = new Hub(HubProcess.parts(node, loop, store), lastRan);
             try (var _ = node.serve(HubRoutes.of(
                     node,
-                    OuterSqlComponents.of(new HubCaller(loop, hub, reserve)),
+                    OuterSqlComponents.of(new HubCaller(loop, hub, diskGuard)),
                     pages,
                     alertsOf(node, hub),
                     TreeMap::new))) {
@@ -60,15 +60,15 @@ class StalledHubTest {
     void itsHealthMetricsAndStatusDoNotWaitForALongTurnOfItsThread(@TempDir Path folder) throws Exception {
         var cluster = SmallCluster.in(folder, false);
         NodeSetup node = cluster.open("east");
-        var reserve = new FullDiskGuard(folder, 0, () -> 0);
+        var diskGuard = new FullDiskGuard(folder, 0, () -> 0);
         var loop = new LinkLoop();
         var pages = AnswerPages.start(cluster.topology()::schema, 256 << 20, folder.resolve("cursors"));
-        try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
+        try (var store = RocksStore.open(new StoreFolder(node.data().path()), diskGuard)) {
             var hub = new Hub(HubProcess.parts(node, loop, store), SystemClock.now());
             loop.start(hub);
             try (var _ = node.serve(HubRoutes.of(
                     node,
-                    OuterSqlComponents.of(new HubCaller(loop, hub, reserve)),
+                    OuterSqlComponents.of(new HubCaller(loop, hub, diskGuard)),
                     pages,
                     alertsOf(node, hub),
                     TreeMap::new))) {

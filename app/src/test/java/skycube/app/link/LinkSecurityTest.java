@@ -119,7 +119,7 @@ class LinkSecurityTest {
         Fleet present = Fleet.draft(cluster.topology().layout(), 1);
         Fleet earlier = present.withHubs(List.of(new Fleet.Hub("east", 1), new Fleet.Hub("north", 1)));
         var trust = cluster.open("east")
-                .linkTls(() -> present.succeeding(earlier, 3))
+                .linkTls(() -> present.succeeding(earlier, 3), _ -> false)
                 .trust();
 
         trust.checkClientTrusted(

@@ -19,8 +19,8 @@ import skycube.cube.Span;
 import skycube.cube.View;
 
 /**
- * Totals batches for a fixed list of views, slice by slice. It allocates nothing for a record but room in a tally. Only
- * one thread at a time may use it.
+ * Totals batches for a fixed list of views, slice by slice. For a record it allocates only room in a {@link
+ * SliceAccumulator}. Only one thread at a time may use it.
  *
  * <p>Batches wait, and are totalled several as one. A view's table has left the cache by the next batch, and the more
  * records are taken together, the more of them share one test of a text and one lookup of a group.
@@ -36,8 +36,8 @@ public final class Aggregator {
     public record Tallies(long slice, @Nullable SliceAccumulator[] byView) {}
 
     /**
-     * Takes all tallies as soon as they outgrow so many bytes. That may be when only some of the views have had a batch, since
-     * one batch under hundreds of views can fill a heap. The taker may not use the aggregator.
+     * Takes all accumulators as soon as they outgrow that many bytes. That can happen when only some of the views have
+     * had a batch, since one batch under hundreds of views can fill a heap. The taker must not use the aggregator.
      */
     public record Overflow(long maxBytes, Consumer<Tallies> taker) {
         private static final Overflow NEVER = new Overflow(Long.MAX_VALUE, _ -> {});
@@ -49,7 +49,7 @@ public final class Aggregator {
     /** Views with one filter and the same group columns. They have the same groups, so they share the lookups. */
     private record Family(Filter filter, DictionaryColumn[] keys, int[] views) {}
 
-    private final BatchJoiner gathering = new BatchJoiner();
+    private final BatchJoiner joiner = new BatchJoiner();
     private final BatchColumnCache columns = new BatchColumnCache();
     private final Grouper grouper = new Grouper();
     private final SelectionVector left = new SelectionVector();
@@ -75,7 +75,7 @@ public final class Aggregator {
 
     /**
      * @param views bound by {@link ViewLocationSpecializer}
-     * @param sliceMillis how much time shares a tally: a slice or a multiple of it
+     * @param sliceMillis how much time shares an accumulator: a slice or a multiple of it
      * @param gatheredBytes how much of the batches may wait; totalling them takes about as much again
      */
     public Aggregator(List<View> views, long sliceMillis, long gatheredBytes, Overflow overflow) {
@@ -90,9 +90,9 @@ public final class Aggregator {
                 .toArray(CompiledView[]::new);
     }
 
-    /** What the tallies and the waiting batches hold. */
+    /** What the accumulators and the waiting batches hold. */
     public long memoryBytes() {
-        return memoryBytes + gathering.memoryBytes();
+        return memoryBytes + joiner.memoryBytes();
     }
 
     /** The starts of the slices that have had records since they were last drained. */
@@ -107,8 +107,8 @@ public final class Aggregator {
             totalGathered();
             gatheredSpan = span;
         }
-        gathering.add(booked);
-        if (gathering.memoryBytes() >= gatheredBytes) {
+        joiner.add(booked);
+        if (joiner.memoryBytes() >= gatheredBytes) {
             totalGathered();
         }
     }
@@ -128,17 +128,17 @@ public final class Aggregator {
         List<Tallies> drained = List.copyOf(early.values());
         early.clear();
         for (Tallies tallies : drained) {
-            for (SliceAccumulator tally : tallies.byView) {
-                memoryBytes -= tally == null ? 0 : tally.memoryBytes();
+            for (SliceAccumulator accumulator : tallies.byView) {
+                memoryBytes -= accumulator == null ? 0 : accumulator.memoryBytes();
             }
         }
         return drained;
     }
 
     private void totalGathered() {
-        if (gathering.size() > 0) {
-            List<PositionedBatch> parts = gathering.batches();
-            total(gathering.take(), parts, gatheredSpan);
+        if (joiner.size() > 0) {
+            List<PositionedBatch> parts = joiner.batches();
+            total(joiner.take(), parts, gatheredSpan);
         }
     }
 
@@ -194,13 +194,13 @@ public final class Aggregator {
                 first == null ? new NumberedKeySet() : first.partial().groups().keys();
         int[] rows = grouper.rowsOf(selection, family.keys, groups);
         for (int view : family.views) {
-            SliceAccumulator tally = tallies[view];
-            if (tally == null) {
-                tally = new SliceAccumulator(views[view].shape(), groups);
-                tallies[view] = tally;
+            SliceAccumulator accumulator = tallies[view];
+            if (accumulator == null) {
+                accumulator = new SliceAccumulator(views[view].shape(), groups);
+                tallies[view] = accumulator;
             }
-            views[view].add(selection, rows, grouper, tally, scratch);
-            memoryBytes += tally.measureGrowth();
+            views[view].add(selection, rows, grouper, accumulator, scratch);
+            memoryBytes += accumulator.measureGrowth();
         }
     }
 

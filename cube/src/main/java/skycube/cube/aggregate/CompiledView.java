@@ -10,7 +10,7 @@ import skycube.cube.KeyedTotals;
 import skycube.cube.View;
 import skycube.cube.ViewShape;
 
-/** One view, ready to add its records to a tally, one measure after another. */
+/** One view, compiled to add its records to a {@link SliceAccumulator}, one measure after another. */
 final class CompiledView {
     /** What a measure or distribution reads. A count has no column, and most have no filter of their own. */
     private record Input(@Nullable IntegerColumn column, FilterCompiler.@Nullable Condition condition) {
@@ -57,9 +57,14 @@ final class CompiledView {
         return shape;
     }
 
-    /** The rows are by record. The grouper has just found them, in the tally's keys. */
-    void add(SelectionVector selection, int[] rows, Grouper grouper, SliceAccumulator tally, SelectionVector scratch) {
-        KeyedTotals groups = tally.partial().groups();
+    /** The rows are by record. The grouper has just found them in the accumulator's keys. */
+    void add(
+            SelectionVector selection,
+            int[] rows,
+            Grouper grouper,
+            SliceAccumulator accumulator,
+            SelectionVector scratch) {
+        KeyedTotals groups = accumulator.partial().groups();
         groups.catchUp();
         grouper.countInto(groups);
         for (int measure = 1; measure < measures.length; measure++) {
@@ -74,7 +79,8 @@ final class CompiledView {
         }
         for (int distribution = 0; distribution < distributions.length; distribution++) {
             Input input = distributions[distribution];
-            tally.samples(distribution)
+            accumulator
+                    .samples(distribution)
                     .add(
                             input.select(selection, false, scratch),
                             rows,

@@ -31,7 +31,7 @@ public final class ComputedColumnProjection {
     private final SiteLocation place;
     private final View source;
     private final List<Column.Computed> computed;
-    /** Those of a {@link ProjectedGroupColumns}: the source's keys, and then the computed ones. */
+    /** Those of a {@link ComputedColumnTable}: the source's keys, and then the computed ones. */
     private final List<Column> columns;
     /** What the source has left untested of each of {@link View#filters}. */
     private final List<Predicate<byte[][]>> tests;
@@ -61,7 +61,7 @@ public final class ComputedColumnProjection {
                         .toList());
         columns = Stream.concat(source.keys().stream(), computed.stream()).toList();
         tests = untested.stream()
-                .map(filter -> ProjectedGroupColumns.test(filter, columns))
+                .map(filter -> ComputedColumnTable.test(filter, columns))
                 .toList();
     }
 
@@ -76,7 +76,7 @@ public final class ComputedColumnProjection {
 
     /** The view's totals over the records that those of the source are about. */
     public PartialTotals apply(PartialTotals from, Values values) {
-        ProjectedGroupColumns groups = valuesOf(from.groups().keys(), values);
+        ComputedColumnTable groups = valuesOf(from.groups().keys(), values);
         PartialTotals to = PartialTotals.empty(view.shape());
         for (int row = 0; row < from.groups().size(); row++) {
             if (tests.getFirst().test(groups.of(row))) {
@@ -106,20 +106,20 @@ public final class ComputedColumnProjection {
         List<Column.Type> types = source.shape().keys();
         var keys = new NumberedKeySet();
         EncodedTotals.readValues(chunk.values(), (_, cell, _) -> keys.add(cell, 0, GroupKeyBuilder.skip(types, cell)));
-        ProjectedGroupColumns groups = valuesOf(keys, values);
+        ComputedColumnTable groups = valuesOf(keys, values);
         return new EncodedTotals(
                 totals,
                 EncodedTotals.withOtherKeys(
                         chunk.values(), (distribution, cell) -> keyOfCell(groups, distribution, cell)));
     }
 
-    private ProjectedGroupColumns valuesOf(NumberedKeySet keys, Values values) {
-        var groups = new ProjectedGroupColumns(keys, source.keys().size(), columns, view.keys());
+    private ComputedColumnTable valuesOf(NumberedKeySet keys, Values values) {
+        var groups = new ComputedColumnTable(keys, source.keys().size(), columns, view.keys());
         computed.forEach(column -> groups.compute(column, column.scalar().at(place), values));
         return groups;
     }
 
-    private void mergeMeasures(ProjectedGroupColumns groups, KeyedTotals from, int row, KeyedTotals to) {
+    private void mergeMeasures(ComputedColumnTable groups, KeyedTotals from, int row, KeyedTotals to) {
         int target = to.row(groups.keyOf(row));
         for (int measure = 0; measure < to.width(); measure++) {
             if (tests.get(1 + measure).test(groups.of(row))) {
@@ -129,7 +129,7 @@ public final class ComputedColumnProjection {
     }
 
     /** A cell's key is its group's, and then its bucket. It is null if the distribution does not count that group. */
-    private byte @Nullable [] keyOfCell(ProjectedGroupColumns groups, int distribution, byte[] cell) {
+    private byte @Nullable [] keyOfCell(ComputedColumnTable groups, int distribution, byte[] cell) {
         int groupEnd = groups.endOfKeyIn(cell);
         int row = groups.keys().find(cell, 0, groupEnd);
         boolean counts = tests.getFirst().test(groups.of(row))

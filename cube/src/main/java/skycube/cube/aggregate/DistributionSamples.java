@@ -11,8 +11,8 @@ import skycube.cube.KeyedTotals;
 import skycube.cube.NumberedKeySet;
 
 /**
- * One distribution of a tally. Each value is counted in its histogram at once, so that a cut has nothing to do, and is
- * kept exactly, so that a bucket can be split later.
+ * One distribution of a {@link SliceAccumulator}. Each value is counted in its histogram at once, so that a cut has
+ * nothing to do. It is also kept exactly, so that a bucket can be split later.
  */
 final class DistributionSamples {
     private static final long CELL_OVERHEAD_BYTES = 100;

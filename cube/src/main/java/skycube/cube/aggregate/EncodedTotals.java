@@ -21,7 +21,7 @@ import skycube.cube.ViewShape;
  * <pre>
  * totals  varint, the size when unpacked; then, packed by zstd if that is 256 or more, a table of the groups and one of
  *         each histogram. A table is a count of rows, each row's key with its length, then each column as
- *         {@link Cells#write} has its totals. The groups' columns of {@link Fold#NULLS} come after all tables, and
+ *         {@link skycube.cube.Totals#write} has its totals. The groups' columns of {@link Fold#NULLS} come after all tables, and
  *         are missing before folder format 8.
  * values  for each distribution a count of cells, then each cell's key and its {@link BucketValueRuns}, both with their lengths
  * </pre>

@@ -28,7 +28,7 @@ final class IntegerColumn extends DictionaryColumn {
         this.column = column;
     }
 
-    /** By record. */
+    /** The value of each record. */
     long[] values() {
         Batch batch = columns.batch();
         if (column instanceof Column.Field field) {

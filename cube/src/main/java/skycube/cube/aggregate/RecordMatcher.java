@@ -9,7 +9,7 @@ import skycube.cube.PositionedBatch;
 /** Finds the records of a batch that pass a filter. Only one thread at a time may use it. */
 public final class RecordMatcher {
     private final BatchColumnCache columns = new BatchColumnCache();
-    private final BatchJoiner gathering = new BatchJoiner();
+    private final BatchJoiner joiner = new BatchJoiner();
     private final SelectionVector selection = new SelectionVector();
     private final FilterCompiler.Condition condition;
 
@@ -23,8 +23,8 @@ public final class RecordMatcher {
         if (booked.batch().size() == 0) {
             return new int[0];
         }
-        gathering.add(booked);
-        columns.turnTo(gathering.take(), List.of(booked));
+        joiner.add(booked);
+        columns.turnTo(joiner.take(), List.of(booked));
         selection.selectAll(booked.batch().size());
         condition.narrow(selection);
         return Arrays.copyOf(selection.records, selection.size);

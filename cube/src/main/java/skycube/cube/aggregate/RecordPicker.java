@@ -36,14 +36,14 @@ public final class RecordPicker {
     }
 
     private final BatchColumnCache columns = new BatchColumnCache();
-    private final BatchJoiner gathering = new BatchJoiner();
+    private final BatchJoiner joiner = new BatchJoiner();
     private final SelectionVector selection = new SelectionVector();
     /** The last in the order is at its head. */
     private final PriorityQueue<Pick> picks =
             new PriorityQueue<>((a, b) -> Arrays.compareUnsigned(b.sortKey, a.sortKey));
 
     private final View view;
-    private final RecordListingSpec first;
+    private final RecordListingSpec listing;
     private final FilterCompiler.Condition filter;
     private final List<RecordListingSpec.Sort> order;
     private final ScalarExpression.Evaluator evaluator;
@@ -53,10 +53,11 @@ public final class RecordPicker {
     /** @param view bound by {@link ViewLocationSpecializer} */
     public RecordPicker(View view, ScalarExpression.Evaluator evaluator, BooleanSupplier isAbandoned) {
         this.view = view;
-        this.first = requireNonNull(view.first());
+        this.listing = requireNonNull(view.listing());
         this.filter = new FilterCompiler(columns).of(view.filter());
         this.order = Stream.concat(
-                        first.order().stream(), RecordListingSpec.TIES.stream().map(tie -> new ByColumn(tie, false)))
+                        listing.order().stream(),
+                        RecordListingSpec.TIES.stream().map(tie -> new ByColumn(tie, false)))
                 .toList();
         this.evaluator = evaluator;
         this.isAbandoned = isAbandoned;
@@ -72,29 +73,29 @@ public final class RecordPicker {
 
     /** Takes a batch for the next {@link #pick}, and says whether that is due. */
     public boolean gather(PositionedBatch booked) {
-        gathering.add(booked);
-        return gathering.memoryBytes() >= Aggregator.MAX_GATHERED_BYTES;
+        joiner.add(booked);
+        return joiner.memoryBytes() >= Aggregator.MAX_GATHERED_BYTES;
     }
 
     /** Looks at those of the gathered records that are booked in the span. */
     public void pick(Span span) {
-        if (gathering.size() == 0) {
+        if (joiner.size() == 0) {
             return;
         }
-        List<PositionedBatch> parts = gathering.batches();
-        Batch batch = gathering.take();
+        List<PositionedBatch> parts = joiner.batches();
+        Batch batch = joiner.take();
         columns.turnTo(batch, parts);
         selection.selectAll(batch.size());
         selection.keepBetween(batch.times(), span.start(), span.end() - 1);
         filter.narrow(selection);
-        first.conditions().forEach(this::narrow);
-        if (selection.size > 0 && first.limit() > 0) {
+        listing.conditions().forEach(this::narrow);
+        if (selection.size > 0 && listing.limit() > 0) {
             offerSelection();
         }
     }
 
     public boolean isFull() {
-        return picks.size() == first.limit();
+        return picks.size() == listing.limit();
     }
 
     public long memoryBytes() {
@@ -181,7 +182,7 @@ public final class RecordPicker {
     private KeyPart partOf(Column named, boolean descending) {
         if (isConstant(named)) {
             // As a term of the order, any constant does.
-            byte[] site = new GroupKeyBuilder().text(first.site()).toArray();
+            byte[] site = new GroupKeyBuilder().text(listing.site()).toArray();
             return (key, _) -> key.encoded(site, 0, site.length);
         }
         DictionaryColumn column = columns.coded(named);

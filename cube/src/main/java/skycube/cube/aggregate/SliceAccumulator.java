@@ -6,9 +6,9 @@ import skycube.cube.NumberedKeySet;
 import skycube.cube.PartialTotals;
 import skycube.cube.ViewShape;
 
-/** One view's totals over some records of one slice, with the very values that its histograms count. */
+/** Collects one view's totals over some records of one slice, and the exact values that its histograms count. */
 public final class SliceAccumulator {
-    /** About what the objects around the arrays take, which is most of a small tally. */
+    /** About what the objects around the arrays take, which is most of a small accumulator. */
     public static final long OVERHEAD_BYTES = 600;
 
     private final PartialTotals partial;
@@ -33,7 +33,7 @@ public final class SliceAccumulator {
         return memoryBytes;
     }
 
-    /** Leaves the tally as it is, so other threads may read it meanwhile. */
+    /** Changes nothing here, so other threads may read the accumulator meanwhile. */
     public EncodedTotals toChunk() {
         return EncodedTotals.of(
                 partial, Arrays.stream(samples).map(DistributionSamples::toRuns).toList());

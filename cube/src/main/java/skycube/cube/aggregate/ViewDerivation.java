@@ -97,8 +97,8 @@ public final class ViewDerivation {
         var aggregator = new Aggregator(List.of(overCells), Span.SLICE_MILLIS);
         aggregator.add(new PositionedBatch(0, 0, asRecords(cells, highParts)), Aggregator.ALL_TIME);
         for (Aggregator.Tallies tallies : aggregator.drain()) {
-            if (tallies.byView()[0] instanceof SliceAccumulator tally) {
-                return tally.partial().groups();
+            if (tallies.byView()[0] instanceof SliceAccumulator accumulator) {
+                return accumulator.partial().groups();
             }
         }
         return new KeyedTotals(overCells.shape().folds());

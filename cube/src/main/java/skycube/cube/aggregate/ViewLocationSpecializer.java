@@ -20,8 +20,8 @@ import skycube.cube.SiteLocation;
 import skycube.cube.View;
 
 /**
- * Settles what a view says about {@link Column.Location}, which is the same for all records of a site. Views that
- * differ only in that, such as a query and its copy for the site's own region, become equal and share their work.
+ * Replaces a view's {@link Column.Location}s by their values, which are the same for all records of a site. Views that
+ * differ only in those, such as a query and its copy for the site's own region, become equal and share their work.
  */
 public final class ViewLocationSpecializer {
     private ViewLocationSpecializer() {}
@@ -34,8 +34,8 @@ public final class ViewLocationSpecializer {
                 test -> test instanceof Between
                         ? test
                         : settle(TextMatcher.of(test), place).orElse(test));
-        return view.first() instanceof RecordListingSpec first
-                ? new View(bound.filter(), bound.keys(), bound.measures(), bound.distributions(), first.at(place))
+        return view.listing() instanceof RecordListingSpec listing
+                ? new View(bound.filter(), bound.keys(), bound.measures(), bound.distributions(), listing.at(place))
                 : bound;
     }
 
@@ -55,7 +55,7 @@ public final class ViewLocationSpecializer {
                 view.distributions().stream()
                         .map(values -> new View.Distribution(values.column(), bind(values.filter(), verdicts)))
                         .toList(),
-                view.first());
+                view.listing());
     }
 
     private static Filter bind(Filter filter, UnaryOperator<Filter> verdicts) {

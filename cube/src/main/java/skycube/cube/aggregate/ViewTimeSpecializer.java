@@ -43,6 +43,11 @@ public final class ViewTimeSpecializer {
                 : Optional.empty();
     }
 
+    /** The view with its time keys, but without the limits that the span lies wholly within or without. Its totals for the span are the same. */
+    public static View withoutSettledLimits(View view, Span span) {
+        return ViewLocationSpecializer.settle(view, view.keys(), test -> settle(test, span));
+    }
+
     /** The view without time, for a span that passes all its tests of the time. */
     public static View withinAllLimits(View view) {
         return ViewLocationSpecializer.settle(

@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * What each rule last decided, by its owner. Readers and timers find here the few rules that have alerts, without a look at the
- * others. Safe for any thread.
+ * Holds what each rule last decided, by the rule's owner. Readers and timers find the few rules that have alerts here,
+ * without visiting the others. Safe for any thread.
  */
 final class AlertIndex {
     /** With its page, an alert takes about 1 kB of the heap. */

@@ -24,25 +24,29 @@ import skycube.cube.Now;
  * both a site and the other hub, it renews what that hub may have resolved only as often as the lease needs.
  */
 public final class AlertOutbox {
-    /** An Alertmanager ends a page by itself only after hearing nothing of it for this long. */
+    /** An Alertmanager ends an alert by itself only after hearing nothing of it for this long. */
     public static final long LEASE_MILLIS = 3_600_000;
 
     /** An Alertmanager that restarts has forgotten its alerts, and has them back within this time. */
     static final long RENEW_MILLIS = 30_000;
 
-    /** A page is ended this long after it was resolved, unless the answer of another window brings it back meanwhile. */
+    /**
+     * An alert is ended this long after it was resolved, unless the answer of another window brings it back meanwhile.
+     */
     static final long END_DELAY_MILLIS = 2_000;
 
     private static final int BATCH = 64;
 
     private final List<AlertmanagerQueue> receivers;
-    private final Map<SortedMap<String, String>, FiredAlert> pages = new HashMap<>();
+    private final Map<SortedMap<String, String>, FiredAlert> firedAlerts = new HashMap<>();
     private final Map<String, Set<FiredAlert>> byOwner = new HashMap<>();
-    /** Pages that are resolved but not yet ended, with the elapsed time of that, oldest first. */
+    /**
+     * The alerts that are resolved but not yet ended, with the elapsed time at which each was resolved, oldest first.
+     */
     private final LinkedHashMap<FiredAlert, Long> resolvedAt = new LinkedHashMap<>();
 
     private final Set<String> unsaved = new LinkedHashSet<>();
-    private final CatchUpGracePeriod quiet;
+    private final CatchUpGracePeriod gracePeriod;
     /** The cluster's time less the elapsed time. */
     private long timeOffset;
 
@@ -50,14 +54,14 @@ public final class AlertOutbox {
 
     public AlertOutbox(int receiverCount, Now start) {
         receivers = Stream.generate(AlertmanagerQueue::new).limit(receiverCount).toList();
-        quiet = new CatchUpGracePeriod(start);
+        gracePeriod = new CatchUpGracePeriod(start);
         timeOffset = start.wall() - start.elapsed();
     }
 
     /** The hub serves, and that is the cluster's time. */
     synchronized void onServing(long time, boolean isBackFromAbsence, Now now) {
         timeOffset = time - now.elapsed();
-        quiet.onServing(isBackFromAbsence, now);
+        gracePeriod.onServing(isBackFromAbsence, now);
         endResolved(now);
     }
 
@@ -69,17 +73,17 @@ public final class AlertOutbox {
     public synchronized void setFiring(String owner, List<Alert> firing, Now now) {
         var kept = new HashSet<FiredAlert>();
         firing.forEach(alert -> kept.add(fire(owner, alert)));
-        for (FiredAlert page : byOwner.getOrDefault(owner, Set.of())) {
-            if (!kept.contains(page) && !page.isEnded) {
-                resolvedAt.putIfAbsent(page, now.elapsed());
+        for (FiredAlert firedAlert : byOwner.getOrDefault(owner, Set.of())) {
+            if (!kept.contains(firedAlert) && !firedAlert.isEnded) {
+                resolvedAt.putIfAbsent(firedAlert, now.elapsed());
             }
         }
     }
 
     synchronized List<Alert> firingOf(String owner) {
         return byOwner.getOrDefault(owner, Set.of()).stream()
-                .filter(page -> !page.isEnded && !resolvedAt.containsKey(page))
-                .map(page -> page.alert)
+                .filter(firedAlert -> !firedAlert.isEnded && !resolvedAt.containsKey(firedAlert))
+                .map(firedAlert -> firedAlert.alert)
                 .toList();
     }
 
@@ -90,13 +94,13 @@ public final class AlertOutbox {
     /** What to send that Alertmanager next. Unless it is empty, report how that went before asking again. */
     public synchronized List<AlertmanagerNotice> next(int receiver, Now now) {
         endResolved(now);
-        long renewUpTo = quiet.isOver(now) ? now.elapsed() - RENEW_MILLIS : Long.MIN_VALUE;
+        long renewUpTo = gracePeriod.isOver(now) ? now.elapsed() - RENEW_MILLIS : Long.MIN_VALUE;
         long time = now.elapsed() + timeOffset;
         return receivers
                 .get(receiver)
-                .take(BATCH, renewUpTo, page -> twinMayKnowMore && page.mayBeOver(time), now)
+                .take(BATCH, renewUpTo, firedAlert -> twinMayKnowMore && firedAlert.mayBeOver(time), now)
                 .stream()
-                .map(page -> page.notice(time))
+                .map(firedAlert -> firedAlert.notice(time))
                 .toList();
     }
 
@@ -117,12 +121,14 @@ public final class AlertOutbox {
         return !unsaved.isEmpty();
     }
 
-    /** By owner, the bytes of its pages if they have changed since the last call. They are empty if it has none. */
+    /**
+     * By owner, the bytes of its fired alerts if they have changed since the last call. They are empty if it has none.
+     */
     synchronized SortedMap<String, byte[]> takeUnsaved() {
         var changed = new TreeMap<String, byte[]>();
         for (String owner : unsaved) {
             var out = new ByteWriter();
-            byOwner.getOrDefault(owner, Set.of()).forEach(page -> page.write(out));
+            byOwner.getOrDefault(owner, Set.of()).forEach(firedAlert -> firedAlert.write(out));
             changed.put(owner, out.toArray());
         }
         unsaved.clear();
@@ -138,56 +144,56 @@ public final class AlertOutbox {
         while (in.remaining() > 0) {
             restored.add(FiredAlert.read(owner, in));
         }
-        for (FiredAlert page : restored) {
-            if (pages.putIfAbsent(page.alert.labels(), page) == null) {
-                byOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(page);
-                receivers.forEach(receiver -> receiver.onRestored(page));
+        for (FiredAlert firedAlert : restored) {
+            if (firedAlerts.putIfAbsent(firedAlert.alert.labels(), firedAlert) == null) {
+                byOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(firedAlert);
+                receivers.forEach(receiver -> receiver.onRestored(firedAlert));
             }
         }
     }
 
     private FiredAlert fire(String owner, Alert alert) {
-        FiredAlert known = pages.get(alert.labels());
-        FiredAlert page = known != null ? known : new FiredAlert(owner, alert);
+        FiredAlert known = firedAlerts.get(alert.labels());
+        FiredAlert firedAlert = known != null ? known : new FiredAlert(owner, alert);
         if (known == null || !known.owner.equals(owner)) {
-            disown(page);
-            page.owner = owner;
-            pages.put(alert.labels(), page);
-            byOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(page);
+            disown(firedAlert);
+            firedAlert.owner = owner;
+            firedAlerts.put(alert.labels(), firedAlert);
+            byOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(firedAlert);
             unsaved.add(owner);
         }
         if (known == null || known.isEnded) {
-            page.isEnded = false;
-            receivers.forEach(receiver -> receiver.onFired(page));
+            firedAlert.isEnded = false;
+            receivers.forEach(receiver -> receiver.onFired(firedAlert));
         }
-        page.alert = alert;
-        resolvedAt.remove(page);
-        return page;
+        firedAlert.alert = alert;
+        resolvedAt.remove(firedAlert);
+        return firedAlert;
     }
 
     private void endResolved(Now now) {
-        while (quiet.isOver(now)
+        while (gracePeriod.isOver(now)
                 && !resolvedAt.isEmpty()
                 && now.since(resolvedAt.firstEntry().getValue()) >= END_DELAY_MILLIS) {
             Map.Entry<FiredAlert, Long> oldest = resolvedAt.pollFirstEntry();
-            FiredAlert page = oldest.getKey();
-            page.isEnded = true;
-            page.endedAt = oldest.getValue() + timeOffset;
-            receivers.forEach(receiver -> receiver.onEnded(page));
-            forgetIfDone(page);
+            FiredAlert firedAlert = oldest.getKey();
+            firedAlert.isEnded = true;
+            firedAlert.endedAt = oldest.getValue() + timeOffset;
+            receivers.forEach(receiver -> receiver.onEnded(firedAlert));
+            forgetIfDone(firedAlert);
         }
     }
 
-    private void forgetIfDone(FiredAlert page) {
-        if (page.isEnded && receivers.stream().noneMatch(receiver -> receiver.owes(page))) {
-            pages.remove(page.alert.labels());
-            disown(page);
+    private void forgetIfDone(FiredAlert firedAlert) {
+        if (firedAlert.isEnded && receivers.stream().noneMatch(receiver -> receiver.owes(firedAlert))) {
+            firedAlerts.remove(firedAlert.alert.labels());
+            disown(firedAlert);
         }
     }
 
-    private void disown(FiredAlert page) {
-        byOwner.computeIfPresent(page.owner, (owner, owned) -> {
-            owned.remove(page);
+    private void disown(FiredAlert firedAlert) {
+        byOwner.computeIfPresent(firedAlert.owner, (owner, owned) -> {
+            owned.remove(firedAlert);
             unsaved.add(owner);
             return owned.isEmpty() ? null : owned;
         });

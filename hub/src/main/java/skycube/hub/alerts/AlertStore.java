@@ -15,7 +15,8 @@ import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 
 /**
- * What lets a hub that restarts go on holding its alerts, and end their pages. Safe for any thread, and no write waits for the disk.
+ * Stores a hub's alerts, so that after a restart it goes on holding them and can end them at the Alertmanagers. Safe
+ * for any thread, and no write waits for the disk.
  *
  * <pre>
  * key    {@link StoreTable#ALERT_RULES} or {@link StoreTable#ALERT_PAGES}; the owner, as text

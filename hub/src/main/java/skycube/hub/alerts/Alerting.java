@@ -43,7 +43,7 @@ public final class Alerting {
 
     private final AnswerFeed feed;
     private final RuleRunner.Parts parts;
-    private final HubReturnDetector presence = new HubReturnDetector();
+    private final HubReturnDetector returnDetector = new HubReturnDetector();
     private final Map<String, RuleRunner> runners = new TreeMap<>();
     private final Queue<RuleRunner> toFollow = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isSaving = new AtomicBoolean();
@@ -72,7 +72,7 @@ public final class Alerting {
                 new AlertStore(store, new GroupCommit(store, workers.disk())),
                 new AlertOutbox(receivers, clock.get()),
                 new AlertIndex(memoryBytes),
-                // The other hub's finals follow its word within moments, so a reading of a second ago is too old.
+                // The other hub's finals follow its announcement within moments, so its uptime must be read afresh.
                 () -> view.later(clock.get().elapsed()).withTwinPresentSince(feed.twinPresentSince()),
                 clock);
         parts.store().loadPages(parts.outbox()::restore);
@@ -97,7 +97,7 @@ public final class Alerting {
                 .toList();
     }
 
-    /** A hub that does not serve decides nothing, and its pages stay as they are. */
+    /** A hub that does not serve decides nothing, and its fired alerts stay as they are. */
     public void poll(Now now) {
         if (!feed.isServing(now)) {
             feed.setPresentSince(Long.MAX_VALUE);
@@ -119,7 +119,7 @@ public final class Alerting {
     }
 
     private void readStatus(HubStatus status, long time, Now now) {
-        parts.outbox().onServing(time, presence.onStatus(status, time, now), now);
+        parts.outbox().onServing(time, returnDetector.onStatus(status, time, now), now);
         parts.outbox()
                 .setTwinMayKnowMore(status.peer().isPresent()
                         && !status.peerReachable()
@@ -128,12 +128,13 @@ public final class Alerting {
         status.sites().stream()
                 .filter(site -> site.silentMillis() >= 0)
                 .forEach(site -> heardAt.put(site.site(), time - site.silentMillis()));
-        view = new RuleEvaluationContext(time - now.elapsed(), presence.returnedAt(), feed.twinPresentSince(), heardAt);
-        feed.setPresentSince(presence.presentSince());
+        view = new RuleEvaluationContext(
+                time - now.elapsed(), returnDetector.returnedAt(), feed.twinPresentSince(), heardAt);
+        feed.setPresentSince(returnDetector.presentSince());
         for (SiteAlerts kind : SiteAlerts.values()) {
             String name = kind.alertName();
-            List<Alert> firing =
-                    kind.firing(parts.outbox().firingOf(name), status.sites(), presence.hasJustReturned(now), time);
+            List<Alert> firing = kind.firing(
+                    parts.outbox().firingOf(name), status.sites(), returnDetector.hasJustReturned(now), time);
             parts.outbox().setFiring(name, firing, now);
             parts.index().put(name, new RuleAlerts(name, firing, 0), 0, Long.MAX_VALUE);
         }

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import skycube.cube.Now;
 
-/** What one Alertmanager is owed. No step looks at more pages than it hands out. The {@link AlertOutbox}'s lock guards it. */
+/**
+ * Queues what one Alertmanager has yet to be told. No call looks at more alerts than it hands out. The {@link
+ * AlertOutbox}'s lock guards it.
+ */
 final class AlertmanagerQueue {
     /** In elapsed time, when a page was last sent, and when it was last sent or passed over. */
     private record Lease(long sentAt, long reviewedAt) {}
@@ -22,26 +25,26 @@ final class AlertmanagerQueue {
     /** It may have restarted then, and forgotten all that it was sent before. */
     private long failedAt = Now.LONG_AGO;
 
-    void onFired(FiredAlert page) {
-        news.add(page);
+    void onFired(FiredAlert firedAlert) {
+        news.add(firedAlert);
     }
 
     /** The process before this one may have sent it, so it is due for renewal. */
-    void onRestored(FiredAlert page) {
-        leases.put(page, new Lease(Now.LONG_AGO, Now.LONG_AGO));
+    void onRestored(FiredAlert firedAlert) {
+        leases.put(firedAlert, new Lease(Now.LONG_AGO, Now.LONG_AGO));
     }
 
     /** Of a page that it was never offered it need hear nothing, so an Alertmanager that is down causes no backlog. */
-    void onEnded(FiredAlert page) {
-        if (leases.containsKey(page)) {
-            news.add(page);
+    void onEnded(FiredAlert firedAlert) {
+        if (leases.containsKey(firedAlert)) {
+            news.add(firedAlert);
         } else {
-            news.remove(page);
+            news.remove(firedAlert);
         }
     }
 
-    boolean owes(FiredAlert page) {
-        return news.contains(page) || leases.containsKey(page);
+    boolean owes(FiredAlert firedAlert) {
+        return news.contains(firedAlert) || leases.containsKey(firedAlert);
     }
 
     int backlog() {
@@ -62,12 +65,12 @@ final class AlertmanagerQueue {
         while (underWay.size() < most
                 && !leases.isEmpty()
                 && leases.firstEntry().getValue().reviewedAt() <= renewUpTo) {
-            FiredAlert page = leases.firstEntry().getKey();
+            FiredAlert firedAlert = leases.firstEntry().getKey();
             long sentAt = leases.firstEntry().getValue().sentAt();
-            if (mayWait.test(page) && sentAt > failedAt && now.since(sentAt) < AlertOutbox.LEASE_MILLIS / 3) {
-                leases.putLast(page, new Lease(sentAt, now.elapsed()));
+            if (mayWait.test(firedAlert) && sentAt > failedAt && now.since(sentAt) < AlertOutbox.LEASE_MILLIS / 3) {
+                leases.putLast(firedAlert, new Lease(sentAt, now.elapsed()));
             } else {
-                send(page, now);
+                send(firedAlert, now);
             }
         }
         return List.copyOf(underWay);
@@ -76,7 +79,7 @@ final class AlertmanagerQueue {
     /** Returns the pages of the last {@link #take} that it needs no more: those that were sent as ended. */
     List<FiredAlert> onDelivered() {
         List<FiredAlert> done = underWay.stream()
-                .filter(page -> page.isEnded && !news.contains(page))
+                .filter(firedAlert -> firedAlert.isEnded && !news.contains(firedAlert))
                 .toList();
         done.forEach(leases::remove);
         return done;
@@ -87,8 +90,8 @@ final class AlertmanagerQueue {
         underWay.reversed().forEach(news::addFirst);
     }
 
-    private void send(FiredAlert page, Now now) {
-        underWay.add(page);
-        leases.putLast(page, new Lease(now.elapsed(), now.elapsed()));
+    private void send(FiredAlert firedAlert, Now now) {
+        underWay.add(firedAlert);
+        leases.putLast(firedAlert, new Lease(now.elapsed(), now.elapsed()));
     }
 }

@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 import skycube.hub.model.Answer;
 
 /**
- * What one answer's coverage proves. Most alerts of a rule share one set of sites, so each set is looked at once, however
- * many alerts have it. For one thread.
+ * Checks which sites one answer covers, on behalf of a rule's alerts. Most of them share one set of sites, so each set
+ * is checked once. For one thread.
  */
 final class AnswerCoverageCheck {
     private final Answer answer;

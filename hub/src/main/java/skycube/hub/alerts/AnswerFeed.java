@@ -20,7 +20,10 @@ public interface AnswerFeed {
     /** Tells the other hub since when this one has judged its rules without a break; the greatest long if it does not now. */
     void setPresentSince(long time);
 
-    /** What the other hub has told this one so, or the greatest long while it is out of reach. Any thread may ask. */
+    /**
+     * What the other hub has passed to its own {@link #setPresentSince}, or the greatest long while it is out of reach.
+     * Any thread may ask.
+     */
     long twinPresentSince();
 
     /** While it is false, none of the following may be asked. */

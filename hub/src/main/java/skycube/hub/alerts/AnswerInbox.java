@@ -17,7 +17,7 @@ final class AnswerInbox {
      */
     private static final int MAX_LARGE_FINALS = 2;
 
-    /** By the ends of their windows. */
+    /** The answers, by the ends of their windows. */
     private final TreeMap<Long, Answer> waiting = new TreeMap<>();
     /** The end of the window that was taken last. */
     private long takenUpTo = Long.MIN_VALUE;

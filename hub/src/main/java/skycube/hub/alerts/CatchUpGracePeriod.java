@@ -3,8 +3,8 @@ package skycube.hub.alerts;
 import skycube.cube.Now;
 
 /**
- * The time for which a hub that may be behind neither renews nor ends a page. It is bounded, so that a hub which never catches up
- * still keeps its pages alive.
+ * The time in which a hub that may be behind neither renews nor ends an alert. It is limited, so that a hub which never
+ * catches up still keeps its alerts firing.
  */
 final class CatchUpGracePeriod {
     /** After it serves again, a hub has current answers within this time. */

@@ -55,49 +55,49 @@ final class GroupAlert {
         return sites;
     }
 
-    void onListed(Sighting row, AnswerCoverageCheck window, long time) {
-        if (window.end() >= listedIn) {
-            listedIn = window.end();
+    void onListed(Sighting row, AnswerCoverageCheck coverageCheck, long time) {
+        if (coverageCheck.end() >= listedIn) {
+            listedIn = coverageCheck.end();
             isInDoubt = !row.isSure();
             values = row.values();
         }
         if (!row.isSure()) {
-            onNotSure(window);
+            onNotSure(coverageCheck);
             return;
         }
         if (!wasEverTrue()) {
-            since = Math.min(time, window.end());
+            since = Math.min(time, coverageCheck.end());
         }
-        stillTrueIn = Math.max(stillTrueIn, window.end());
-        if (window.end() >= lastTrueIn) {
-            lastTrueIn = window.end();
-            sites = window.sitesAfter(sites);
-            clearedIn = window.end() >= clearedIn ? NONE : clearedIn;
-            awaitsNewWindow = window.isMissed();
+        stillTrueIn = Math.max(stillTrueIn, coverageCheck.end());
+        if (coverageCheck.end() >= lastTrueIn) {
+            lastTrueIn = coverageCheck.end();
+            sites = coverageCheck.sitesAfter(sites);
+            clearedIn = coverageCheck.end() >= clearedIn ? NONE : clearedIn;
+            awaitsNewWindow = coverageCheck.isMissed();
         }
     }
 
     /** The answer lists the row with a doubt, or not at all. */
-    private void onNotSure(AnswerCoverageCheck window) {
-        if (window.end() == stillTrueIn) {
+    private void onNotSure(AnswerCoverageCheck coverageCheck) {
+        if (coverageCheck.end() == stillTrueIn) {
             stillTrueIn = NONE;
         }
-        if (awaitsNewWindow && !window.isMissed() && window.isSettled()) {
+        if (awaitsNewWindow && !coverageCheck.isMissed() && coverageCheck.isSettled()) {
             awaitsNewWindow = false;
         }
     }
 
     /** Takes an answer that does not list the row, and returns whether that ends the alert. One that was never true needs no proof. */
-    boolean endsWithout(AnswerCoverageCheck window) {
-        onNotSure(window);
+    boolean endsWithout(AnswerCoverageCheck coverageCheck) {
+        onNotSure(coverageCheck);
         if (!wasEverTrue()) {
-            return window.end() == listedIn || (window.end() > listedIn && window.isSettled());
+            return coverageCheck.end() == listedIn || (coverageCheck.end() > listedIn && coverageCheck.isSettled());
         }
-        boolean isProof = window.end() >= lastTrueIn && window.provesAbsenceAt(sites);
-        clearedIn = isProof ? Math.max(clearedIn, window.end()) : clearedIn;
+        boolean isProof = coverageCheck.end() >= lastTrueIn && coverageCheck.provesAbsenceAt(sites);
+        clearedIn = isProof ? Math.max(clearedIn, coverageCheck.end()) : clearedIn;
         // Missed windows come in any order. If a later one has the row, the other hub still holds the page, and this
         // one must not end it.
-        return !(hasFired && window.isMissed()) && (isProof || (clearedIn != NONE && window.isSettled()));
+        return !(hasFired && coverageCheck.isMissed()) && (isProof || (clearedIn != NONE && coverageCheck.isSettled()));
     }
 
     long clearedIn() {

@@ -14,7 +14,7 @@ import skycube.sql.Row;
 public final class LabelSanitizer {
     public static final String ALERT_NAME = "alertname";
 
-    /** Strangers choose the values of group columns, so a longer one is cut. */
+    /** The values of group columns come from records and can have any length, so a longer one is cut. */
     public static final int MAX_VALUE_LENGTH = 512;
 
     private static final Pattern NAME = Pattern.compile("[a-zA-Z_][a-zA-Z0-9_]*");

@@ -8,11 +8,12 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Digest;
 
 /**
- * Which window resolved each of a rule's recent alerts, so that no window up to that one brings it back. Beyond its room it
- * forgets the oldest, and from then on lets no window that old raise any alert. Windows are known by their ends.
+ * Remembers which window resolved each of a rule's recent alerts, so that neither it nor an older window raises the
+ * alert again. When it is full it forgets the oldest, and from then on lets no window that old raise any alert. Windows
+ * are known by their ends.
  */
 final class ResolvedGroups {
-    /** By the digest of the group, oldest first. */
+    /** The window that resolved each group, by the group's digest, oldest first. */
     private final LinkedHashMap<Long, Long> resolvedBy = new LinkedHashMap<>();
 
     private long floor;

@@ -163,7 +163,7 @@ final class RuleRunner {
         parts.store().deleteRule(owner);
     }
 
-    /** Whoever is paged for a rule that has met its cap is told so. */
+    /** The alerts of a rule that has reached its limit say so to their receivers. */
     private static List<Alert> pagesOf(RuleAlerts rule) {
         return rule.alerts().stream()
                 .filter(alert -> alert.state() == Alert.State.FIRING)

@@ -44,23 +44,23 @@ final class RuleState {
 
     /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. It never loses one that was true for want of room. */
     void judge(Answer answer, RuleEvaluationContext hub, int room) {
-        var window = new AnswerCoverageCheck(answer, hub, rule.slideMillis());
-        if (rule.shape().hasUpperLimit() && !window.isCompleteEverywhere()) {
+        var coverageCheck = new AnswerCoverageCheck(answer, hub, rule.slideMillis());
+        if (rule.shape().hasUpperLimit() && !coverageCheck.isCompleteEverywhere()) {
             return;
         }
-        boolean mayRaise = !window.isMissed() || window.end() >= newestFinal;
+        boolean mayRaise = !coverageCheck.isMissed() || coverageCheck.end() >= newestFinal;
         var rows = new AlertRowScan(
                 answer,
                 rule.shape().groupColumns(),
                 alerts.keySet(),
-                group -> mayRaise && resolved.mayRaise(group, window.end()));
-        alerts.entrySet().removeIf(alert -> !update(alert.getKey(), alert.getValue(), rows, window, hub));
+                group -> mayRaise && resolved.mayRaise(group, coverageCheck.end()));
+        alerts.entrySet().removeIf(alert -> !update(alert.getKey(), alert.getValue(), rows, coverageCheck, hub));
         resolved.trimTo(room);
         makeRoom(rows.sureNewcomers().size(), room);
-        int refused = admit(rows.sureNewcomers(), window, hub, room);
-        admit(rows.doubtfulNewcomers(), window, hub, room);
-        noteLeftOut(window, refused + rows.furtherNewcomers());
-        newestFinal = answer.isFinal() ? Math.max(newestFinal, window.end()) : newestFinal;
+        int refused = admit(rows.sureNewcomers(), coverageCheck, hub, room);
+        admit(rows.doubtfulNewcomers(), coverageCheck, hub, room);
+        noteLeftOut(coverageCheck, refused + rows.furtherNewcomers());
+        newestFinal = answer.isFinal() ? Math.max(newestFinal, coverageCheck.end()) : newestFinal;
         fireDue(hub.time());
     }
 
@@ -95,16 +95,16 @@ final class RuleState {
             List<String> group,
             GroupAlert alert,
             AlertRowScan rows,
-            AnswerCoverageCheck window,
+            AnswerCoverageCheck coverageCheck,
             RuleEvaluationContext hub) {
         if (rows.of(group) instanceof Sighting row) {
             // An undecided alert may follow a resolved one, which an older window must not revive through it.
-            if (alert.wasEverTrue() || resolved.mayRaise(group, window.end())) {
-                alert.onListed(row, window, hub.time());
+            if (alert.wasEverTrue() || resolved.mayRaise(group, coverageCheck.end())) {
+                alert.onListed(row, coverageCheck, hub.time());
             }
             return true;
         }
-        if (!alert.endsWithout(window)) {
+        if (!alert.endsWithout(coverageCheck)) {
             return true;
         }
         if (alert.wasEverTrue()) {
@@ -125,12 +125,15 @@ final class RuleState {
 
     /** Returns for how many there was no room. */
     private int admit(
-            Map<List<String>, Sighting> newcomers, AnswerCoverageCheck window, RuleEvaluationContext hub, int room) {
+            Map<List<String>, Sighting> newcomers,
+            AnswerCoverageCheck coverageCheck,
+            RuleEvaluationContext hub,
+            int room) {
         int refused = 0;
         for (Map.Entry<List<String>, Sighting> newcomer : newcomers.entrySet()) {
             if (alerts.size() < room) {
                 var alert = new GroupAlert(rule.labelsOf(newcomer.getKey()), hub.time());
-                alert.onListed(newcomer.getValue(), window, hub.time());
+                alert.onListed(newcomer.getValue(), coverageCheck, hub.time());
                 alerts.putIfAbsent(newcomer.getKey(), alert);
             } else {
                 refused++;
@@ -139,9 +142,9 @@ final class RuleState {
         return refused;
     }
 
-    private void noteLeftOut(AnswerCoverageCheck window, int count) {
-        newestSettled = window.isSettled() ? Math.max(newestSettled, window.end()) : newestSettled;
-        leftOut.compute(window.end(), (_, _) -> count > 0 ? count : null);
+    private void noteLeftOut(AnswerCoverageCheck coverageCheck, int count) {
+        newestSettled = coverageCheck.isSettled() ? Math.max(newestSettled, coverageCheck.end()) : newestSettled;
+        leftOut.compute(coverageCheck.end(), (_, _) -> count > 0 ? count : null);
         leftOut.headMap(newestSettled).clear();
     }
 

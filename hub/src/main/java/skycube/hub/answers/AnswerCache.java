@@ -7,8 +7,8 @@ import skycube.cube.Now;
 import skycube.hub.model.Answer;
 
 /**
- * The answers that a followed query has lately shown, for readers on other threads. Sixty sites' frames keep the hub's
- * own thread busy for a second at a time, and a reader of an answer that is being kept fresh need not wait for that.
+ * Keeps the answers that a followed query has lately shown, for readers on other threads. They then need not wait for
+ * the hub's thread, which the sites' frames can keep busy for a second at a time.
  */
 final class AnswerCache {
     private static final long KEEP_MILLIS = 30_000;

@@ -15,6 +15,7 @@ import skycube.hub.links.TailRoutes;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.WorkerPool;
 import skycube.hub.tails.TailFetcher;
+import skycube.hub.tails.TailId;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
@@ -102,7 +103,7 @@ public final class AnswerComponents implements AnswerMessageListener {
 
     /** Call it once, with the queries that the store has. */
     public void onStart(List<QueryDefinition> queries, Now now) {
-        sharedPlans.onNewFingerprint(query -> windowStore.markLost(LegacyFinalsMigration.shownWindowsOf(query, now)));
+        sharedPlans.onNewFingerprint(new LegacyOpenWindowsMigration(windowStore, fleet, now)::carryOver);
         sharedPlans.update(List.of(), queries);
         windowStore.addNullCounts(sharedPlans::shapeOf);
         expiry.noteEarlierDeletions(fleet.finalsMillis(), now);
@@ -195,18 +196,17 @@ public final class AnswerComponents implements AnswerMessageListener {
         sharedPlans.queries().forEach(LiveQueryState::disconnectFollowers);
     }
 
-    /** They are then copied from the other hub, or made again. */
-    public void discardFinals() {
+    /** Sets when this hub last learnt that it was removed from the fleet. */
+    public void setRemovedAt(long time) {
+        gate.setRemovedAt(time);
+    }
+
+    /** Discards the finals of the windows that end after that time. They are then copied from the other hub, or made again. */
+    public void discardFinalsAfter(long time) {
         disconnectFollowers();
         sharedPlans.startOver();
         claims.onFinalsLost();
-        finals.deleteAll();
-        // The window store does not remember which of their windows it has cleared, and the next fleet may count them
-        // again.
-        fleet.sites().stream()
-                .filter(site ->
-                        site.until() != Long.MAX_VALUE || site.writeOff().isPresent())
-                .forEach(site -> links.sites().forgetReports(site.name()));
+        finals.deleteEndingAfter(time);
     }
 
     /** Tells the sites that have yet to begin, or have left service and the vote, and are needed by no window that is not final. Use it at once. */
@@ -231,6 +231,7 @@ public final class AnswerComponents implements AnswerMessageListener {
     /** A site has let a window's records go, so it can never be final unless the other hub has it. */
     @Override
     public void onGone(String site, WindowId windowId) {
+        largeFinals.onRefused(new TailId(site, windowId));
         sharedPlans.ofWindow(windowId).forEach(sharedPlan -> sharedPlan.onGone(site, windowId.window()));
     }
 
@@ -238,6 +239,7 @@ public final class AnswerComponents implements AnswerMessageListener {
     public void onTooCostly(String site, WindowId windowId, Now now) {
         if (!sharedPlans.ofView(windowId.view()).isEmpty()) {
             costly.note(site, windowId, now);
+            largeFinals.onRefused(new TailId(site, windowId));
         }
     }
 

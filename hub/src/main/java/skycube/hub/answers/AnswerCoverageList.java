@@ -13,7 +13,7 @@ import skycube.hub.model.Answer.Degradation;
 
 /** Says what an answer covers of each site, and what each has given up. Any thread may use it once it is made. */
 final class AnswerCoverageList {
-    /** By the bits of their ordinals. */
+    /** Every set of degradations, indexed by the bits of their ordinals. */
     private static final List<Set<Degradation>> DEGRADATIONS = IntStream.range(0, 1 << Degradation.values().length)
             .mapToObj(AnswerCoverageList::setOf)
             .toList();

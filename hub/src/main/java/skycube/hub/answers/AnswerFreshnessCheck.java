@@ -7,8 +7,9 @@ import skycube.cube.Now;
 import skycube.wire.FreshnessBudget;
 
 /**
- * How long an open answer may be given as it is. Once it may lack a batch that a site saved 15 s ago, it names that site as
- * missing, whatever kept the batch: the site's link, a busy node, or this hub's own absence. Immutable.
+ * Says how long an open answer may be served unchanged. Once it may lack a batch that a site saved 15 s ago, it must
+ * name that site as missing. It does not matter what delayed the batch: the site's link, a busy node, or this hub's own
+ * absence. Immutable.
  */
 final class AnswerFreshnessCheck {
     static final AnswerFreshnessCheck UNLIMITED = new AnswerFreshnessCheck(List.of(), LongList.of());

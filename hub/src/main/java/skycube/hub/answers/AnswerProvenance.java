@@ -17,7 +17,8 @@ import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.SourceFrames;
 
 /**
- * What an answer was made of, so that any hub can tell whether its own answer is at least as good.
+ * Records which frames of which sites went into an answer. Clients see it as the answer's revision, by which any hub
+ * can tell whether its own answer is at least as good.
  *
  * @param sites in the order of their names; empty for a final answer, which only the final answer can follow
  */
@@ -108,7 +109,10 @@ record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable sites) 
         return new AnswerProvenance(other.start, other.isFinal, owed);
     }
 
-    /** Lower bounds never fall at one hub, so a site that was once whole there need not be whole still. */
+    /**
+     * Keeps what the earlier revision knew of sites that withheld nothing. That still holds, since lower bounds never
+     * fall at one hub.
+     */
     AnswerProvenance remembering(AnswerProvenance earlier) {
         if (sites.wholeSites() == sites.size() || earlier.sites.wholeSites() == 0) {
             return this;

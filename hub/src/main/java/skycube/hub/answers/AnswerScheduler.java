@@ -7,7 +7,10 @@ import skycube.hub.answers.EvaluationSchedule.Urgency;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.LinkState;
 
-/** Keeps every pending answer moving. It visits a plan only when the {@link DueQueue} says so, and each visit arranges the next. */
+/**
+ * Schedules all work on pending answers. It visits a plan only when the {@link DueQueue} says so, and each visit
+ * schedules the next.
+ */
 final class AnswerScheduler {
     /** What happens within this time is dealt with in one round. */
     private static final long ROUND_MILLIS = 40;
@@ -18,7 +21,7 @@ final class AnswerScheduler {
     /** A plan to which nothing happens is still visited this often, to forget followers that have gone and answers that are old. */
     private static final long IDLE_MILLIS = 10_000;
 
-    /** The plans' appointments are made anew once the cluster's time has moved this far against elapsed time. */
+    /** All plans are scheduled anew once the cluster's time has drifted this far against elapsed time. */
     private static final long DRIFT_MILLIS = 250;
 
     private final SharedPlans sharedPlans;
@@ -38,7 +41,7 @@ final class AnswerScheduler {
 
     private long roundAt = Now.LONG_AGO;
 
-    /** These two are as all plans were last visited. */
+    /** These two hold their values from the last time that all plans were visited. */
     private long clockOffset;
 
     private boolean wasPeerUp;

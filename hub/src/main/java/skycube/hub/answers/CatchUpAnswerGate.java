@@ -8,8 +8,8 @@ import skycube.cube.Now;
 import skycube.hub.links.LinkState;
 
 /**
- * Keeps back the open answers that a hub would give only because it was away: after a start, a pause or a lost disk. They
- * are still evaluated, since that is what asks the sites for the rest.
+ * Keeps back the open answers that would be stale because the hub was away: after a start, a pause or a lost disk. They
+ * are still evaluated, since an evaluation is what asks the sites for the rest.
  */
 final class CatchUpAnswerGate {
     /** A site that is in reach reports every open window within this time. After it, the site is named as missing. */
@@ -29,6 +29,9 @@ final class CatchUpAnswerGate {
 
     /** The cluster's time when the hub last caught up. */
     private long awayUntil = Long.MIN_VALUE;
+
+    /** When this hub last learnt that it was removed. It may have discarded the finals that it had shown by then. */
+    private long removedAt = Long.MIN_VALUE;
 
     CatchUpAnswerGate(LinkState links) {
 
@@ -86,6 +89,10 @@ final class CatchUpAnswerGate {
         knowsRegions = isKnown;
     }
 
+    void setRemovedAt(long time) {
+        removedAt = time;
+    }
+
     /** Why the window's open answer must not be shown now, if it must not. */
     Optional<String> objectionTo(PendingAnswer pending) {
         if (isCatchingUp) {
@@ -135,11 +142,15 @@ final class CatchUpAnswerGate {
         return disputedSites;
     }
 
-    /** Whether the window ended while this hub was away, and the other hub is in reach and has yet to say if it is final. */
+    /**
+     * Whether the window ended while this hub was away, and the other hub has yet to say if it is final. A hub that is out of reach is
+     * waited for only if an open answer could fall short of one that this hub has discarded.
+     */
     private boolean mayHaveMissedFinal(PendingAnswer pending) {
         return pending.window().end() <= awayUntil
                 && !pending.inquiry().wasDenied()
-                && links.peer().isUp()
+                && (links.peer().isUp()
+                        || (links.peer().name().isPresent() && pending.window().end() <= removedAt))
                 && wasAskedWhileAway(pending);
     }
 

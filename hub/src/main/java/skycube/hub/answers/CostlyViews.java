@@ -14,7 +14,10 @@ import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.model.QuerySuspension;
 
-/** Which sites have lately found a view too costly. It only explains why answers lack them, since the hub goes on asking. */
+/**
+ * Remembers which sites have lately found a view too costly. That only explains why answers lack them, since the hub
+ * goes on asking.
+ */
 public final class CostlyViews {
     /** A site tries again after a minute, and may take some seconds to fail. */
     private static final long REMEMBERED_MILLIS = 90_000;

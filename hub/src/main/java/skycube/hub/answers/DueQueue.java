@@ -12,8 +12,8 @@ import java.util.function.ToLongFunction;
 import skycube.cube.Now;
 
 /**
- * Says which items need a visit: those that something has happened to, those whose time has come, and a share of those that
- * wait for something which sends no word. The order depends on no hash. Only the hub's thread uses it.
+ * Says which items need a visit: those that were woken, those whose time has come, and a share of those that must be
+ * polled because no event will wake them. The order depends on no hash. Only the hub's thread uses it.
  */
 final class DueQueue<T> {
     private record Appointment<T>(long at, long serial, T item) {}

@@ -28,7 +28,7 @@ final class EvaluationBudget {
     private static final int NAME_COPIES = 3;
     private static final long FEW_KEY_BYTES = 4_000;
 
-    /** An answer also grows dearer without an evaluation, when its window leaves memory. */
+    /** An answer also comes to take more memory without an evaluation, when its window's totals leave memory. */
     private static final long TRIM_MILLIS = 2_000;
 
     private final long workBytes;

@@ -4,7 +4,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 
-/** Windows that are due to be evaluated, the longest waiting first. Costly ones have a line of their own, so they hold up no cheap one. */
+/**
+ * Queues the windows that are due to be evaluated, the longest waiting first. Costly ones have a separate queue, so
+ * they hold up no cheap one.
+ */
 final class EvaluationQueue {
     static final long CHEAP_MILLIS = 3;
 

@@ -24,6 +24,12 @@ final class EvaluationSchedule {
     /** A little more of a backlog is not worth evaluating a large answer for each time. */
     private static final int TRICKLE_FACTOR = 100;
 
+    /**
+     * A report that follows so long a pause begins a new round. If it completed the old one instead, each later round would end with
+     * the first site of a refresh, and the sites would be steered by that site's records alone.
+     */
+    private static final long ROUND_GAP_MILLIS = 3_000;
+
     /** Who waits for the next evaluation. */
     enum Urgency {
         /** Nobody does, so news only piles up. */
@@ -50,6 +56,7 @@ final class EvaluationSchedule {
     private final BitSet heard = new BitSet();
 
     private BitSet expected = new BitSet();
+    private long lastDeadline = Now.LONG_AGO;
     private State state = State.IDLE;
 
     /** From when on the news since the last evaluation began is worth another; {@link #NEVER} if there is none. */
@@ -72,6 +79,10 @@ final class EvaluationSchedule {
 
     /** @param deadline until when the other sites' reports are waited for */
     void onReports(BitSet sites, long deadline) {
+        if (deadline - lastDeadline > ROUND_GAP_MILLIS) {
+            heard.clear();
+        }
+        lastDeadline = deadline;
         heard.or(sites);
         ripeAt = isRoundComplete() ? Now.LONG_AGO : Math.min(ripeAt, deadline);
     }

@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongBinaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Span;
@@ -138,8 +139,20 @@ final class FinalAnswerStore {
                 .toList();
     }
 
-    void deleteAll() {
-        store.write(List.of(new Store.Delete(TABLE.prefix())));
+    /** Deletes all that is stored of the windows that end after that time. */
+    void deleteEndingAfter(long time) {
+        long hour = Math.floorDiv(time, HOUR_MILLIS);
+        var changes = new ArrayList<Store.Change>();
+        store.scan(prefixOf(hour).toArray(), (key, _) -> {
+            if (windowEndIn(key) > time) {
+                changes.add(new Store.Remove(key));
+            }
+        });
+        while (expiry.firstHourFrom(hour + 1).orElse(null) instanceof Long later) {
+            hour = later;
+            changes.add(new Store.Delete(prefixOf(hour).toArray()));
+        }
+        store.write(changes);
     }
 
     /** The parts of a whole answer, with the heading last. */
@@ -273,6 +286,15 @@ final class FinalAnswerStore {
 
     static byte[] key(long plan, Span window, int part) {
         return prefixOf(plan, window).fixed(part).toArray();
+    }
+
+    private static long windowEndIn(byte[] key) {
+        var in = new ByteReader(key);
+        in.oneByte();
+        in.fixed(); // hour
+        in.fixed(); // plan
+        in.fixed(); // start
+        return in.fixed();
     }
 
     private static byte[] givenUpKey(long plan, Span window, long query) {

@@ -24,7 +24,7 @@ final class FinalPartsWritingTask implements LargeFinalTask {
         this.outputBytes = outputBytes;
     }
 
-    /** Of rows that are in memory already. */
+    /** Makes a task for rows that are in memory already. */
     static FinalPartsWritingTask of(Rows rows, long outputBytes) {
         return new FinalPartsWritingTask(
                 cutter -> cutter.add(rows, cutter.rows(), PORTIONS_AT_ONCE) < rows.count(), outputBytes);

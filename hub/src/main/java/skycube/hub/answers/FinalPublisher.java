@@ -73,8 +73,8 @@ final class FinalPublisher {
     }
 
     /**
-     * Whether an evaluation with that roll may give the final answer. The workers may call it while the hub's thread waits for
-     * them. A site's seal shows that a window has ended, and a window without sites has only the time to go by.
+     * Whether an evaluation over those sites may give the final answer. The workers may call it while the hub's thread
+     * waits for them. A site's seal shows that a window has ended. For a window without sites, only the time does.
      */
     boolean mayBeFinal(PendingAnswer pending, WindowSites roll) {
         long end = pending.window().end();

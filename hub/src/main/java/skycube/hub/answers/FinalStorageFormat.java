@@ -18,7 +18,7 @@ import skycube.hub.model.Store;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
-import skycube.wire.KeptFrom;
+import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.StatelessValueCodec;
 
 /**
@@ -32,7 +32,7 @@ import skycube.wire.StatelessValueCodec;
  * </pre>
  */
 final class FinalStorageFormat {
-    /** In a site's marks, it says that a {@link KeptFrom} follows. */
+    /** In a site's marks, it says that a {@link AddedFieldStartTimes} follows. */
     private static final int HAS_KEPT_FROM = 1 << 30;
 
     static final int MOST_ROWS = 2_048;
@@ -98,7 +98,7 @@ final class FinalStorageFormat {
             return rows;
         }
 
-        /** Of the parts that have yet to be taken. */
+        /** The size of the parts that have yet to be taken. */
         long bytes() {
             return madeBytes;
         }
@@ -200,7 +200,8 @@ final class FinalStorageFormat {
         long through = in.varint();
         long late = in.varint();
         int marks = in.below(Integer.MAX_VALUE);
-        KeptFrom keptFrom = marks < HAS_KEPT_FROM ? KeptFrom.NONE : KeptFrom.read(in);
+        AddedFieldStartTimes keptFrom =
+                marks < HAS_KEPT_FROM ? AddedFieldStartTimes.NONE : AddedFieldStartTimes.read(in);
         return new Coverage(site, through, true, late, Set.of(), marks % 2 == 1, marks % HAS_KEPT_FROM / 2, keptFrom);
     }
 

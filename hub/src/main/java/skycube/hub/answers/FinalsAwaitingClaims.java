@@ -32,7 +32,7 @@ final class FinalsAwaitingClaims {
     private record Arrival(PendingAnswer pending, Need need, long at) {}
 
     private final Map<Need, Map<PendingAnswer, Offer>> byNeed = new LinkedHashMap<>();
-    /** Those that are not yet overdue, the oldest first. */
+    /** The arrivals that are not yet overdue, the oldest first. */
     private final Deque<Arrival> arrivals = new ArrayDeque<>();
 
     private final Set<PendingAnswer> overdue = new HashSet<>();

@@ -81,7 +81,7 @@ final class FinalsCopier {
     private final Deque<Long> replyTimes = new ArrayDeque<>();
     private final Deque<FinalWanted> wanted = new ArrayDeque<>();
     private final Deque<FinalPart> unsent = new ArrayDeque<>();
-    private final FinalMessageSplitter pieces = new FinalMessageSplitter();
+    private final FinalMessageSplitter splitter = new FinalMessageSplitter();
     private final LogThrottle refusals = new LogThrottle();
 
     private long fleetVersion;
@@ -132,7 +132,7 @@ final class FinalsCopier {
     }
 
     void onPart(FinalPart piece, Now now) {
-        Optional<byte[]> whole = pieces.join(piece);
+        Optional<byte[]> whole = splitter.join(piece);
         Copy copy = copies.get(new Key(piece.plan(), piece.window()));
         if (copy != null && copy.part == piece.part()) {
             noteReply(copy, now);

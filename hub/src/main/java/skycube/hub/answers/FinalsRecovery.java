@@ -65,9 +65,12 @@ final class FinalsRecovery {
     private final LinkState links;
     private final Deque<Walk> walks = new ArrayDeque<>();
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
-    private final OldFinalsExchange heldHours;
+    private final OldFinalsExchange oldFinals;
 
-    /** The disk may be old, the hub was long away, or the other has had a final that this one lacked when they met. */
+    /**
+     * Whether finals may be missing: the disk may be old, the hub was long away, or the other hub had a final that this
+     * one lacked.
+     */
     private boolean hasReason;
     /** If so, the windows that this hub has given up are asked for too. */
     private boolean isKnownToLack;
@@ -78,7 +81,7 @@ final class FinalsRecovery {
     private boolean hasBegun;
     private boolean isUnfinished;
     private byte[] peersClaimant = {};
-    /** The meeting that the present or last walks are for; null if they began without the other hub. */
+    /** The session with the other hub that the present or last walks are for. Null if they began without one. */
     private @Nullable Session begunOn;
 
     FinalsRecovery(Store store, FinalAnswerStore finals, FinalsCopier copier, LinkState links) {
@@ -86,11 +89,11 @@ final class FinalsRecovery {
         this.finals = finals;
         this.copier = copier;
         this.links = links;
-        heldHours = new OldFinalsExchange(finals, links.peer());
+        oldFinals = new OldFinalsExchange(finals, links.peer());
         byte[] note = store.get(KEY);
         isKnownToLack = note != null && note.length == 0;
         isRefilling = isKnownToLack || !store.isKnownCurrent();
-        if (links.membership().timeAway().wasLong() || note != null || !store.isKnownCurrent()) {
+        if (links.membership().absenceDetector().wasLong() || note != null || !store.isKnownCurrent()) {
             noteReason();
         }
     }
@@ -135,7 +138,7 @@ final class FinalsRecovery {
 
     boolean isUnderWay() {
         // A hub that is still catching up has not been polled.
-        return hasReason || isUnfinished || links.membership().timeAway().wasLong();
+        return hasReason || isUnfinished || links.membership().absenceDetector().wasLong();
     }
 
     void onCopyEnded(FinalsCopier.Outcome outcome) {
@@ -146,25 +149,25 @@ final class FinalsRecovery {
     }
 
     void onHeldHours(CopyMessage.HeldHours hours) {
-        heldHours.onHeard(hours);
+        oldFinals.onHeard(hours);
     }
 
     void poll(Collection<LiveQueryState> queries, long time, Now now) {
-        heldHours.poll(now);
-        if (links.membership().timeAway().wasLong()) {
+        oldFinals.poll(now);
+        if (links.membership().absenceDetector().wasLong()) {
             hasBegun = false;
             noteReason();
-            links.membership().timeAway().forget();
+            links.membership().absenceDetector().forget();
         }
         Session meeting =
-                links.hasPeersCatalog() && heldHours.isHeard() ? links.peer().session() : null;
+                links.hasPeersCatalog() && oldFinals.isHeard() ? links.peer().session() : null;
         if (meeting == null && !hasReason) {
             dropWalks();
         } else if (!hasBegun || (meeting != null && meeting != begunOn)) {
             begin(meeting, queries, meeting == null ? time : peersNewestEnd(now));
         }
         if (walks.isEmpty() && meeting != null) {
-            heldHours.takeUnchecked().ifPresent(start -> walkHour(start, queries));
+            oldFinals.takeUnchecked().ifPresent(start -> walkHour(start, queries));
         }
         askAgain(now);
         walk(now);
@@ -177,7 +180,7 @@ final class FinalsRecovery {
 
     /** This hub's clock may be years ahead, so the other's finals say where to begin. */
     private long peersNewestEnd(Now now) {
-        return Math.min(heldHours.newestEnd(), links.sites().time().latest(now));
+        return Math.min(oldFinals.newestEnd(), links.sites().time().latest(now));
     }
 
     private void begin(@Nullable Session meeting, Collection<LiveQueryState> queries, long time) {
@@ -185,7 +188,7 @@ final class FinalsRecovery {
         begunOn = meeting;
         hasBegun = true;
         isUnfinished = true;
-        heldHours.checkAllAgain();
+        oldFinals.checkAllAgain();
         for (LiveQueryState query : queries) {
             if (!query.definition().isLookBack()) {
                 WindowSeries kept = query.keptWindows(sealedFor(query));
@@ -206,11 +209,14 @@ final class FinalsRecovery {
     private boolean hasNothingLeft(Collection<LiveQueryState> queries, Now now) {
         return walks.isEmpty()
                 && unanswered.isEmpty()
-                && (!heldHours.hasUnchecked() || queries.stream().noneMatch(this::keepsOlderWindows))
+                && (!oldFinals.hasUnchecked() || queries.stream().noneMatch(this::keepsOlderWindows))
                 && (begunOn != null || (!links.peer().isUp() && knowsWhatItLacks(queries, now)));
     }
 
-    /** Without the other hub. After a mere reboot nothing shows that it has other queries, or finals that were made on a read. */
+    /**
+     * Whether the hub can tell without the other which finals it lacks. After a mere reboot nothing shows that the
+     * other has more queries, or finals that were made on a read.
+     */
     private boolean knowsWhatItLacks(Collection<LiveQueryState> queries, Now now) {
         return !isKnownToLack || (links.hasAllQueries(now) && queries.stream().noneMatch(this::keepsOlderWindows));
     }

@@ -9,7 +9,7 @@ import skycube.hub.tails.GroupReader;
 import skycube.wire.pages.GroupSorter;
 import skycube.wire.pages.SortedPage;
 
-/** Sorts lots of groups into runs that fit its memory. */
+/** Sorts batches of groups into runs that fit its memory. */
 final class GroupSortingTask implements LargeFinalTask {
     private final GroupReader groups;
     private final UnaryOperator<KeyedTotals> underSortKeys;

@@ -18,7 +18,7 @@ import skycube.hub.tails.StoredPageRun;
 import skycube.hub.tails.TailStore;
 import skycube.wire.pages.SortedPage;
 
-/** The making of one large final answer. Workers run its tasks, and only the hub's thread stores their outputs. */
+/** Makes one large final answer. Workers run its tasks, and only the hub's thread stores their outputs. */
 final class LargeFinalJob {
     /** A task in its place in the order. */
     private static final class Slot {

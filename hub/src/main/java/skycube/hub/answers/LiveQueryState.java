@@ -21,7 +21,7 @@ import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.QuerySuspension;
 import skycube.wire.QueryDefinition;
 
-/** One live definition: which of its windows have been opened as pending answers, and who follows it. */
+/** Tracks one live query: which of its windows have been opened as pending answers, and who follows it. */
 final class LiveQueryState {
     /** After a start, windows older than this are opened a few at a time, so that a month of them costs no memory. */
     private static final long RECENT_MILLIS = 600_000;

@@ -21,8 +21,9 @@ import skycube.sql.Plan;
 import skycube.sql.Result;
 
 /**
- * Divides the merging of a plan's rows into tasks, one for each range of keys. Unless the rows keep the order of the view's
- * groups, a first pass puts each lot through HAVING and LIMIT and sorts what is left, and a second merges those runs.
+ * Divides the merging of a plan's rows into tasks, one for each range of keys. Rows that need another order than the
+ * view's groups take two passes. The first applies HAVING and LIMIT to each batch of groups and sorts what is left, and
+ * the second merges those sorted runs.
  *
  * <pre>
  * key in the sort   the bytes of ORDER BY, the group's key, the length of the former
@@ -58,7 +59,10 @@ final class MergeTaskPlanner {
                 .toList());
     }
 
-    /** Only the ranges before it could tell one how many rows LIMIT leaves it, so a plan with a limit has a single range. */
+    /**
+     * A range cannot know how many rows of the LIMIT the earlier ranges have used, so a plan with a limit has a single
+     * range.
+     */
     LargeFinalTask secondPass(List<PageRun> sortedRuns) {
         int pages = plan.limit().isPresent() ? Integer.MAX_VALUE : rangePages;
         return LargeFinalTask.planning(() ->

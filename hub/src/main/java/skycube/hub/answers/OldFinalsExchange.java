@@ -11,9 +11,9 @@ import skycube.wire.CopyMessage.HeldHours;
 import skycube.wire.Session;
 
 /**
- * A window that is past the retention, but whose query is not, gets its final only at the hub where somebody reads it. Such
- * windows may be too many to ask for one by one. So each hub tells the other in which hours it holds finals: all of them when a
- * session begins, and later those that have gained one.
+ * Has each hub tell the other in which hours it holds old finals: all of them when a session begins, and later those
+ * that have gained one. A window that is past the retention, but whose query is not, gets its final only at the hub
+ * where somebody reads it. Such windows may be too many to ask for one by one.
  */
 final class OldFinalsExchange {
     private static final long TELL_EVERY_MILLIS = 2_000;

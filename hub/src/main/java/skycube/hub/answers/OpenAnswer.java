@@ -10,11 +10,12 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.hub.answers.PublishDelay.LinkConditions;
 import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.hub.model.AnswerReply;
 import skycube.wire.FreshnessBudget;
 
-/** What the readers of one window are given until its answer is final, and those of them who wait. */
+/** Holds the answer that one window's readers get until it is final, and the readers who wait for one. */
 final class OpenAnswer {
     /** In a long outage there are thousands of windows, and each answer pins its window's keys. */
     private static final long FORGET_MILLIS = 30_000;
@@ -101,6 +102,11 @@ final class OpenAnswer {
         return shown != null && PublishDelay.isRunningOut(shown.staleSince(), now);
     }
 
+    /** Whether the next answer could be held until that elapsed time. */
+    boolean canBeHeldUntil(long elapsed) {
+        return shown == null || PublishDelay.lastMomentFor(shown.staleSince()) >= elapsed;
+    }
+
     /** Whether it has been seen to lack only sites that were out of reach. */
     boolean isInArrears() {
         return arrearsAt != Now.LONG_AGO;
@@ -141,8 +147,8 @@ final class OpenAnswer {
         return latest == null ? result : result.remembering(latest);
     }
 
-    /** Shows the result, or holds it for as long as its blur is worth. */
-    void offer(AnswerVersion result, WindowSites roll, Blur blur, boolean isBehindBacklog, Now now) {
+    /** Shows the result, or holds it back for a time that depends on how loose its bounds are. */
+    void offer(AnswerVersion result, WindowSites roll, Blur blur, LinkConditions links, Now now) {
         Held earlier = state instanceof Held held ? held : null;
         if (isInArrears() && roll.hasOpenReportAfter(arrearsAt)) {
             arrearsAt = Now.LONG_AGO;
@@ -151,8 +157,7 @@ final class OpenAnswer {
         if (!roll.unreachable().isEmpty() && roll.isSettled()) {
             arrearsAt = now.elapsed();
         }
-        delay.onEvaluated(
-                blur, earlier == null || !earlier.next.revision().covers(result.revision()), isBehindBacklog, now);
+        delay.onEvaluated(blur, earlier == null || !earlier.next.revision().covers(result.revision()), links, now);
         state = new Held(result, delay);
         // The 15 s come before narrow bounds, but the backlog of a site that has just returned is not under them.
         boolean bringsSitesBack = shown != null

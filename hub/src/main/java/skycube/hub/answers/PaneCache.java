@@ -24,7 +24,10 @@ import skycube.hub.ledger.WindowTotals;
 import skycube.sql.BoundedGroups;
 import skycube.sql.Plan;
 
-/** The {@link PaneSnapshot}s of one plan. Each is merged over its sites once for each change, whatever number of windows has it. */
+/**
+ * Caches the {@link PaneSnapshot}s of one plan. After a change, a pane is merged over its sites once, however many
+ * windows contain it.
+ */
 final class PaneCache {
     /** A group that is read from the disk counts once for each site. */
     private static final long GROUPS_PER_TURN = 500_000;
@@ -33,7 +36,7 @@ final class PaneCache {
     private static final long OVERFLOW_MILLIS = 120_000;
 
     private record Key(Span pane, List<SiteLocation> sites) {
-        /** The sites are nearly always the same, and many. */
+        /** Leaves out the sites, which are many and nearly always the same. */
         @Override
         public int hashCode() {
             return pane.hashCode();

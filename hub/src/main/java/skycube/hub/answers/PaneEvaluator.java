@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.SiteLocation;
+import skycube.hub.answers.PublishDelay.LinkConditions;
 import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowStore;
@@ -177,7 +178,7 @@ final class PaneEvaluator {
                                     pending.answer().inSuccession(outcome.open()),
                                     roll,
                                     outcome.steering().blur(),
-                                    false,
+                                    LinkConditions.UNKNOWN,
                                     workMillis,
                                     now));
         }

@@ -5,7 +5,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import skycube.cube.Now;
 
-/** Whether the other hub has one window's final answer: when to ask it, and what it has said. */
+/** Tracks whether the other hub has one window's final answer: when to ask it, and what it has said. */
 final class PeerFinalInquiry {
     /** The first may have crossed the new version of the fleet on its way. */
     private static final int DENIALS = 2;

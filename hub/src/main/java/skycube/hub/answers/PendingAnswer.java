@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.hub.answers.PublishDelay.LinkConditions;
 import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.hub.asks.OpenWindowSteering.Haste;
 import skycube.hub.asks.SteeringChangeFilter;
@@ -274,9 +275,9 @@ final class PendingAnswer {
 
     /** @param workMillis about how long it took */
     void onEvaluated(
-            AnswerVersion result, WindowSites roll, Blur blur, boolean isBehindBacklog, long workMillis, Now now) {
+            AnswerVersion result, WindowSites roll, Blur blur, LinkConditions links, long workMillis, Now now) {
         endEvaluation(workMillis, now);
-        answer.offer(result, roll, blur, isBehindBacklog, now);
+        answer.offer(result, roll, blur, links, now);
     }
 
     /** It was evaluated, but the result must not be shown, for that reason. */

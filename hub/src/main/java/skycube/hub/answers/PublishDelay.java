@@ -1,12 +1,13 @@
 package skycube.hub.answers;
 
+import java.util.function.LongSupplier;
 import skycube.cube.Now;
 import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.wire.FreshnessBudget;
 
 /**
- * How long a blurred answer is kept back for the sites' replies, which usually sharpen it. Readers have the answer
- * before it meanwhile, so freshness pays for the wait.
+ * Decides how long an answer with loose bounds is kept back for the sites' replies, which usually tighten them. Readers
+ * get the previous answer meanwhile, so the wait costs freshness.
  */
 final class PublishDelay {
     private static final long ROUND_TRIP_MILLIS = 900;
@@ -14,14 +15,32 @@ final class PublishDelay {
     private static final long STALEST_MILLIS = 13_500;
     /** A backlog is a sign of busy nodes as well, which need more slack. */
     private static final long STALEST_BEHIND_BACKLOG_MILLIS = 12_500;
+    /** Those two are for a failure or a full link. Without either, the wait ends a round of replies after the second refresh. */
+    private static final long STALEST_WITHOUT_FAILURE_MILLIS = 11_500;
+
+    /** By then a site that is well has sent that refresh, or a reply, within this time. */
+    private static final long HEARD_MILLIS = 2_500;
+
     /** A refresh of 5 s and its replies have usually made the next answer by now. */
     private static final long OVERDUE_MILLIS = 7_000;
+
+    /**
+     * What the sites' replies have to get through.
+     *
+     * @param hasBacklog replies then wait for the frames before them, on the site's link and again on the relay
+     * @param isPressed a site has found no room for groups of this window that are wanted
+     * @param allHeardSince gives a time since which every site in reach has sent a frame. It is long ago if one has just changed its chain or hub.
+     */
+    record LinkConditions(boolean hasBacklog, boolean isPressed, LongSupplier allHeardSince) {
+        static final LinkConditions UNKNOWN = new LinkConditions(false, false, () -> Now.LONG_AGO);
+    }
 
     private final long since;
     private final long staleSince;
     private long advancedAt;
     private Blur blur = Blur.NONE;
-    private boolean behindBacklog;
+    private boolean wasPressed;
+    private LinkConditions links = LinkConditions.UNKNOWN;
 
     /** @param staleSince that of the answer that readers have; now, if it lacks only what is under no time limit */
     PublishDelay(long staleSince, Now now) {
@@ -34,20 +53,23 @@ final class PublishDelay {
         return now.since(staleSince) >= OVERDUE_MILLIS && now.since(staleSince) < STALEST_BEHIND_BACKLOG_MILLIS;
     }
 
-    /**
-     * @param advances whether it covers more than the evaluation before it
-     * @param isBehindBacklog replies then wait for the frames before them, on the site's link and again on the relay
-     */
-    void onEvaluated(Blur found, boolean advances, boolean isBehindBacklog, Now now) {
+    /** The elapsed time by which any hold ends, if the answer that readers have is that stale. */
+    static long lastMomentFor(long staleSince) {
+        return staleSince + STALEST_MILLIS;
+    }
+
+    /** @param advances whether it covers more than the evaluation before it */
+    void onEvaluated(Blur found, boolean advances, LinkConditions conditions, Now now) {
         blur = found;
-        behindBacklog = isBehindBacklog;
+        links = conditions;
+        wasPressed |= conditions.isPressed();
         advancedAt = advances ? now.elapsed() : advancedAt;
     }
 
     /** Whether readers who have asked should now have the answer before this one. */
     boolean hasWaited(Now now) {
         return now.since(since) >= FreshnessBudget.HOLD_MILLIS
-                || (!behindBacklog && now.since(advancedAt) >= ROUND_TRIP_MILLIS);
+                || (!links.hasBacklog() && now.since(advancedAt) >= ROUND_TRIP_MILLIS);
     }
 
     /** Whether the answer that readers have lacks a batch that is about to miss the 15 s, or has missed them. */
@@ -63,9 +85,14 @@ final class PublishDelay {
         return switch (blur) {
             case NONE -> true;
             case SLIGHT -> hasWaited(now);
-            case WIDE ->
-                hasWaited(now)
-                        && now.since(staleSince) >= (behindBacklog ? STALEST_BEHIND_BACKLOG_MILLIS : STALEST_MILLIS);
+            case WIDE -> hasWaited(now) && now.since(staleSince) >= stalestMillis(now);
         };
+    }
+
+    private long stalestMillis(Now now) {
+        if (!wasPressed && now.since(links.allHeardSince().getAsLong()) <= HEARD_MILLIS) {
+            return STALEST_WITHOUT_FAILURE_MILLIS;
+        }
+        return links.hasBacklog() ? STALEST_BEHIND_BACKLOG_MILLIS : STALEST_MILLIS;
     }
 }

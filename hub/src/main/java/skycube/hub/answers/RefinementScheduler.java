@@ -14,7 +14,10 @@ import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.OrderMessage.Ask;
 
-/** Decides when a pending answer's asks go out, and gives the other hub the first chance to make them needless. */
+/**
+ * Decides when a pending answer's asks go out to the sites. It first lets the other hub make them needless, by asking
+ * for both hubs or by supplying the final answer.
+ */
 final class RefinementScheduler {
     /**
      * Both hubs read the same frames and want the same things, so the one that does not lead waits for the other to
@@ -115,7 +118,10 @@ final class RefinementScheduler {
         return pending.answer().hasReaders() ? FinalsCopier.Urgency.READER : FinalsCopier.Urgency.OPEN_WINDOW;
     }
 
-    /** Frames that a reader waits for, and that will not come: the other hub has them, or else the sites must send all. */
+    /**
+     * Gets what a reader waits for from frames that this hub has missed. The other hub supplies it, or else the sites
+     * must send all.
+     */
     private void makeUpForLacks(PendingAnswer pending, Now now) {
         pending.missedFrames().bySite(now).entrySet().removeIf(lack -> {
             SiteReceiver receiver = links.sites().get(lack.getKey());
@@ -132,8 +138,8 @@ final class RefinementScheduler {
     }
 
     /**
-     * To open a window, the site must have sealed it and must not be about to report it anyway. Nor may it have just
-     * done so: the wish dates from the last evaluation, and would make the site send the whole window again.
+     * A site is asked to load a window only if it has sealed it and is not about to report it anyway. Nor may it have
+     * just done so: the ask dates from the last evaluation, and would make the site send the whole window again.
      */
     private boolean isWorthAsking(SiteReceiver receiver, Ask ask) {
         return !ask.restart()

@@ -375,7 +375,7 @@ final class SharedPlan {
         panes.orElseThrow().onNews(news);
         for (PendingAnswer pending : pendingAnswers.values()) {
             if (pending.window().end() > news.grownFrom()
-                    || news.named().stream().anyMatch(named -> encloses(pending.window(), named))) {
+                    || news.named().stream().anyMatch(pending.window()::encloses)) {
                 pending.onReports(news, false, deadline);
             }
         }
@@ -389,7 +389,7 @@ final class SharedPlan {
     /** Whether that is a pane of a window that is not final. */
     boolean needsPane(Span pane) {
         return panes.filter(cache -> cache.paneMillis() == pane.length()).isPresent()
-                && pendingAnswers.keySet().stream().anyMatch(window -> encloses(window, pane));
+                && pendingAnswers.keySet().stream().anyMatch(window -> window.encloses(pane));
     }
 
     void onPaneUnattainable(Span pane) {
@@ -397,10 +397,6 @@ final class SharedPlan {
             panes.orElseThrow().onUnattainable(pane);
             pendingAnswers.values().forEach(PendingAnswer::touch);
         }
-    }
-
-    private static boolean encloses(Span window, Span part) {
-        return window.start() <= part.start() && part.end() <= window.end();
     }
 
     /** It says nothing of other windows: the site's roll-up may answer an older one that begins and ends on a minute. */

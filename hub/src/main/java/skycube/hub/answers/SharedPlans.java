@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,7 +38,10 @@ import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 
-/** The catalog's queries, compiled and sorted by plan and view. It notes on disk how far each has become final. */
+/**
+ * Compiles the catalog's queries, and indexes them by plan and by view. It notes on disk how far each query has become
+ * final.
+ */
 public final class SharedPlans implements KnownViews {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPlans.class);
     private static final StoreTable PROGRESS = StoreTable.QUERY_PROGRESS;
@@ -64,7 +67,7 @@ public final class SharedPlans implements KnownViews {
     private final DueQueue<SharedPlan> agenda = new DueQueue<>();
     private Fleet fleet;
     private long expiredBy;
-    private Consumer<LiveQueryState> onNewFingerprint = _ -> {};
+    private BiConsumer<LiveQueryState, View> onNewFingerprint = (_, _) -> {};
 
     SharedPlans(Fleet fleet, Store store, FinalAnswerStore finals, SiteNumbers siteNumbers) {
         this.siteNumbers = siteNumbers;
@@ -74,8 +77,8 @@ public final class SharedPlans implements KnownViews {
         this.finals = finals;
     }
 
-    /** The listener hears once of each query that {@link LegacyFinalsMigration} migrates. */
-    void onNewFingerprint(Consumer<LiveQueryState> listener) {
+    /** The listener hears once of each query that {@link LegacyFinalsMigration} migrates, and of its former view. */
+    void onNewFingerprint(BiConsumer<LiveQueryState, View> listener) {
         onNewFingerprint = listener;
     }
 

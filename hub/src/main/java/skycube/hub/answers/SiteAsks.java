@@ -48,7 +48,7 @@ record SiteAsks(Map<String, TimedAsk> bySite, BitSet sites, BitSet sitesToRestar
                 asks.values().stream().mapToLong(Ask::nameBytes).sum());
     }
 
-    /** The same sites owe the window something. */
+    /** Drops the asks, but keeps the sites that owe the window something. */
     SiteAsks withoutAsks() {
         return new SiteAsks(Map.of(), sites, sitesToRestart, 0);
     }

@@ -40,7 +40,7 @@ final class SiteChangeDetector {
         return changedAt;
     }
 
-    /** Those that have changed since the last call. */
+    /** Returns the sites that have changed since the last call. */
     BitSet take(Now now) {
         var changed = new BitSet();
         for (SiteReceiver site : sites.active()) {

@@ -18,8 +18,9 @@ import skycube.hub.ledger.SourceFrames;
 import skycube.wire.FrameChainId;
 
 /**
- * An {@link AnswerProvenance}'s knowledge by site, in a few arrays. Thousands of revisions are on show and are replaced every second, and as
- * objects they were most of what the collector had to copy. Only its maker appends to it, and then any thread may read it.
+ * Holds an {@link AnswerProvenance}'s entries for all sites in a few arrays. Thousands of revisions are replaced every
+ * second, and an object for each site would be most of the garbage collector's work. Only its maker appends to it, and
+ * then any thread may read it.
  */
 final class SiteProvenanceTable extends AbstractMap<String, Knowledge> {
     private static final int LOSS_AT = 0;

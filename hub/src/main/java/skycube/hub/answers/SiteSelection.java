@@ -15,7 +15,10 @@ import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 
-/** The sites that some WHERE clauses leave of one version of the fleet. Most plans have the same ones, and share this object. */
+/**
+ * The sites of one version of the fleet that a WHERE clause does not rule out. Most plans have the same ones, and share
+ * this object.
+ */
 final class SiteSelection {
     /** Windows that are in step have equal coverage, so only a few are in use at a time. */
     private static final int COVERAGES = 64;
@@ -45,7 +48,7 @@ final class SiteSelection {
                 fleet = newest;
             }
             List<FleetSite> sites = newest.sites().stream()
-                    .filter(site -> plan.covers(site.firstPlace())
+                    .filter(site -> plan.covers(site.firstLocation())
                             || site.regionChanges().stream()
                                     .anyMatch(change -> plan.covers(site.placeAt(change.from()))))
                     .toList();

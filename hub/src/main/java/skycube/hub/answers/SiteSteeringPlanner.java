@@ -4,21 +4,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import skycube.cube.Now;
+import skycube.hub.answers.PublishDelay.LinkConditions;
 import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.asks.OpenWindowSteering.Haste;
 import skycube.hub.asks.PercentileBandPlanner;
+import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.WorkerPool;
+import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Ask;
 
 /** Decides from an open answer what the sites should send, and whether that is worth waiting for before it is shown. */
 final class SiteSteeringPlanner {
     private static final long NEW_CHAIN_MILLIS = 10_000;
 
-    /** The promise of use begins 15 s into a window, and refreshes are up to 7.5 s apart. */
+    /** A chain's first groups spell all their names, which takes several round trips under its first credit. */
+    private static final long FIRST_NAMES_MILLIS = 5_000;
+
+    /** Narrow bounds are promised from this far into a window. */
+    private static final long PROMISED_FROM_MILLIS = 15_000;
+
+    /** An answer from this far into a window may still be on show by then, since refreshes are up to 7.5 s apart. */
     private static final long YOUNG_MILLIS = 7_000;
 
     /** The maps are by site. */
@@ -36,6 +45,7 @@ final class SiteSteeringPlanner {
     private long newestChainAt = Now.LONG_AGO;
 
     private List<String> withBacklog = List.of();
+    private long allHeardSince = Now.LONG_AGO;
     private long clusterTime;
 
     SiteSteeringPlanner(WindowStore windowStore, LinkState links, WorkerPool workerPool) {
@@ -51,6 +61,12 @@ final class SiteSteeringPlanner {
                 .filter(site -> site.progress().backlogKilobytes() > 0)
                 .map(site -> site.site().name())
                 .toList();
+        allHeardSince = links.sites().active().stream()
+                .filter(site -> site.isReachable(now))
+                .mapToLong(site -> now.since(site.reroutedAt()) < FreshnessBudget.LIMIT_MILLIS
+                        ? Now.LONG_AGO
+                        : now.elapsed() - site.recency().silentMillis(now))
+                .reduce(now.elapsed(), Math::min);
         for (SiteReceiver receiver : links.sites().active()) {
             newestChainAt = receiver.leads() && receiver.orders().takeIsNew() ? now.elapsed() : newestChainAt;
         }
@@ -100,17 +116,31 @@ final class SiteSteeringPlanner {
         Blur blur = advice.haste == Haste.LOWER_CAPS
                 ? Blur.WIDE
                 : one.conclusion().focus().blur();
-        if (blur == Blur.NONE
-                && one.pending().answer().wasExact()
+        boolean losesExactness = one.pending().answer().wasExact()
                 && one.evaluation().isPressed()
-                && !one.conclusion().shown().answer().exact()) {
+                && !one.conclusion().shown().answer().exact();
+        if (losesExactness && one.pending().sharedPlan().plan().listsAll() && areFirstNamesCrossing(one, now)) {
+            return Blur.WIDE;
+        }
+        if (blur == Blur.NONE && losesExactness) {
             // A new chain sends its windows again, which presses a link for a moment however much room it has.
             blur = hasNewChain(one.pending(), now) ? Blur.WIDE : Blur.SLIGHT;
         }
-        return blur == Blur.WIDE && one.roll().hasSilentCaps() ? Blur.SLIGHT : blur;
+        return blur == Blur.WIDE && !isWorthLongHold(one, now) ? Blur.SLIGHT : blur;
     }
 
-    boolean hasBacklog(PendingAnswer pending) {
+    /** It is not if a site cannot reply, or if the hold must end before narrow bounds are promised. */
+    private boolean isWorthLongHold(EvaluationResult one, Now now) {
+        long millisToPromise = one.pending().window().start() + PROMISED_FROM_MILLIS - clusterTime;
+        return !one.roll().hasSilentCaps()
+                && (millisToPromise <= 0 || one.pending().answer().canBeHeldUntil(now.elapsed() + millisToPromise));
+    }
+
+    LinkConditions conditionsOf(EvaluationResult one) {
+        return new LinkConditions(hasBacklog(one.pending()), one.evaluation().isPressed(), () -> allHeardSince);
+    }
+
+    private boolean hasBacklog(PendingAnswer pending) {
         return withBacklog.stream().anyMatch(site -> pending.sharedPlan().restsOn(site, pending.window()));
     }
 
@@ -146,6 +176,12 @@ final class SiteSteeringPlanner {
     private boolean hasNewChain(PendingAnswer pending, Now now) {
         return pending.sharedPlan().sitesIn(pending.window()).stream()
                 .anyMatch(site -> now.since(links.sites().get(site.name()).chainBeganAt()) < NEW_CHAIN_MILLIS);
+    }
+
+    private boolean areFirstNamesCrossing(EvaluationResult one, Now now) {
+        return one.roll().contributions().stream()
+                .filter(SiteContribution::isPressed)
+                .allMatch(site -> now.since(links.sites().get(site.site()).firstGroupsAt()) < FIRST_NAMES_MILLIS);
     }
 
     /** One election is short enough to hold an answer through. */

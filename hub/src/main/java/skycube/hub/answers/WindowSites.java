@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import skycube.hub.ledger.SiteContribution;
-import skycube.wire.KeptFrom;
+import skycube.wire.AddedFieldStartTimes;
 
 /**
  * The sites that the window is about.
@@ -24,7 +24,7 @@ record WindowSites(
         Set<String> unreachable,
         List<String> writtenOff,
         IncompleteSites open,
-        Map<String, KeptFrom> keptFrom) {
+        Map<String, AddedFieldStartTimes> keptFrom) {
     /** More sites can be added to it, if they can to that list. */
     WindowSites(long fleetVersion, List<SiteContribution> contributions) {
         this(
@@ -37,8 +37,8 @@ record WindowSites(
                 new HashMap<>());
     }
 
-    KeptFrom keptFrom(String site) {
-        return keptFrom.getOrDefault(site, KeptFrom.NONE);
+    AddedFieldStartTimes keptFrom(String site) {
+        return keptFrom.getOrDefault(site, AddedFieldStartTimes.NONE);
     }
 
     List<String> missing() {

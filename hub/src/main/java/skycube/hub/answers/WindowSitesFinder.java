@@ -20,9 +20,9 @@ import skycube.hub.ledger.WindowTotals;
 import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.links.SiteRecency;
+import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
-import skycube.wire.KeptFrom;
 
 /** Finds out which sites a window is about, and what each has delivered. Workers may call it while the hub's thread waits for them. */
 final class WindowSitesFinder {
@@ -126,8 +126,8 @@ final class WindowSitesFinder {
             }
             Optional<SiteContribution> part = partOf.apply(site);
             part.ifPresentOrElse(roll.contributions()::add, () -> roll.unheard().add(site.name()));
-            KeptFrom added = links.sites().keptFields().of(site.name());
-            KeptFrom kept =
+            AddedFieldStartTimes added = links.sites().keptFields().of(site.name());
+            AddedFieldStartTimes kept =
                     added.isEmpty() ? added : added.only(pending.sharedPlan().fieldNames());
             if (!kept.isEmpty()) {
                 roll.keptFrom().put(site.name(), kept);

@@ -1,5 +1,6 @@
 /**
- * From the catalog to answers. Queries with equal plans share a {@code SharedPlan}; each of its windows is a
- * {@code PendingAnswer} until its answer is final and goes to {@code FinalAnswerStore}. {@code AnswerComponents} runs them all.
+ * Makes and serves the answers of the catalog's queries. Queries with equal plans share a {@code SharedPlan}. Each of
+ * its windows is a {@code PendingAnswer} until its answer is final and goes to the {@code FinalAnswerStore}. {@code
+ * AnswerComponents} is the way in.
  */
 package skycube.hub.answers;

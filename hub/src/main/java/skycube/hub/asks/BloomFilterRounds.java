@@ -14,9 +14,9 @@ import skycube.sql.Result;
 import skycube.wire.KeyBloomFilter;
 
 /**
- * Rules out a flood's keys without their names, where even one record at each site would add up to a row of the answer. The sites first
- * send a {@link KeyBloomFilter} of the single records that they withhold, and then the groups in the few slots that too many of them share. See
- * journal/low-floors.md.
+ * Rules out a flood's keys without learning their names, for a query in which even one record at each site would add up
+ * to a row. Each site first sends a {@link KeyBloomFilter} of the single records that it withholds. It then sends only
+ * the groups in the few slots that too many sites share. See {@code journal/low-floors.md}.
  */
 final class BloomFilterRounds {
     /** The filters are made so large that no more than this share of the keys, and this number, is expected to cross by chance. */

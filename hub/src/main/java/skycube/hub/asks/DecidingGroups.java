@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import skycube.cube.View;
 import skycube.hub.evidence.GroupExclusionCheck;
@@ -13,7 +14,8 @@ import skycube.sql.Plan;
 import skycube.sql.Result;
 
 /**
- * Which groups an answer turns on, and how little the sites must withhold of all others for those not to matter.
+ * Finds the groups that decide an answer, and how little the sites must withhold of all other groups for those not to
+ * matter.
  *
  * @param candidates rows that may be in the answer and are not exact
  * @param watch rows worth keeping exact while the window is open
@@ -43,7 +45,10 @@ public record DecidingGroups(
     /** Up to this many rows of a query with HAVING are kept exact in an open window. It is as many as a rule has alerts. */
     private static final int CROWD = 1_000;
 
-    /** The most that the names in one answer's orders or asks may take of the heap. Strangers choose how long they are. */
+    /**
+     * The most that the names in one answer's orders or asks may take of the heap. Names come from records, so anybody
+     * can make them long.
+     */
     public static final int MOST_NAME_BYTES = 4 << 20;
 
     public static final DecidingGroups NONE =
@@ -69,7 +74,8 @@ public record DecidingGroups(
             int[] large = groups.unseen() == null
                     ? new int[0]
                     : IntStream.range(0, counts.length)
-                            // Early in a window one record is share enough, and a flood's names would crowd the list.
+                            // Early in a window even one record has that share, and a flood's names would crowd the
+                            // list.
                             .filter(row -> counts[row] > Math.max(1, WATCHED_SHARE * records))
                             .toArray();
             double listed = Math.max(2, LISTED_SHARE * records);
@@ -121,6 +127,13 @@ public record DecidingGroups(
         return new DecidingGroups(candidates, withinNameBytes(groups, watch), blur, limit, false);
     }
 
+    /** Tests whether a top list's row has all its totals, but its histograms only as counts, since nobody has watched it yet. */
+    static IntPredicate lackingHistograms(Plan plan, BoundedGroups groups) {
+        return plan.onlyShowsPercentiles()
+                ? row -> PercentileBandPlanner.missesBands(plan, groups, IntStream.of(row))
+                : _ -> false;
+    }
+
     /** The others will be ruled out as the caps fall. Asking for them batch after batch would keep the caps from crossing. */
     private static IntStream leadersAmong(int[] candidates, int[] leaders) {
         var leading = new IntOpenHashSet(leaders);
@@ -142,7 +155,9 @@ public record DecidingGroups(
                     ? Blur.WIDE
                     : Blur.SLIGHT;
         }
-        return Arrays.stream(leaders).anyMatch(row -> groups.low()[0][row] < groups.high()[0][row])
+        return Arrays.stream(leaders)
+                        .anyMatch(
+                                lackingHistograms(plan, groups).or(row -> groups.low()[0][row] < groups.high()[0][row]))
                 ? Blur.SLIGHT
                 : Blur.NONE;
     }

@@ -15,7 +15,10 @@ import skycube.sql.Plan;
 import skycube.wire.CountAboveBucket;
 import skycube.wire.ProportionalLimit;
 
-/** Finds the {@link WithholdingLimit} that lets the sites withhold the most, by trying made-up groups on a result. It never reads the SQL. */
+/**
+ * Finds the {@link WithholdingLimit} that lets the sites withhold the most. It tests whether made-up groups would enter
+ * the result, and never reads the SQL.
+ */
 final class LimitSearch {
     /** At this size, no floor on a count hides a threshold on a ratio. */
     private static final long LARGE_SIZE = 1L << 32;

@@ -31,9 +31,10 @@ import skycube.wire.OrderMessage.Ask;
 import skycube.wire.SendThreshold;
 
 /**
- * The next round of asks for a sealed window. In order: lower the caps until no unnamed group can be in the answer;
- * fetch the candidates by name; split the buckets that hold a percentile. Where no cap rules anything out (a ranking
- * by a ratio, the smallest groups, a listing) the sites send all. Each round asks for something new, so it ends.
+ * Works out the next round of asks for a sealed window. The rounds first lower the caps until no unnamed group can be
+ * in the answer, then fetch the candidates by name, and last split the buckets that hold a percentile. Where no cap
+ * rules anything out (a ranking by a ratio, the smallest groups, a listing), the sites send all. Each round asks for
+ * something new, so the rounds end.
  */
 public final class RefinementRound {
     /** Beyond this many, lowering the caps is cheaper than naming the candidates. */

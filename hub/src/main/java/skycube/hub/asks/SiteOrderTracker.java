@@ -3,6 +3,7 @@ package skycube.hub.asks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +18,13 @@ import skycube.cube.Span;
 import skycube.wire.OrderMessage.Steer;
 import skycube.wire.SendThreshold;
 
-/** The wishes of all plans that share one view and window length at one site, and what that site has been told. */
+/**
+ * Merges what all plans with one view and window length want of one site, and remembers what that site has been told.
+ */
 final class SiteOrderTracker {
     /**
-     * A group that falls out of focus tends to come back, and naming it again costs as much as several reports of it.
+     * A group that no longer decides an answer often does so again soon, and naming it again costs as much as several
+     * reports of it.
      */
     private static final long WATCH_MILLIS = 25_000;
 
@@ -28,7 +32,7 @@ final class SiteOrderTracker {
     private static final long LONGEST_WATCH_MILLIS = 120_000;
 
     private static final int MANY_WATCHED = 200;
-    private static final long SIEVE_MILLIS = 600_000;
+    private static final long THRESHOLD_MILLIS = 600_000;
     /** Orders can be lost on the way, so now and then they are all given anew. */
     private static final long RENEW_MILLIS = 600_000;
 
@@ -38,7 +42,10 @@ final class SiteOrderTracker {
     /** A site goes through all its groups to find tags, which is worth it for so many. */
     private static final int LEAST_TAGS = 8;
 
-    /** Going through a whole watch for each site and evaluation took two fifths of the hub's thread at 300 sites. */
+    /**
+     * A whole watch list is compared only this often. Doing so in each evaluation would take two fifths of the hub's
+     * thread at 300 sites.
+     */
     private static final long WHOLE_MILLIS = 5_000;
 
     private record Basis(List<SendThreshold> sieves, long records, long at) {}
@@ -55,12 +62,14 @@ final class SiteOrderTracker {
     private final Map<GroupKey, Long> wantedAt = new LinkedHashMap<>();
     private final List<GroupKey> untold = new ArrayList<>();
 
-    /** Those of the untold groups that must be spelled, since an earlier order for them has had no effect. */
-    private final List<GroupKey> reminded = new ArrayList<>();
+    /** Those of the untold groups that must be spelled, since an answer is held for them or an earlier order has had no effect. */
+    private final List<GroupKey> toSpell = new ArrayList<>();
+
+    private final Set<GroupKey> toldByTag = new HashSet<>();
 
     private final Map<Waiter, Long> waitingAt = new HashMap<>();
     private final Map<Waiter, Basis> ahead = new HashMap<>();
-    private List<SendThreshold> toldSieves = List.of();
+    private List<SendThreshold> toldThresholds = List.of();
     private long nameBytes;
     private boolean toldAwaited;
     private boolean toldTags;
@@ -99,14 +108,14 @@ final class SiteOrderTracker {
             List<GroupKey> lost =
                     wish.inexact().stream().filter(wantedAt::containsKey).toList();
             untold.addAll(lost);
-            reminded.addAll(lost);
+            toSpell.addAll(lost);
         }
-        watch(wish.plan(), wish.watch(), now);
+        watch(wish, now);
     }
 
     /** Whether nothing is wished, and the site has been told nothing. */
     boolean isBlank() {
-        return byPlan.isEmpty() && ahead.isEmpty() && wantedAt.isEmpty() && toldSieves.isEmpty() && !toldAwaited;
+        return byPlan.isEmpty() && ahead.isEmpty() && wantedAt.isEmpty() && toldThresholds.isEmpty() && !toldAwaited;
     }
 
     /** Of the groups that are watched. */
@@ -114,30 +123,37 @@ final class SiteOrderTracker {
         return nameBytes;
     }
 
-    private void watch(long plan, WatchedGroups watch, Now now) {
-        Watched last = watched.get(plan);
+    /** Listings and rankings, whose thresholds are shares, cannot spare the time to find out which tags a site does not know. */
+    private void watch(OpenWindowSteering.Wish wish, Now now) {
+        boolean isUrgent = wish.sieves().stream().anyMatch(threshold -> threshold.share() > 0);
+        WatchedGroups watch = wish.watch();
+        Watched last = watched.get(wish.plan());
         Watched earlier =
                 last != null && now.since(last.wholeAt) < WHOLE_MILLIS ? last : new Watched(List.of(), now.elapsed());
-        watched.put(plan, new Watched(watch.names(), earlier.wholeAt));
+        watched.put(wish.plan(), new Watched(watch.names(), earlier.wholeAt));
         for (GroupKey group : watch.beyond(earlier.names)) {
-            if (wantedAt.put(group, now.elapsed()) == null) {
+            boolean isNew = wantedAt.put(group, now.elapsed()) == null;
+            nameBytes += isNew ? group.bytes().length : 0;
+            if (isNew || (isUrgent && toldByTag.remove(group))) {
                 untold.add(group);
-                nameBytes += group.bytes().length;
+                if (isUrgent) {
+                    toSpell.add(group);
+                }
             }
         }
     }
 
     /** What the site must be told, if anything. A few groups are unwatched only along with other news. */
     Optional<Steer> news(Now now) {
-        byPlan.values().removeIf(basis -> now.since(basis.at) > SIEVE_MILLIS);
+        byPlan.values().removeIf(basis -> now.since(basis.at) > THRESHOLD_MILLIS);
         ahead.values().removeIf(basis -> now.since(basis.at) > Steer.AWAITED_MILLIS);
         watched.keySet().retainAll(byPlan.keySet());
-        List<SendThreshold> sieves = finestSieves();
+        List<SendThreshold> sieves = finestThresholds();
         boolean anew = now.since(renewedAt) > RENEW_MILLIS;
-        boolean sievesHold = SendThresholds.areClose(sieves, toldSieves);
+        boolean thresholdsHold = SendThresholds.areClose(sieves, toldThresholds);
         waitingAt.values().removeIf(at -> now.since(at) > Steer.AWAITED_MILLIS);
         boolean awaited = !waitingAt.isEmpty();
-        if (!anew && sievesHold && untold.isEmpty() && awaited == toldAwaited && !isMostlyStale(now)) {
+        if (!anew && thresholdsHold && untold.isEmpty() && awaited == toldAwaited && !isMostlyStale(now)) {
             return Optional.empty();
         }
         toldAwaited = awaited;
@@ -154,21 +170,23 @@ final class SiteOrderTracker {
         wantedAt.keySet().stream()
                 .filter(group -> staleTags.contains(Steer.tagOf(group)))
                 .forEach(untold::add);
-        toldSieves = sievesHold ? toldSieves : sieves;
+        toldThresholds = thresholdsHold ? toldThresholds : sieves;
         renewedAt = anew ? now.elapsed() : renewedAt;
         List<GroupKey> watch =
                 (anew ? wantedAt.keySet() : untold).stream().distinct().sorted().toList();
-        Set<GroupKey> spelled = Set.copyOf(reminded);
+        Set<GroupKey> spelled = Set.copyOf(toSpell);
         toldTags = sieves.stream().anyMatch(SendThreshold::isRelative)
                 && watch.size() - spelled.size() >= LEAST_TAGS
                 && !anew;
+        toldByTag.addAll(toldTags ? watch : List.of());
+        toldByTag.removeIf(group -> spelled.contains(group) || !wantedAt.containsKey(group));
         untold.clear();
-        reminded.clear();
+        toSpell.clear();
         toldAt = now.elapsed();
         return Optional.of(new Steer(
                 view,
                 length,
-                toldSieves,
+                toldThresholds,
                 anew,
                 watch.stream()
                         .filter(group -> !toldTags || spelled.contains(group))
@@ -206,7 +224,7 @@ final class SiteOrderTracker {
         return wantedAt.size() > MANY_WATCHED && stale(now).count() > wantedAt.size() / 2;
     }
 
-    private List<SendThreshold> finestSieves() {
+    private List<SendThreshold> finestThresholds() {
         return SendThresholds.finest(Stream.concat(byPlan.values().stream(), ahead.values().stream())
                 .flatMap(basis -> basis.sieves.stream()));
     }

@@ -9,8 +9,8 @@ import skycube.cube.Now;
 import skycube.hub.asks.OpenWindowSteering.Wish;
 
 /**
- * Remembers what one open window last wished of its panels, so that an evaluation that changes nothing visits no site's orders.
- * Most windows withhold nothing, and pass once. One thread at a time may use it.
+ * Remembers what one open window last asked of its sites, so that an evaluation that changes nothing need not visit any
+ * site's orders. Most windows withhold nothing, and pass the filter only once. One thread at a time may use it.
  */
 public final class SteeringChangeFilter {
     /** A site's orders forget a watch that is not wished again, so windows that withhold pass this often in any case. */

@@ -6,9 +6,9 @@ import skycube.wire.Catalog;
 import skycube.wire.QueryDefinition;
 
 /**
- * Counts what the catalog holds, and says whether this hub may add a definition. It never refuses what another node sends,
- * so two hubs that each filled the catalog while apart can merge, to twice these bounds. Look backs have a quota of their
- * own, so that a full catalog does not stop one-time questions.
+ * Counts what the catalog holds, and says whether this hub may add a definition. It never refuses what another node
+ * sends, so two hubs that each filled the catalog while apart can merge, up to twice these limits. One-time questions
+ * have a separate quota, so a full catalog does not stop them.
  */
 final class CatalogQuota {
     static final int MAX_QUERIES = 20_000;

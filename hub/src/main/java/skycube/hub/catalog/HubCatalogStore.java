@@ -15,12 +15,14 @@ import skycube.wire.Catalog;
 import skycube.wire.DeletedIds;
 import skycube.wire.EntryProof;
 import skycube.wire.QueryDefinition;
+import skycube.wire.QueryDefinitionFormat;
 import skycube.wire.SignedEntry;
 
 /**
- * The hub's copy of the catalog. Besides standing queries it holds each look back while it lasts, under a name that no
- * operator can give. Every entry has a proof under the present secrets: those of an earlier release, or from before the
- * secrets were replaced, are signed anew at the start. The fleet in it is stored by {@link skycube.hub.fleet.ActiveFleet}.
+ * Stores the hub's copy of the catalog. Besides standing queries it holds each one-time question while that lasts,
+ * under a name that no operator can give. Every entry is signed under the present secrets: those of an earlier release,
+ * or from before the secrets were replaced, are signed anew at the start. {@link skycube.hub.fleet.ActiveFleet} stores
+ * the fleet.
  */
 public final class HubCatalogStore {
 
@@ -28,7 +30,7 @@ public final class HubCatalogStore {
     private static final StoreTable DELETED_IDS = StoreTable.DELETED_IDS;
 
     private final Store store;
-    private final CatalogSigner keys;
+    private final CatalogSigner signer;
     private final WorkerPool workerPool;
     private final CatalogQuota quota = new CatalogQuota();
     private Catalog catalog;
@@ -36,12 +38,12 @@ public final class HubCatalogStore {
     /** Replaced whole, so that any thread may read it. */
     private volatile NameIndex names = NameIndex.EMPTY;
 
-    public HubCatalogStore(Store store, CatalogSigner keys, WorkerPool workerPool) {
+    public HubCatalogStore(Store store, CatalogSigner signer, WorkerPool workerPool) {
         this.store = store;
-        this.keys = keys;
+        this.signer = signer;
         this.workerPool = workerPool;
         var stored = new ArrayList<SignedEntry>();
-        store.scan(DEFINITIONS.prefix(), (_, value) -> stored.add(load(value, QueryDefinition::read)));
+        store.scan(DEFINITIONS.prefix(), (_, value) -> stored.add(load(value, QueryDefinitionFormat::read)));
         store.scan(DELETED_IDS.prefix(), (_, value) -> stored.add(load(value, DeletedIds::read)));
         catalog = Catalog.EMPTY.with(stored);
         account(List.of(), catalog.withoutFleet().toList());
@@ -102,10 +104,10 @@ public final class HubCatalogStore {
     private void replaceBy(Catalog merged, Catalog signed) {
         Catalog joined = merged.with(SignedEntry.unsigned(merged.joinedRanges()));
         List<SignedEntry> toSign = Stream.concat(joined.signedFleet().stream(), joined.addedSince(signed))
-                .filter(one -> one.proof().authority() != keys.authority())
+                .filter(one -> one.proof().authority() != signer.authority())
                 .toList();
         Catalog before = catalog;
-        catalog = joined.with(workerPool.map(toSign, one -> keys.sign(one.entry())));
+        catalog = joined.with(workerPool.map(toSign, one -> signer.sign(one.entry())));
         List<SignedEntry> removed = catalog.removedSince(before).toList();
         List<SignedEntry> added = catalog.addedSince(before).toList();
         store.write(Stream.<Store.Change>concat(

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import skycube.cube.Now;
 
-/** Calls that wait for something to become true, but not for ever. */
+/** Completes futures when their conditions come true or their time is up. It checks them at each {@link #poll}. */
 final class TimedWaits {
     private record Wait(BooleanSupplier condition, long deadline, CompletableFuture<Boolean> outcome) {}
 

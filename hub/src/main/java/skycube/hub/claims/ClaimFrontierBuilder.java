@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.vote.FinalsFrontier;
@@ -26,18 +27,22 @@ final class ClaimFrontierBuilder {
         sites.forEach(site -> bySite.merge(site, windowEnd, Math::max));
     }
 
-    /** It names the sites that are furthest behind, of those that later windows still wait for. */
-    FinalsFrontier frontierUnder(Fleet fleet) {
+    /** It names some of the sites that later windows still wait for: first by {@link #rankOf}, and then those that are furthest behind. */
+    FinalsFrontier frontierUnder(Fleet fleet, Predicate<String> isInReach) {
         var behind = new TreeMap<String, Long>();
         fleet.sites().stream()
                 .filter(site -> site.since() < end && endOf(site) < site.until())
                 .filter(site ->
                         site.writeOff().map(off -> mayMoveEarlier(off, site)).orElse(true))
-                .sorted(comparing((FleetSite site) -> site.writeOff().isPresent())
-                        .thenComparingLong(this::endOf))
+                .sorted(comparing((FleetSite site) -> rankOf(site, isInReach)).thenComparingLong(this::endOf))
                 .limit(NAMED_SITES)
                 .forEach(site -> behind.put(site.name(), endOf(site)));
         return new FinalsFrontier(end, behind);
+    }
+
+    /** The likelier a write-off is to reach back over the site's windows, the lower its rank. */
+    private static int rankOf(FleetSite site, Predicate<String> isInReach) {
+        return site.writeOff().isPresent() ? 1 : isInReach.test(site.name()) ? 2 : 0;
     }
 
     /** An operator moves a write-off earlier if windows before it still wait. Those must not count as claimed by then. */

@@ -116,7 +116,7 @@ public final class ClaimSender {
         if (!mayClaim || (!hasNews && isSettled())) {
             unblockedAt = now.elapsed();
         } else if (hasNews && now.since(sentAt) >= GAP_MILLIS) {
-            claimWanted();
+            claimWanted(now);
             sentAt = now.elapsed();
             send(now);
         } else if (now.since(repeatedAt) >= RESEND_MILLIS && !isSettled()) {
@@ -154,9 +154,10 @@ public final class ClaimSender {
                 && (voters.size() != 2 || voters.stream().allMatch(voter -> grantOf(voter).id == newest.id));
     }
 
-    private void claimWanted() {
+    private void claimWanted(Now now) {
         hasNews = false;
-        newest = new Claim(++lastId, newest.frontier.with(wanted.frontierUnder(fleet)));
+        newest = new Claim(
+                ++lastId, newest.frontier.with(wanted.frontierUnder(fleet, site -> links.isInReach(site, now))));
         sent.add(newest.frontier);
         recent.put(newest.id, newest);
         if (recent.size() > REMEMBERED) {

@@ -10,8 +10,8 @@ import skycube.wire.vote.FinalWindowClaims;
 import skycube.wire.vote.FinalsFrontier;
 
 /**
- * The number under which this hub {@linkplain FinalWindowClaims claims}, and all that it has ever sent to a voter. If the voters that have
- * its claims are written off, this stands in for them.
+ * Stores the number under which this hub {@linkplain FinalWindowClaims claims}, and every claim that it has sent to a
+ * voter. If the voters that have its claims are written off, this copy replaces theirs.
  *
  * <pre>
  * 'K'     claimant:8 claims

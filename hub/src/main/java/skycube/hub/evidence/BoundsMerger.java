@@ -25,8 +25,9 @@ import skycube.sql.Plan;
 import skycube.sql.Result;
 
 /**
- * One plan's groups in one window. A site knows nothing of GROUP BY site or region, so sites are merged in
- * <em>panels</em>, one for each such location, and only then are the locations put into the keys.
+ * Merges the sites' totals into bounds on one plan's groups in one window. A site knows nothing of GROUP BY site or
+ * region. So sites are merged in <em>panels</em>, one for each such location, and only then are the locations put into
+ * the keys.
  */
 public final class BoundsMerger {
     private static final SiteLocation NOWHERE = new SiteLocation("", "");

@@ -22,8 +22,8 @@ import skycube.wire.Report.Coarse;
 import skycube.wire.Report.Withheld;
 
 /**
- * Totals by coarser keys, for the coarse groups of which sites say that they withhold the most. In a flood those are
- * its victims. Each site adds what it has delivered of such a group to what it withholds of it.
+ * Bounds the totals of the coarser groups, such as parent domains, of which the sites withhold the most. In a flood
+ * those are its victims. A site's part is what it has delivered of such a group plus what it withholds of it.
  */
 public final class CoarseGroupBounds {
     private final ViewShape shape;

@@ -7,7 +7,7 @@ import skycube.cube.SiteLocation;
 import skycube.cube.ViewShape;
 import skycube.sql.LargeSumBounds;
 
-/** Bounds by slot and row, for the sites that one group of locations stands for. */
+/** The lower and upper bounds of all groups, by slot and row, over the sites of one panel of a {@link BoundsMerger}. */
 record GroupBounds(SiteLocation place, long[][] low, long[][] high, LargeSumBounds large) {
     /** For each measure, rows that hold the total of no records. */
     static long[][] empty(ViewShape shape, int slots, int rows) {

@@ -12,7 +12,10 @@ import skycube.cube.SiteLocation;
 import skycube.sql.BoundedGroups;
 import skycube.sql.LargeSumBounds;
 
-/** The panels' intervals as one table, keyed as GROUP BY says. It remembers where each row came from. */
+/**
+ * Joins the {@link GroupBounds} of all panels into one table, keyed as GROUP BY says. It remembers where each row came
+ * from.
+ */
 record JoinedBounds(
         BoundedGroups groups,
         @Nullable IntArrayList sourceRows,
@@ -24,15 +27,8 @@ record JoinedBounds(
             List<GroupBounds> panels,
             BoundedGroups.@Nullable Bounds unseen) {
         if (groupBy.equals(keyColumns) && panels.size() == 1) {
-            return new JoinedBounds(
-                    new BoundedGroups(
-                            keys,
-                            panels.getFirst().low(),
-                            panels.getFirst().high(),
-                            panels.getFirst().large(),
-                            unseen),
-                    null,
-                    null);
+            GroupBounds only = panels.getFirst();
+            return new JoinedBounds(new BoundedGroups(keys, only.low(), only.high(), only.large(), unseen), null, null);
         }
         var joinedKeys = new NumberedKeySet();
         var large = new LargeSumBounds();
@@ -53,17 +49,28 @@ record JoinedBounds(
                 }
             }
         }
-        Function<Function<GroupBounds, long[][]>, long[][]> gather = side -> IntStream.range(
-                        0, panels.getFirst().low().length)
-                .mapToObj(slot -> IntStream.range(0, sourceRows.size())
-                        .mapToLong(row -> side.apply(panels.get(panelOfRow.getInt(row)))[slot][sourceRows.getInt(row)])
-                        .toArray())
-                .toArray(long[][]::new);
         return new JoinedBounds(
                 new BoundedGroups(
-                        joinedKeys, gather.apply(GroupBounds::low), gather.apply(GroupBounds::high), large, unseen),
+                        joinedKeys,
+                        gather(GroupBounds::low, panels, panelOfRow, sourceRows),
+                        gather(GroupBounds::high, panels, panelOfRow, sourceRows),
+                        large,
+                        unseen),
                 sourceRows,
                 panelOfRow);
+    }
+
+    /** One end of the bounds, by slot and joined row. */
+    private static long[][] gather(
+            Function<GroupBounds, long[][]> end,
+            List<GroupBounds> panels,
+            IntArrayList panelOfRow,
+            IntArrayList sourceRows) {
+        return IntStream.range(0, panels.getFirst().low().length)
+                .mapToObj(slot -> IntStream.range(0, sourceRows.size())
+                        .mapToLong(row -> end.apply(panels.get(panelOfRow.getInt(row)))[slot][sourceRows.getInt(row)])
+                        .toArray())
+                .toArray(long[][]::new);
     }
 
     int sourceRow(int row) {

@@ -12,6 +12,7 @@ import skycube.cube.HistogramBuckets;
 import skycube.cube.NumberedKeySet;
 import skycube.cube.RangeSplit;
 import skycube.cube.RangeSplit.Piece;
+import skycube.hub.ledger.HistogramCells;
 import skycube.hub.ledger.Histograms;
 import skycube.hub.ledger.Histograms.End;
 import skycube.hub.ledger.SiteTotals;
@@ -62,7 +63,7 @@ public final class PercentileBounds {
     /** The finest pieces in which a site has sent one bucket of one group. */
     public static List<Piece> pieces(SiteTotals siteTotals, int distribution, int group, GroupKey name, int bucket) {
         SiteTotalsByRow tally = siteTotals.histogram(distribution);
-        int row = tally.find(SiteTotals.cellOf(group, bucket));
+        int row = tally.find(HistogramCells.cellOf(group, bucket));
         var pieces = new ArrayList<Piece>();
         if (row != NumberedKeySet.ABSENT) {
             expand(

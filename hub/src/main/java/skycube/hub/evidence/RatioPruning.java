@@ -11,7 +11,10 @@ import skycube.sql.BoundedGroups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 
-/** Takes out the groups that their intervals would let into an answer, but the sites' relative caps do not. */
+/**
+ * Removes the groups that the sites' relative caps rule out of an answer, although their plain bounds would let them
+ * in.
+ */
 final class RatioPruning {
     /** Each takes a pass over all cells, and a faulty site could name many. */
     private static final int MAX_RATIOS = 64;

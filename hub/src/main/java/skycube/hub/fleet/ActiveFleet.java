@@ -2,6 +2,7 @@ package skycube.hub.fleet;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
@@ -15,6 +16,8 @@ import skycube.hub.links.LinkComponents;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
+import skycube.wire.FleetFormat;
+import skycube.wire.FleetSite;
 import skycube.wire.FormatVersions;
 import skycube.wire.SchemaFormat;
 import skycube.wire.TopologyRefusedException;
@@ -95,13 +98,18 @@ public final class ActiveFleet {
         if (next.hub(self).isEmpty()) {
             answers.disconnectFollowers();
         }
-        if (!wasAskedAbout(next) && !fleet.isDraft() && next.foundedAt() == fleet.foundedAt()) {
+        boolean isSameCluster = !fleet.isDraft() && next.foundedAt() == fleet.foundedAt();
+        if (!wasAskedAbout(next) && isSameCluster) {
             noteDoubtfulFinals(next, now);
         }
         if (!wasAskedAbout(next)
                 && !(next.sites().equals(fleet.sites())
                         && next.schema().founding().equals(fleet.schema().founding()))) {
-            answers.discardFinals();
+            // A hidden hub may have made an override of its own, so either version can have a change that the other
+            // lacks.
+            long sameUntil = Math.min(next.firstDifferenceFrom(fleet), fleet.firstDifferenceFrom(next));
+            answers.discardFinalsAfter(isSameCluster ? sameUntil : Long.MIN_VALUE);
+            forgetSitesThatCountAgain(name -> next.site(name).filter(_ -> isSameCluster));
         }
         write(store, KEY, next);
         fleet = next;
@@ -114,7 +122,7 @@ public final class ActiveFleet {
     }
 
     static Optional<Fleet> read(Store store, byte[] key) {
-        return Optional.ofNullable(store.get(key)).map(bytes -> Fleet.read(new ByteReader(bytes)));
+        return Optional.ofNullable(store.get(key)).map(bytes -> FleetFormat.read(new ByteReader(bytes)));
     }
 
     static void write(Store store, byte[] key, Fleet fleet) {
@@ -129,6 +137,21 @@ public final class ActiveFleet {
         return next.foundedAt() == fleet.foundedAt()
                 && hasSelf()
                 && next.hub(self).equals(fleet.hub(self));
+    }
+
+    /** The window store does not remember which windows it has cleared after a site left, so none of those may rest on its old reports. */
+    private void forgetSitesThatCountAgain(Function<String, Optional<FleetSite>> inNext) {
+        for (FleetSite site : fleet.sites()) {
+            Optional<FleetSite> after = inNext.apply(site.name());
+            if (after.map(FleetSite::until).orElse(Long.MAX_VALUE) > site.until()
+                    || after.map(ActiveFleet::writtenOffFrom).orElse(Long.MAX_VALUE) > writtenOffFrom(site)) {
+                links.sites().forgetReports(site.name());
+            }
+        }
+    }
+
+    private static long writtenOffFrom(FleetSite site) {
+        return site.writeOff().map(FleetSite.WriteOff::from).orElse(Long.MAX_VALUE);
     }
 
     /** The write of the fleet that follows makes the note last. */
@@ -168,5 +191,6 @@ public final class ActiveFleet {
                 .filter(windowStore::applyLosses)
                 .forEach(site -> links.sites().get(site.name()).dropChain());
         answers.onFleet(fleet);
+        RemovedHubWindows.read(store).ifPresent(removal -> answers.setRemovedAt(removal.upTo()));
     }
 }

@@ -10,6 +10,7 @@ import skycube.hub.claims.SentClaims;
 import skycube.hub.links.LinkComponents;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage.Consent;
+import skycube.wire.FleetSite;
 import skycube.wire.vote.FinalWindowClaims;
 import skycube.wire.vote.FinalsFrontier;
 import skycube.wire.vote.Quorum;
@@ -47,18 +48,34 @@ final class ClaimCarryOver {
      * @param byVoter what each voter that has granted the fence holds
      * @param consent the other hub's, unless it has no say or the voters know of every claim
      */
-    FinalWindowClaims collect(Map<String, FinalWindowClaims> byVoter, Optional<Consent> consent, Now now) {
+    FinalWindowClaims collect(Fleet next, Map<String, FinalWindowClaims> byVoter, Optional<Consent> consent, Now now) {
         FinalWindowClaims all = ofThisHub(now).with(consent.map(Consent::claims).orElse(FinalWindowClaims.NONE));
         all = byVoter.values().stream().reduce(all, FinalWindowClaims::with);
-        if (active.get().voting().isPresent() && !areKnownTo(byVoter)) {
-            long lostAt = consent.map(Consent::diskLostAt).orElse(Long.MIN_VALUE);
-            all = all.with(
-                    ofLostDisks(Math.max(lostAt, links.membership().diskLosses().atEitherHub()), trusted(byVoter)));
+        long lostAt = Math.max(
+                consent.map(Consent::diskLostAt).orElse(Long.MIN_VALUE),
+                links.membership().diskLosses().atEitherHub());
+        if (active.get().voting().isPresent() && !areKnownTo(byVoter) && !mayLeaveClaimsAtVoters(next, lostAt)) {
+            all = all.with(ofLostDisks(lostAt, trusted(byVoter)));
         }
         // A claim for the future is forged, and would block every change.
         return active.get()
                 .claims()
                 .with(all.limitedTo(links.sites().latestTime(now) + Span.SLICE_MILLIS, writeOffTimes()));
+    }
+
+    /**
+     * Whether a later vote can still collect the claims that this one has not heard. That takes a version which changes no window that
+     * had ended by that time, keeps the voters, and trusts none anew that has forgotten its votes.
+     */
+    private boolean mayLeaveClaimsAtVoters(Fleet next, long time) {
+        Fleet fleet = active.get();
+        return next.firstDifferenceFrom(fleet) >= time
+                && next.voters().equals(fleet.voters())
+                && lossesIn(next).equals(lossesIn(fleet));
+    }
+
+    private static List<FleetSite.DataLoss> lossesIn(Fleet fleet) {
+        return fleet.sites().stream().flatMap(site -> site.losses().stream()).toList();
     }
 
     /** No final under the present version counts a site after its write-off, although a claim does not say so. */

@@ -9,7 +9,7 @@ import skycube.wire.FleetSite;
 import skycube.wire.vote.Quorum;
 
 /**
- * Whose votes decide on the next version of the fleet.
+ * Says whose votes decide on the next version of the fleet.
  *
  * <p>In an <i>override</i> the hubs together vote in place of the voters that the next version writes off. Only the hub that
  * proposed it does so. The other counts no vote of those sites from its consent on, so the two cannot decide differently.

@@ -15,8 +15,9 @@ import skycube.wire.TopologyRefusedException;
 import skycube.wire.vote.Quorum;
 
 /**
- * The changes that were asked of this hub. It proposes them one at a time, each as an edit of the present version. A proposal
- * stops both hubs' claims until it is decided, so none is made unless all who must take part are in reach.
+ * Queues the changes of the fleet that were asked of this hub, and proposes them one at a time, each as an edit of the
+ * present version. A proposal stops both hubs' claims until it is decided, so none is made unless all who must take
+ * part are in reach.
  */
 final class FleetChangeQueue {
     /** The time that the hubs give themselves to agree. It covers a vote and the tolerance of their clocks. */
@@ -57,7 +58,7 @@ final class FleetChangeQueue {
     private final HubConsent consent;
     private final FleetProposer proposer;
     private final MissedChangeCheck check;
-    private final VoterEligibilityPolicy roll;
+    private final VoterEligibilityPolicy eligibility;
     private final List<Change> changes = new ArrayList<>();
     private long rolledAt = Now.LONG_AGO;
     private boolean isUpdatingVoters;
@@ -75,7 +76,7 @@ final class FleetChangeQueue {
         this.consent = consent;
         this.proposer = proposer;
         this.check = check;
-        roll = new VoterEligibilityPolicy(links);
+        eligibility = new VoterEligibilityPolicy(links);
     }
 
     /** An operator's command is answered within seconds. */
@@ -139,9 +140,9 @@ final class FleetChangeQueue {
     private void updateVoters(Now now) {
         if (!isUpdatingVoters && now.since(rolledAt) >= ROLL_MILLIS) {
             rolledAt = now.elapsed();
-            if (!roll.update(active.get(), now).equals(active.get())) {
+            if (!eligibility.update(active.get(), now).equals(active.get())) {
                 isUpdatingVoters = true;
-                var _ = askByCommand((fleet, _, time) -> roll.update(fleet, time), now)
+                var _ = askByCommand((fleet, _, time) -> eligibility.update(fleet, time), now)
                         .thenRun(() -> isUpdatingVoters = false);
             }
         }
@@ -149,9 +150,13 @@ final class FleetChangeQueue {
 
     private Optional<ChangeOutcome> advance(Change change, Now now) {
         Fleet fleet = active.get();
+        if (fleet.isDraft()) {
+            change.obstacle = "this hub has heard no site yet, and so has no fleet to change. Start a site's nodes";
+            return Optional.empty();
+        }
         // A proposal that cannot be decided gives way to a later one, which may be the write-off or the removal that
         // ends it.
-        if (fleet.isDraft() || proposer.isUnderWay(now)) {
+        if (proposer.isUnderWay(now)) {
             return Optional.empty();
         }
         long time = links.sites().latestTime(now);
@@ -161,18 +166,29 @@ final class FleetChangeQueue {
                 change.mayHold = true;
                 return isStoredElsewhere(fleet) ? Optional.of(new Made()) : Optional.empty();
             }
-            Optional<String> refusal = (change.isProposed ? consent.takeRejection() : Optional.<String>empty())
-                    .or(() -> check.sitesAwaitedUnder(next, now).isEmpty()
-                            ? consent.objectionTo(next, now)
-                            : Optional.empty());
-            if (refusal.isEmpty()) {
-                obstacleTo(next, change, now)
-                        .ifPresentOrElse(reason -> change.obstacle = reason, () -> propose(next, change, now));
+            if (change.isProposed && consent.takeRejection().orElse(null) instanceof String reason) {
+                return Optional.of(new Refused(reason));
             }
-            return refusal.map(Refused::new);
+            if (check.sitesAwaitedUnder(next, now).isEmpty()
+                    && consent.objectionTo(next, now).orElse(null) instanceof String reason) {
+                return refuse(change, reason);
+            }
+            obstacleTo(next, change, now)
+                    .ifPresentOrElse(reason -> change.obstacle = reason, () -> propose(next, change, now));
+            return Optional.empty();
         } catch (TopologyRefusedException refusal) {
-            return Optional.of(new Refused(String.valueOf(refusal.getMessage())));
+            return refuse(change, String.valueOf(refusal.getMessage()));
         }
+    }
+
+    /** A refusal says that nothing changes. So it waits for the end of a vote that may be on this very change. */
+    private Optional<ChangeOutcome> refuse(Change change, String reason) {
+        if (open.isEmpty()) {
+            return Optional.of(new Refused(reason));
+        }
+        change.obstacle =
+                "a vote on the fleet has yet to end. Unless that makes this change, it will be refused: " + reason;
+        return Optional.empty();
     }
 
     private Optional<String> obstacleTo(Fleet next, Change change, Now now) {
@@ -207,7 +223,7 @@ final class FleetChangeQueue {
         long seconds = (links.sites().latestTime(now) - fleet.foundedAt()) / 1_000;
         long version = Math.max(
                 fleet.version() + 1, check.sitesAwaitedUnder(fleet, now).isEmpty() ? 0 : seconds);
-        consent.propose(roll.update(next, now).succeeding(fleet, version), now);
+        consent.propose(eligibility.update(next, now).succeeding(fleet, version), now);
         changes.forEach(each -> each.isProposed = each == change);
         change.mayHold = true;
         change.obstacle = "the sites have yet to vote on it";

@@ -84,7 +84,7 @@ final class FleetProposer {
         }
         vote.promised()
                 .filter(motion -> motion.fleetDigest() == purpose.fleetDigest && isNewFence(motion.ballot()))
-                .filter(parts.keys()::verifies)
+                .filter(parts.signer()::verifies)
                 .map(FleetMotion::ballot)
                 .ifPresent(ballot -> onOutbid(ballot, now));
     }
@@ -102,7 +102,7 @@ final class FleetProposer {
             fence = Optional.of(ballot);
             consent.onNewBallot();
             attempt = new PaxosRound(
-                    active.digest(), ballot, electorate(), claims::areKnownTo, links.voters(), parts.keys(), now);
+                    active.digest(), ballot, electorate(), claims::areKnownTo, links.voters(), parts.signer(), now);
         }
         if (attempt != null
                 && open.consent()
@@ -173,7 +173,8 @@ final class FleetProposer {
     private Fleet choose(Map<String, FinalWindowClaims> byVoter, Now now) {
         Fleet fleet = active.get();
         if (open.state() == State.AGREED || (open.state() == State.CONSENTED && claims.areKnownTo(byVoter))) {
-            Fleet next = open.newest().withVoting(open.newest().voters(), claims.collect(byVoter, open.consent(), now));
+            Fleet next = open.newest()
+                    .withVoting(open.newest().voters(), claims.collect(open.newest(), byVoter, open.consent(), now));
             if (isInTime(next, now)) {
                 return next;
             }

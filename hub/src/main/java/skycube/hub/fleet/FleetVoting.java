@@ -17,12 +17,13 @@ import skycube.wire.FleetMotion;
 /** Puts together the parts by which a hub takes part in the votes, and passes each message to the one that it concerns. */
 public final class FleetVoting {
     private final ActiveFleet active;
-    private final CatalogSigner keys;
+    private final CatalogSigner signer;
     private final LinkComponents links;
     private final AnswerComponents answers;
     private final ClaimSender claims;
     private final LegacyFinalClaims earlier;
     private final MissedChangeCheck check;
+    private final ShownRegions shownRegions;
     private final OpenProposals open;
     private final HubConsent consent;
     private final FleetProposer proposer;
@@ -37,12 +38,13 @@ public final class FleetVoting {
             AnswerComponents answers,
             ClaimSender claims) {
         this.active = active;
-        keys = parts.keys();
+        signer = parts.signer();
         this.links = links;
         this.answers = answers;
         this.claims = claims;
         earlier = new LegacyFinalClaims(parts.store());
         check = new MissedChangeCheck(parts, links, active.get());
+        shownRegions = new ShownRegions(parts.store());
         open = new OpenProposals(parts.store());
         var carried = new ClaimCarryOver(active, links, claims.sent(), earlier);
         consent = new HubConsent(parts.name(), active, links, answers, open, carried);
@@ -117,7 +119,7 @@ public final class FleetVoting {
         links.voters().takeVotes().forEach(vote -> {
             vote.reply()
                     .accepted()
-                    .filter(motion -> motion.fleetDigest() == active.digest() && keys.verifies(motion))
+                    .filter(motion -> motion.fleetDigest() == active.digest() && signer.verifies(motion))
                     .flatMap(FleetMotion::next)
                     .ifPresent(next -> recall(next, now));
             claims.onVote(vote.site(), vote.reply());
@@ -138,6 +140,9 @@ public final class FleetVoting {
         if (active.hasSelf() && !active.get().isDraft()) {
             consent.poll(now);
             proposer.poll(now).ifPresent(next -> adopt(next, now));
+        }
+        if (check.knowsRegions()) {
+            shownRegions.advanceTo(links.sites().latestTime(now));
         }
         answers.setFleetKnowledge(check.isSure(), check.knowsRegions());
         boolean vouches = !check.isSecondHand() && open.isEmpty();
@@ -165,7 +170,8 @@ public final class FleetVoting {
 
     /** Once answers by region have been shown, it is too late to leave a site out of them. */
     private void recall(Fleet next, Now now) {
-        if (!check.knowsRegions() && consent.recall(next)) {
+        boolean isTooLate = check.knowsRegions() || shownRegions.reach(next.deadlineAfter(active.get()));
+        if (!isTooLate && consent.recall(next)) {
             answers.onDiskFoundOld(now);
         }
     }

@@ -19,11 +19,12 @@ import skycube.wire.VoteRequest;
 import skycube.wire.vote.FinalWindowClaims;
 
 /**
- * Decides whether this hub can have missed an override. A quorum of the sites cannot rule that out, since those may be the very
- * sites that were written off. So a hub on a disk that may be old must hear every site in service, or the other hub if that one
- * vouches for the fleet. The sites that only its topology file has count too, or a thief could hand it a genuine old fleet in which
- * no other site is left to contradict. A voter must also grant an empty claim, since it may have accepted an override
- * without having heard that it was decided.
+ * Decides whether this hub may have missed an <em>override</em>: a change of the fleet that wrote off absent voters
+ * without their votes. A quorum of the sites cannot rule that out, since those may be the very sites that were written
+ * off. So a hub whose disk may be old must hear every site in service, or the other hub if that one vouches for the
+ * fleet. Sites that only its topology file has count too, or an attacker could hand it a genuine old fleet in which no
+ * other site is left to contradict. Each voter must also grant an empty claim, since it may have accepted an override
+ * without hearing that it was decided.
  *
  * <pre>
  * 'U'     no value: the disk may be old, and its fleet is not yet confirmed

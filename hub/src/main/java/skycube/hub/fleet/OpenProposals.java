@@ -8,6 +8,7 @@ import skycube.cube.ByteWriter;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
+import skycube.wire.FleetFormat;
 import skycube.wire.FleetMessage.Consent;
 import skycube.wire.HubVoteMessageCodec;
 
@@ -49,7 +50,7 @@ final class OpenProposals {
             round = in.varint();
             state = State.values()[in.below(State.values().length)];
             consent = in.flag() ? Optional.of(HubVoteMessageCodec.decodeConsent(in.bytes())) : Optional.empty();
-            versions.addAll(in.list(() -> Fleet.read(in)));
+            versions.addAll(in.list(() -> FleetFormat.read(in)));
         }
     }
 

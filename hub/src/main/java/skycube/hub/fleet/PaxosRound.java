@@ -30,7 +30,7 @@ final class PaxosRound {
     private static final long PATIENCE_MILLIS = 2_000;
 
     private final VoterLinks links;
-    private final CatalogSigner keys;
+    private final CatalogSigner signer;
     private final Electorate electorate;
     private final Predicate<Map<String, FinalWindowClaims>> knowAllClaims;
     private final FleetMotion fence;
@@ -51,13 +51,13 @@ final class PaxosRound {
             Electorate electorate,
             Predicate<Map<String, FinalWindowClaims>> knowAllClaims,
             VoterLinks links,
-            CatalogSigner keys,
+            CatalogSigner signer,
             Now now) {
         this.links = links;
-        this.keys = keys;
+        this.signer = signer;
         this.knowAllClaims = knowAllClaims;
         this.electorate = electorate;
-        fence = keys.sign(FleetMotion.unsigned(fleetDigest, ballot, Optional.empty()));
+        fence = signer.sign(FleetMotion.unsigned(fleetDigest, ballot, Optional.empty()));
         request = new VoteRequest.Fence(ballot.nonce(), fence);
         beganAt = now.elapsed();
     }
@@ -92,7 +92,7 @@ final class PaxosRound {
         if (chosen.isEmpty() && hasHeardEnough(now) && isDecidedBy(fenced.keySet(), mayOverride)) {
             chosen = acceptedEarlier.flatMap(FleetMotion::next).or(() -> Optional.of(choice.apply(fenced)));
             request = new VoteRequest.Accept(
-                    request.id() + 1, keys.sign(FleetMotion.unsigned(fence.fleetDigest(), ballot(), chosen)));
+                    request.id() + 1, signer.sign(FleetMotion.unsigned(fence.fleetDigest(), ballot(), chosen)));
             sentAt = Now.LONG_AGO;
         }
         if (now.since(sentAt) >= RESEND_MILLIS) {
@@ -123,6 +123,8 @@ final class PaxosRound {
     }
 
     private boolean isGenuine(FleetMotion accepted) {
-        return accepted.fleetDigest() == fence.fleetDigest() && accepted.next().isPresent() && keys.verifies(accepted);
+        return accepted.fleetDigest() == fence.fleetDigest()
+                && accepted.next().isPresent()
+                && signer.verifies(accepted);
     }
 }

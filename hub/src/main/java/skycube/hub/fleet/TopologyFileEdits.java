@@ -8,14 +8,15 @@ import java.util.Optional;
 import java.util.Set;
 import skycube.cube.SchemaGrowth;
 import skycube.wire.Fleet;
+import skycube.wire.FleetSettings;
 import skycube.wire.FleetSite;
 import skycube.wire.SchemaFormat;
 import skycube.wire.TopologyRefusedException;
 
 /**
- * What a hub's topology file asks for: the values that were edited since the hub last ran. A site or a time that the
- * file leaves out asks for nothing, so an outdated file cannot drop a site or call off its retirement. Nor does a value
- * that the fleet's history shows to be outdated.
+ * Finds what a hub's topology file asks for: the values that were edited since the hub last ran. Leaving out a site or
+ * a time asks for nothing, so an outdated file cannot drop a site or call off its retirement. Nor does a value that the
+ * fleet's history shows to be outdated.
  *
  * @param last the file that the hub last ran with, as a draft, with the fleet's history at that start
  * @param file the present file, as a draft
@@ -27,7 +28,7 @@ record TopologyFileEdits(Fleet last, Fleet file) {
      */
     Fleet applyTo(Fleet fleet, long agreedBy) {
         List<String> outdated = outdatedIn(fleet);
-        Fleet next = file.finalsMillis() == last.finalsMillis() || outdated.contains(Fleet.FINALS)
+        Fleet next = file.finalsMillis() == last.finalsMillis() || outdated.contains(FleetSettings.FINALS)
                 ? fleet
                 : fleet.withFinalsMillis(file.finalsMillis());
         for (FleetSite wanted : file.sites()) {
@@ -52,16 +53,16 @@ record TopologyFileEdits(Fleet last, Fleet file) {
 
     /** Applies one site's entry. The rest of the file is not at hand, so this checks what a file's reader would. */
     static Fleet withSite(Fleet fleet, FleetSite wanted, long agreedBy) {
-        var request = new TopologyFileEdits(fleet, fleet.with(wanted));
+        var edits = new TopologyFileEdits(fleet, fleet.with(wanted));
         if (fleet.hub(wanted.name()).isPresent() || fleet.hasRemoved(wanted.name())) {
             throw new TopologyRefusedException(wanted.name() + " is the name of a hub");
         }
-        if (!request.outdatedIn(fleet).isEmpty()) {
+        if (!edits.outdatedIn(fleet).isEmpty()) {
             throw new TopologyRefusedException(
-                    "the cluster has already replaced that value for " + String.join(" and ", request.outdatedIn(fleet))
+                    "the cluster has already replaced that value for " + String.join(" and ", edits.outdatedIn(fleet))
                             + ". If it is meant, give one that the cluster has not had");
         }
-        Fleet next = request.applyTo(fleet, agreedBy);
+        Fleet next = edits.applyTo(fleet, agreedBy);
         if (next.site(wanted.name())
                 .filter(site -> site.since() >= site.until())
                 .isPresent()) {
@@ -70,20 +71,29 @@ record TopologyFileEdits(Fleet last, Fleet file) {
         return next;
     }
 
+    /** Whether each edited value is in force already, or is outdated. An edit that this fleet would refuse may be made in a newer one. */
+    boolean changesNothingIn(Fleet fleet) {
+        try {
+            return applyTo(fleet, 0).equals(fleet);
+        } catch (TopologyRefusedException _) {
+            return false;
+        }
+    }
+
     boolean changesHubs(Fleet fleet) {
         return !file.hubNames().equals(last.hubNames())
                 && !file.hubNames().equals(fleet.hubNames())
-                && !outdatedIn(fleet).contains(Fleet.HUBS);
+                && !outdatedIn(fleet).contains(FleetSettings.HUBS);
     }
 
     /** Names the edited values that ask for nothing because the fleet has replaced them. */
     List<String> outdatedIn(Fleet fleet) {
         return fleet.history()
                 .outdated(
-                        file.settings(),
-                        last.settings(),
+                        FleetSettings.of(file),
+                        FleetSettings.of(last),
                         last.history().count(),
-                        fleet.settings(),
+                        FleetSettings.of(fleet),
                         keepingLessThan(fleet));
     }
 
@@ -91,15 +101,15 @@ record TopologyFileEdits(Fleet last, Fleet file) {
     private Set<String> keepingLessThan(Fleet fleet) {
         var settings = new HashSet<String>();
         if (file.finalsMillis() < fleet.finalsMillis()) {
-            settings.add(Fleet.FINALS);
+            settings.add(FleetSettings.FINALS);
         }
         for (FleetSite wanted : file.sites()) {
             FleetSite present = fleet.site(wanted.name()).orElse(wanted);
             if (wanted.since() > present.since()) {
-                settings.add(Fleet.sinceOf(wanted));
+                settings.add(FleetSettings.sinceOf(wanted));
             }
             if (wanted.until() < present.until()) {
-                settings.add(Fleet.untilOf(wanted));
+                settings.add(FleetSettings.untilOf(wanted));
             }
         }
         return settings;
@@ -155,13 +165,13 @@ record TopologyFileEdits(Fleet last, Fleet file) {
 
     private static FleetSite edited(
             FleetSite present, Optional<FleetSite> before, FleetSite wanted, List<String> outdated, long agreedBy) {
-        boolean editsRegion = !outdated.contains(Fleet.regionOf(wanted))
+        boolean editsRegion = !outdated.contains(FleetSettings.regionOf(wanted))
                 && before.filter(old -> old.place().equals(wanted.place())).isEmpty();
         boolean editsSince = wanted.since() != Long.MIN_VALUE
-                && !outdated.contains(Fleet.sinceOf(wanted))
+                && !outdated.contains(FleetSettings.sinceOf(wanted))
                 && before.filter(old -> old.since() == wanted.since()).isEmpty();
         boolean editsUntil = wanted.until() != Long.MAX_VALUE
-                && !outdated.contains(Fleet.untilOf(wanted))
+                && !outdated.contains(FleetSettings.untilOf(wanted))
                 && before.filter(old -> old.until() == wanted.until()).isEmpty();
         FleetSite placed = editsRegion ? present.withRegion(wanted.place().region(), agreedBy) : present;
         return placed.withTimes(

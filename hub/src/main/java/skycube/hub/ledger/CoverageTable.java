@@ -93,6 +93,15 @@ final class CoverageTable {
         }
     }
 
+    void copyRow(long fromView, long toView) {
+        ViewCoverage source = of(fromView);
+        for (int site = 0; site < source.siteLimit(); site++) {
+            if (source.of(site) instanceof SiteViewCoverage known) {
+                set(rowFor(toView, site), site, known);
+            }
+        }
+    }
+
     void drop(String site) {
         rows().forEach(row -> set(row, siteNumbers.of(site), null));
     }

@@ -6,9 +6,10 @@ import skycube.cube.Fold;
 import skycube.wire.BucketRangeNumbering;
 
 /**
- * Some sites' histograms of one distribution, sorted by group. A cell says that at least so many values lie in its {@link BucketRangeNumbering}. Runs may overlap, so
- * of one site's cells only those that lie apart add up. From them it places each value in the lowest or the highest bucket that it can be in.
- * More cells, or greater counts, only ever bring the two placings closer.
+ * Some sites' histograms of one distribution, sorted by group. A cell says that at least so many values lie in a
+ * {@linkplain BucketRangeNumbering run of buckets}. Runs may overlap, so of one site's cells only those that lie apart
+ * add up. From them it places each value in the lowest or the highest bucket that it can be in. More cells, or greater
+ * counts, only ever bring the two placings closer.
  */
 public final class Histograms {
     public enum End {
@@ -44,9 +45,9 @@ public final class Histograms {
         for (int site = 0; site < tallies.size(); site++) {
             SiteTotalsByRow tally = tallies.get(site);
             for (int row = 0; row < tally.size(); row++) {
-                int at = --starts[SiteTotals.groupOf(tally.number(row))];
+                int at = --starts[HistogramCells.groupOf(tally.number(row))];
                 sites[at] = (char) site;
-                runs[at] = SiteTotals.runOf(tally.number(row));
+                runs[at] = HistogramCells.runOf(tally.number(row));
                 counts[at] = count.of(tally, row, 0);
             }
         }
@@ -98,7 +99,7 @@ public final class Histograms {
         int[] ends = new int[2];
         for (SiteTotalsByRow tally : tallies) {
             for (int row = 0; row < tally.size(); row++) {
-                int group = SiteTotals.groupOf(tally.number(row));
+                int group = HistogramCells.groupOf(tally.number(row));
                 ends = group + 1 < ends.length ? ends : Arrays.copyOf(ends, group + group / 2 + 2);
                 ends[group]++;
             }

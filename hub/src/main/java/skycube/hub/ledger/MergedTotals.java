@@ -10,8 +10,9 @@ import skycube.cube.ViewShape;
 import skycube.wire.NumberedCells;
 
 /**
- * Adds up what sites have delivered of one window. Once the sum over all the window's sites has been asked for, each posting is merged
- * into it on arrival, so that the next evaluation need not read any site's totals. Any other change makes it start over.
+ * Adds up what the sites have delivered of one window. Once the sum over all the window's sites has been asked for,
+ * each update is merged into it on arrival, so the next evaluation need not read any site's totals. Any other change
+ * discards the sum.
  */
 public final class MergedTotals {
     /** The sum cannot spill, so a larger one is not kept. */

@@ -35,7 +35,7 @@ final class PendingUpdate {
     private boolean onlyAdds;
     private final List<PendingUpdateTable> tables = new ArrayList<>(2);
 
-    /** It only reads the window's keys, so many sites' postings can be made at once. */
+    /** It only reads the window's keys, so many sites' updates can be prepared at once. */
     PendingUpdate(WindowUpdate update, ViewShape shape, SiteTotals siteTotals, NumberedKeySet keys) {
         this.update = update;
         this.shape = shape;
@@ -88,7 +88,7 @@ final class PendingUpdate {
         return onlyAdds;
     }
 
-    /** Only one of a window's postings may do this at a time. */
+    /** Only one of a window's updates may do this at a time. */
     void addToWindow(NumberedKeySet keys, MergedTotals merged) {
         for (PendingUpdateTable table : tables) {
             table.addNewGroups(keys);

@@ -75,7 +75,7 @@ final class PendingUpdateTable {
         if (group != NumberedKeySet.ABSENT) {
             rows[cell] = tally.row(
                     isHistogram
-                            ? SiteTotals.cellOf(group, (int) GroupKeyBuilder.integerAt(key.bytes(), length))
+                            ? HistogramCells.cellOf(group, (int) GroupKeyBuilder.integerAt(key.bytes(), length))
                             : group);
             unplaced--;
             if (cells.numbers()[cell] < remembered.length) {

@@ -33,7 +33,7 @@ public record RatioExcessBounds(SiteTotals site, ViewShape shape, Map<MeasureRat
     /** By the site's rows: how much of a measure is known, and how much of that the present chain has delivered. */
     private record Delivered(long[] known, long[] own) {}
 
-    /** Those that the site has reported a cap on at the present coverage. */
+    /** The ratios on which the site has reported a cap at the present coverage. */
     public Stream<MeasureRatio> ratios() {
         return Stream.concat(kept.keySet().stream(), caps().map(MeasureRatio::of))
                 .distinct();

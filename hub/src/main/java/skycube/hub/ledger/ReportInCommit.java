@@ -25,10 +25,12 @@ final class ReportInCommit {
     /** Takes one site's reports in order. Different sites may do so at the same time. */
     @SuppressWarnings("ReferenceEquality")
     static void moveCoverage(List<ReportInCommit> reports, CoverageTable table) {
-        CoverageUpdater steps = null;
+        CoverageUpdater updater = null;
         for (ReportInCommit filed : reports) {
-            steps = steps != null && steps.arrival() == filed.arrival ? steps : new CoverageUpdater(filed.arrival);
-            filed.step = steps.take(
+            updater = updater != null && updater.arrival() == filed.arrival
+                    ? updater
+                    : new CoverageUpdater(filed.arrival);
+            filed.step = updater.take(
                     Objects.requireNonNullElse(filed.row.of(filed.site), SiteViewCoverage.NONE), filed.report);
             table.set(filed.row, filed.site, filed.step.after());
         }

@@ -1,35 +1,27 @@
 package skycube.hub.ledger;
 
-import static java.util.Objects.requireNonNull;
-
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.DistributionValueRange;
 import skycube.cube.Fold;
-import skycube.cube.LargeSumConverter;
 import skycube.cube.NumberedKeySet;
 import skycube.cube.RangeSplit;
 import skycube.cube.Span;
 import skycube.cube.Totals;
 import skycube.cube.ViewShape;
 import skycube.hub.ledger.RatioExcessBounds.Excesses;
-import skycube.wire.BucketRangeNumbering;
 import skycube.wire.FrameChainId;
 import skycube.wire.KeyBloomFilter;
 import skycube.wire.NumberedCells;
-import skycube.wire.RelativeCap;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 import skycube.wire.StatelessValueCodec;
@@ -40,40 +32,30 @@ import skycube.wire.StatelessValueCodec;
  * that is not here lie within the {@link #caps}. Groups go by their row in the window's keys.
  */
 public final class SiteTotals {
-    private static final int BUCKET_BITS = BucketRangeNumbering.BUCKET_BITS;
-
     private static final long OBJECT_BYTES = 40;
     private static final Totals NO_COUNTS = Totals.narrow(List.of(Fold.COUNT));
-
-    /** Nobody changes it. */
-    private static final BitSet NO_ROWS = new BitSet();
 
     private final ViewShape shape;
     private final MergedTotals merged;
     private final SiteTotalsByRow groups;
     private final List<SiteTotalsByRow> histograms;
-    /** By row of {@link #groups}: those that were named since the coverage last advanced. It is kept only while there are caps. */
-    private BitSet current = NO_ROWS;
+    private final SiteUpperBounds bounds;
 
     private Map<DistributionValueRange, RangeSplit> splits = Map.of();
     private final SourceFramesList sources = new SourceFramesList();
     private long splitBytes;
     private long[] delivered;
-    private long @Nullable [] caps;
-    /** By row, how far the totals could be when a chain started over at the present coverage. */
-    private @Nullable Totals ceilings;
 
     /** See {@link RatioExcessBounds#kept}. */
     private Map<MeasureRatio, Excesses> keptExcesses = Map.of();
 
     private final Span window;
 
-    /** These four are as the last {@link Status} had them. */
+    /** These three are as the last {@link Status} had them. */
     private long sealedAt = Status.OPEN;
 
     private long late;
     private int silentProducers;
-    private @Nullable Withheld lastWithheld;
 
     /** Makes totals that are part of no window. */
     SiteTotals(ViewShape shape, Span window) {
@@ -89,6 +71,7 @@ public final class SiteTotals {
                 : Stream.generate(() -> new SiteTotalsByRow(NO_COUNTS))
                         .limit(shape.distributions())
                         .toList();
+        bounds = new SiteUpperBounds(shape, groups);
         delivered = shape.identities();
         this.window = window;
     }
@@ -97,67 +80,28 @@ public final class SiteTotals {
         return groups;
     }
 
-    /** Its numbers hold a group and a {@link BucketRangeNumbering}: see {@link #groupOf} and {@link #runOf}. */
+    /** Its numbers are {@link HistogramCells}. */
     public SiteTotalsByRow histogram(int distribution) {
         return histograms.get(distribution);
     }
 
-    /** The group's bits stand between the run's length and its first bucket. */
-    public static long cellOf(int group, int run) {
-        return ((long) (run >>> BUCKET_BITS) << Integer.SIZE | group) << BUCKET_BITS | BucketRangeNumbering.first(run);
-    }
-
-    public static int groupOf(long cell) {
-        return (int) (cell >>> BUCKET_BITS);
-    }
-
-    public static int runOf(long cell) {
-        return (int) (cell >>> (Integer.SIZE + BUCKET_BITS)) << BUCKET_BITS | BucketRangeNumbering.first((int) cell);
-    }
-
     /** By measure; null if every group is exact. */
     public long @Nullable [] caps() {
-        return caps;
+        return bounds.caps();
     }
 
     public boolean isExact(int group) {
-        int row = caps == null ? NumberedKeySet.ABSENT : groups.find(group);
-        return caps == null || (row != NumberedKeySet.ABSENT && current.get(row));
+        return bounds.isExact(group);
     }
 
-    /**
-     * How far the true total of a row of {@link #groups} can be. Caps are added to what their own chain delivered, not
-     * to what was inherited: a hub that remembers more must never show wider bounds than one that remembers less.
-     */
+    /** How far the true total of a row of {@link #groups} can be. */
     public long furthest(int row, int measure) {
-        Withheld withheld = withheld();
-        if (caps == null || withheld == null || current.get(row)) {
-            return groups.known(row, measure);
-        }
-        long own = groups.own(row, measure);
-        long bound = shape.folds().get(measure).merge(own, withheld.capOf(measure, own));
-        return ceilings == null || row >= ceilings.size() ? bound : nearer(measure, bound, ceilings.get(row, measure));
+        return bounds.furthest(row, measure);
     }
 
-    /**
-     * For each of its groups, adds to the column how far {@link #furthest} is beyond what is known, less the cap. That is 0 for most
-     * rows, so it usually visits only the current ones. It must have {@link #caps}, and the measure must add up without overflow.
-     */
+    /** See {@link SiteUpperBounds#addSlackLessCap}. */
     public void addSlackLessCap(int measure, long[] byGroup) {
-        long cap = requireNonNull(caps)[measure];
-        if (ceilings == null
-                && !groups.hasInherited()
-                && withheld() instanceof Withheld withheld
-                && withheld.caps()[measure] == cap
-                && withheld.capOf(measure, 0) == cap) {
-            for (int row = current.nextSetBit(0); row >= 0; row = current.nextSetBit(row + 1)) {
-                byGroup[(int) groups.number(row)] -= cap;
-            }
-            return;
-        }
-        for (int row = 0; row < groups.size(); row++) {
-            byGroup[(int) groups.number(row)] += furthest(row, measure) - groups.known(row, measure) - cap;
-        }
+        bounds.addSlackLessCap(measure, byGroup);
     }
 
     /** What is known of a group's sum, in full. The group need not be among these totals. */
@@ -166,12 +110,9 @@ public final class SiteTotals {
         return row == NumberedKeySet.ABSENT ? BigInteger.ZERO : groups.knownSum(row, measure);
     }
 
-    /** How large a group's sum can be, in full. The group need not be among these totals. */
+    /** See {@link SiteUpperBounds#greatestSum}. */
     public BigInteger greatestSum(int group, int measure) {
-        int row = groups.find(group);
-        return row == NumberedKeySet.ABSENT
-                ? LargeSumConverter.of(caps == null ? 0 : caps[measure])
-                : furthestSum(row, measure);
+        return bounds.greatestSum(group, measure);
     }
 
     public RatioExcessBounds ratioCeilings() {
@@ -180,12 +121,12 @@ public final class SiteTotals {
 
     /** What the present chain last said that it withholds. */
     public @Nullable Withheld withheld() {
-        return lastWithheld;
+        return bounds.withheld();
     }
 
     /** Passes every group that may have more than is known of it. */
     public Optional<KeyBloomFilter> withheldKeys() {
-        return Optional.ofNullable(withheld() instanceof Withheld withheld ? withheld.keys() : null);
+        return bounds.withheldKeys();
     }
 
     /** Over all the window's records, sent or not. */
@@ -224,8 +165,8 @@ public final class SiteTotals {
     /** How many of the first {@link #sources} add nothing to the last. A hub that missed those can know as much. */
     public int outdoneSources() {
         boolean standsAlone = sources.size() > 1
-                && (ceilings == null || ceilings.size() == 0)
-                && !(withheld() instanceof Withheld last && knowsTighterCapsThan(last))
+                && bounds.followFromLastStatus()
+                && (withheld() == null || keptExcesses.isEmpty())
                 && !groups.owesToInheritance()
                 && histograms.stream().noneMatch(SiteTotalsByRow::owesToInheritance);
         return standsAlone ? sources.size() - 1 : 0;
@@ -257,11 +198,7 @@ public final class SiteTotals {
         return objectBytes()
                 + groups.heapBytes()
                 + sumOfHistograms(SiteTotalsByRow::heapBytes)
-                + current.size() / Byte.SIZE
-                + (ceilings == null ? 0 : ceilings.heapBytes())
-                + (withheld() instanceof Withheld held && held.coarse() != null
-                        ? held.coarse().cells().heapBytes()
-                        : 0)
+                + bounds.heapBytes()
                 + OBJECT_BYTES * (10L + shape.width());
     }
 
@@ -289,7 +226,7 @@ public final class SiteTotals {
         if (news == null) {
             return;
         }
-        ceilings = replacesCaps ? null : news.fresh() ? presentCeilings() : ceilings;
+        bounds.keepWhatStillHolds(news, replacesCaps);
         if (!replacesCaps && withheld() != null && (news.fresh() || news.withheld() == null)) {
             keptExcesses = ratioCeilings().detached();
         }
@@ -298,35 +235,15 @@ public final class SiteTotals {
             histograms.forEach(SiteTotalsByRow::startOver);
             delivered = shape.identities();
         }
-        Withheld withheld =
-                news.withheld() != null && !replacesCaps && !news.fresh() && withheld() instanceof Withheld earlier
-                        ? news.withheld().with(relativeCapsAfter(earlier, news.withheld()))
-                        : news.withheld();
-        withheld = withheld == null || replacesCaps
-                ? withheld
-                : withheld.within(withheldKeys().orElse(null));
-        long[] newCaps = withheld == null ? null : withheld.capsOfUnnamed();
-        if (replacesCaps) {
-            current = newCaps == null ? NO_ROWS : new BitSet(groups.size());
-        }
-        caps = replacesCaps ? newCaps : tighter(caps, newCaps);
-        take(news, withheld);
+        bounds.onStatus(news, replacesCaps);
+        take(news);
     }
 
-    private void take(Status status, @Nullable Withheld withheld) {
+    private void take(Status status) {
         status.splits().forEach(this::addSplit);
         sealedAt = status.sealedAt();
         late = status.late();
         silentProducers = status.silentProducers();
-        lastWithheld = withheld;
-    }
-
-    /** At equal coverage the earlier caps still hold, and an answer that they have made exact must stay so. */
-    private static List<RelativeCap> relativeCapsAfter(Withheld earlier, Withheld news) {
-        return Stream.concat(earlier.relativeCaps().stream(), news.relativeCaps().stream())
-                .distinct()
-                .limit(RelativeCap.MAX_COUNT)
-                .toList();
     }
 
     void addGroup(int group, ByteReader totals) {
@@ -335,7 +252,7 @@ public final class SiteTotals {
             long total = groups.add(row, measure, totals);
             delivered[measure] = shape.folds().get(measure).merge(delivered[measure], total);
         }
-        markCurrent(row);
+        bounds.markCurrent(row);
     }
 
     /** @param rows by cell, its row in the {@link #groups} */
@@ -350,13 +267,7 @@ public final class SiteTotals {
             }
             delivered[measure] = total;
         }
-        markCurrent(rows);
-    }
-
-    private void markCurrent(int... rows) {
-        for (int index = 0; caps != null && index < rows.length; index++) {
-            current.set(rows[index]);
-        }
+        bounds.markCurrent(rows);
     }
 
     MergedTotals merged() {
@@ -377,12 +288,7 @@ public final class SiteTotals {
     void learnFrom(SiteTotals other, int[] groupOfRow) {
         int knownRows = groups.size();
         int[] rows = Arrays.stream(groupOfRow).map(groups::row).toArray();
-        Totals bounds = presentCeilings();
-        for (int row = knownRows; caps != null && row < groups.size(); row++) {
-            for (int measure = 0; measure < shape.width(); measure++) {
-                bounds.set(row, measure, caps[measure]);
-            }
-        }
+        Totals ceilings = bounds.ceilingsWithRowsFrom(knownRows);
         for (int theirs = 0; theirs < rows.length; theirs++) {
             groups.inherit(rows[theirs], other.groups, theirs);
         }
@@ -390,35 +296,31 @@ public final class SiteTotals {
             SiteTotalsByRow histogram = histograms.get(distribution);
             SiteTotalsByRow theirs = other.histogram(distribution);
             for (int row = 0; row < theirs.size(); row++) {
-                int group = groupOfRow[other.groups.find(groupOf(theirs.number(row)))];
-                histogram.inherit(histogram.row(cellOf(group, runOf(theirs.number(row)))), theirs, row);
+                int group = groupOfRow[other.groups.find(HistogramCells.groupOf(theirs.number(row)))];
+                histogram.inherit(
+                        histogram.row(HistogramCells.cellOf(group, HistogramCells.runOf(theirs.number(row)))),
+                        theirs,
+                        row);
             }
         }
         if (other.total(0) == total(0)) {
-            narrowTo(other, rows, bounds);
+            bounds.narrowRowsTo(other.bounds, rows, ceilings);
+            keptExcesses = ratioCeilings().narrowedTo(other.ratioCeilings(), rows);
+            bounds.narrowCapsTo(other.bounds);
+            other.splits.values().forEach(this::addSplit);
         }
-        ceilings = bounds;
+        bounds.setCeilings(ceilings);
         other.sources().forEach(sources::learn);
     }
 
     /** Fills these empty totals from those of a release without nulls, so every count of nulls is 0. It leaves out the coarse totals. */
     void widenFrom(SiteTotals narrow) {
-        int width = shape.width();
-        Withheld withheld = narrow.withheld() instanceof Withheld old
-                ? new Withheld(
-                        Arrays.copyOf(old.caps(), width),
-                        Arrays.copyOf(old.totals(), width),
-                        old.pressed(),
-                        null,
-                        old.relativeCaps(),
-                        old.keys())
-                : null;
-        take(narrow.status(), withheld);
+
+        take(narrow.status());
         sources.set(narrow.sources());
-        current = (BitSet) narrow.current.clone();
-        delivered = Arrays.copyOf(narrow.delivered, width);
-        caps = narrow.caps == null ? null : Arrays.copyOf(narrow.caps, width);
-        ceilings = narrow.ceilings == null ? null : groups.widened(narrow.ceilings);
+
+        delivered = Arrays.copyOf(narrow.delivered, shape.width());
+        bounds.widenFrom(narrow.bounds);
         groups.widenFrom(narrow.groups);
         for (int distribution = 0; distribution < histograms.size(); distribution++) {
             histogram(distribution).widenFrom(narrow.histogram(distribution));
@@ -431,15 +333,8 @@ public final class SiteTotals {
 
     void write(ByteWriter out) {
         StatelessValueCodec.write(status(), out);
-        out.list(sources(), source -> source.write(out))
-                .bytes(current.toByteArray())
-                .flag(caps != null);
-        LongStream.concat(Arrays.stream(delivered), caps == null ? LongStream.empty() : Arrays.stream(caps))
-                .forEach(out::varint);
-        out.varint(ceilings == null ? 0 : ceilings.size());
-        for (int cell = 0; ceilings != null && cell < ceilings.size() * shape.width(); cell++) {
-            ceilings.write(cell / shape.width(), cell % shape.width(), out);
-        }
+        out.list(sources(), source -> source.write(out));
+        bounds.write(delivered, out);
         groups.write(out);
         histograms.forEach(histogram -> histogram.write(out));
         ratioCeilings().write(out);
@@ -447,53 +342,12 @@ public final class SiteTotals {
 
     void read(ByteReader in) {
         Status status = StatelessValueCodec.readStatus(shape, in);
-        take(status, status.withheld());
+        take(status);
         sources.set(in.list(() -> SourceFrames.read(in)));
-        current = BitSet.valueOf(in.bytes());
-        boolean capped = in.flag();
-        Arrays.setAll(delivered, _ -> in.varint());
-        caps = capped ? LongStream.generate(in::varint).limit(shape.width()).toArray() : null;
-        ceilings = new Totals(shape.folds());
-        for (int cell = 0, cells = in.count() * shape.width(); cell < cells; cell++) {
-            ceilings.read(ceilings.ensure(cell / shape.width()), cell % shape.width(), in);
-        }
+        bounds.read(status.withheld(), delivered, in);
         groups.read(in);
         histograms.forEach(histogram -> histogram.read(in));
         keptExcesses = RatioExcessBounds.read(shape, in);
-    }
-
-    /** @param rows for each row of the other's groups, the same group's row here */
-    private void narrowTo(SiteTotals other, int[] rows, Totals bounds) {
-        var shared = new BitSet();
-        Totals theirBounds = other.presentCeilings();
-        for (int theirs = 0; theirs < rows.length; theirs++) {
-            int row = rows[theirs];
-            shared.set(row);
-            if (other.current.get(theirs)) {
-                markCurrent(row);
-            }
-            bounds.keepNearest(row, theirBounds, theirs);
-        }
-        for (int row = shared.nextClearBit(0);
-                other.caps != null && row < groups.size();
-                row = shared.nextClearBit(row + 1)) {
-            for (int measure = 0; measure < shape.width(); measure++) {
-                long bound = bounds.get(row, measure);
-                if (nearer(measure, bound, other.caps[measure]) != bound) {
-                    bounds.set(row, measure, other.caps[measure]);
-                }
-            }
-        }
-        keptExcesses = ratioCeilings().narrowedTo(other.ratioCeilings(), rows);
-        caps = tighter(caps, other.caps);
-        lastWithheld = lastWithheld == null
-                ? null
-                : lastWithheld.within(other.withheldKeys().orElse(null));
-        other.splits.values().forEach(this::addSplit);
-    }
-
-    private boolean knowsTighterCapsThan(Withheld withheld) {
-        return !keptExcesses.isEmpty() || withheld.keys() != null || !Arrays.equals(caps, withheld.capsOfUnnamed());
     }
 
     private long sumOfHistograms(ToLongFunction<SiteTotalsByRow> measure) {
@@ -507,43 +361,5 @@ public final class SiteTotals {
     private void addSplit(RangeSplit split) {
         splits = splits.isEmpty() ? new LinkedHashMap<>() : splits;
         splitBytes += split.bytes() - (splits.put(split.range(), split) instanceof RangeSplit old ? old.bytes() : 0);
-    }
-
-    /** At equal coverage both are true, since what is known has only grown. */
-    private long @Nullable [] tighter(long @Nullable [] a, long @Nullable [] b) {
-        if (a == null || b == null) {
-            return null;
-        }
-        return IntStream.range(0, a.length)
-                .mapToLong(measure -> nearer(measure, a[measure], b[measure]))
-                .toArray();
-    }
-
-    private long nearer(int measure, long a, long b) {
-        return shape.folds().get(measure).furthest(a, b) == a ? b : a;
-    }
-
-    /** As {@link #furthest}, but of a sum in full. */
-    private BigInteger furthestSum(int row, int measure) {
-        Withheld withheld = withheld();
-        if (caps == null || withheld == null || current.get(row)) {
-            return groups.knownSum(row, measure);
-        }
-        BigInteger bound = groups.own().sum(row, measure).add(LargeSumConverter.of(withheld.caps()[measure]));
-        return ceilings == null || row >= ceilings.size() ? bound : bound.min(ceilings.sum(row, measure));
-    }
-
-    private Totals presentCeilings() {
-        var totals = new Totals(shape.folds());
-        for (int row = 0; row < groups.size(); row++) {
-            totals.ensure(row);
-            for (int measure = 0; measure < shape.width(); measure++) {
-                totals.set(row, measure, furthest(row, measure));
-                if (totals.isLargeSum(row, measure)) {
-                    totals.setSum(row, measure, furthestSum(row, measure));
-                }
-            }
-        }
-        return totals;
     }
 }

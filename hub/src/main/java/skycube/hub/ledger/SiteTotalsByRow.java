@@ -12,8 +12,9 @@ import skycube.wire.KeyNumbers;
 import skycube.wire.NumberedCells;
 
 /**
- * One site's totals by number. The chain that is speaking adds to its <em>own</em> totals. When a chain starts a window
- * over, those become <em>inherited</em>: still true as lower bounds, but never added to, so nothing is counted twice.
+ * One site's totals, by row. The site's present chain adds to its <em>own</em> totals. When a new chain starts a window
+ * over, those become <em>inherited</em>: they remain true as lower bounds, but are never added to, so nothing is
+ * counted twice.
  */
 public final class SiteTotalsByRow {
     private static final int[] NO_ROWS = {};

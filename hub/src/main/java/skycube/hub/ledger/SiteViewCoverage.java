@@ -31,6 +31,8 @@ record SiteViewCoverage(List<Mark> marks, FrameChainId reporter, boolean slowed,
     private static final int MAX_UNREPORTED = 1_000;
 
     /**
+     * How far one series of windows is covered.
+     *
      * @param open the rest of {@code series}, after the windows that were reported as sealed
      * @param cutAt when the site was last seen at that position, by this hub's elapsed time; not stored
      * @param isReported whether the site's last report had the series; not stored

@@ -98,20 +98,7 @@ final class WindowCache {
         this.store = store;
         this.workerPool = workerPool;
         now = start.elapsed();
-        var shapes = new HashMap<ViewShape, ViewShape>();
-
-        store.scan(INDEX.prefix(), (key, value) -> {
-            var in = new ByteReader(value);
-            Slot slot = slots.computeIfAbsent(WindowId.ofKey(key), _ -> new Slot());
-            slot.wasCleared = in.flag();
-            slot.shape = in.flag() ? shapes.computeIfAbsent(StatelessValueCodec.readShape(in), shape -> shape) : null;
-            slot.hasLostTotals = in.remaining() > 0 && in.flag();
-            slot.usedAt = now;
-            if (in.remaining() == 0 && slot.shape != null && mayNeedNullCounts(slot.shape)) {
-                outdated.add(WindowId.ofKey(key));
-            }
-        });
-
+        readIndex(INDEX.prefix());
         // Every site will be waiting by the time that these are first needed.
         Iterator<WindowId> recent = slots.keySet().stream()
                 .filter(id -> id.window().end() > start.wall() - IDLE_MILLIS)
@@ -145,6 +132,22 @@ final class WindowCache {
             onChanged(windowTotals);
         }
         return windowTotals;
+    }
+
+    /** Takes up the windows whose stored entries have that prefix. */
+    void readIndex(byte[] prefix) {
+        var shapes = new HashMap<ViewShape, ViewShape>();
+        store.scan(prefix, (key, value) -> {
+            var in = new ByteReader(value);
+            Slot slot = slots.computeIfAbsent(WindowId.ofKey(key), _ -> new Slot());
+            slot.wasCleared = in.flag();
+            slot.shape = in.flag() ? shapes.computeIfAbsent(StatelessValueCodec.readShape(in), shape -> shape) : null;
+            slot.hasLostTotals = in.remaining() > 0 && in.flag();
+            slot.usedAt = now;
+            if (in.remaining() == 0 && slot.shape != null && mayNeedNullCounts(slot.shape)) {
+                outdated.add(WindowId.ofKey(key));
+            }
+        });
     }
 
     /** Rewrites the totals of a release without nulls in their views' present shapes. Those that cannot be are lost. */

@@ -24,6 +24,7 @@ import skycube.cube.WindowSeries;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
@@ -209,6 +210,26 @@ public final class WindowStore {
     /** Migrates the totals of a release without nulls. Call it at the start, once the views are known. */
     public void addNullCounts(LongFunction<Optional<ViewShape>> shapeOfView) {
         windowCache.addNullCounts(shapeOfView);
+    }
+
+    /** Gives a view that no site has reported yet the totals and the coverage of another. Call it at the start, before {@link #addNullCounts}. */
+    public void copyView(long from, long to) {
+        if (from == to || !coverage.of(to).isEmpty()) {
+            return;
+        }
+        AtomicWrite changes = newWrite();
+        for (StoreTable table : List.of(StoreTable.WINDOW_INDEX, StoreTable.WINDOW_ENTRIES)) {
+            byte[] prefix = table.key().fixed(from).toArray();
+            store.scan(prefix, (key, value) -> {
+                byte[] copy = key.clone();
+                System.arraycopy(table.key().fixed(to).toArray(), 0, copy, 0, prefix.length);
+                changes.accept(new Store.Put(copy, value));
+            });
+        }
+        coverage.copyRow(from, to);
+        coverage.save(changes);
+        changes.commit();
+        windowCache.readIndex(StoreTable.WINDOW_INDEX.key().fixed(to).toArray());
     }
 
     /** Notes that answers for those windows were shown from totals which they no longer have. */

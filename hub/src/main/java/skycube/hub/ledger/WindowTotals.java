@@ -33,7 +33,7 @@ public final class WindowTotals {
         SITE_TOTALS,
         /** Earlier releases wrote these, and nothing reads them. */
         TAIL,
-        /** What an {@link IncomingSiteTotals} has taught. */
+        /** Totals that were copied from the other hub, as an {@link IncomingSiteTotals}. */
         LESSON;
 
         ByteWriter body() {
@@ -106,8 +106,8 @@ public final class WindowTotals {
     }
 
     /**
-     * Ask only a large window. That is a flood's, so each record that is withheld may be a group of its own. When dozens of
-     * sites are pressed at once, that is only the beginning, and what is let in meanwhile weighs on every revision.
+     * Whether the window may come to have more keys than that. Ask only of a large window, which is a flood's: there,
+     * each withheld record may be a group of its own.
      */
     boolean outgrows(long mostKeys) {
         List<Withheld> held = withheld();

@@ -6,8 +6,9 @@ import skycube.wire.PeerMessage;
 import skycube.wire.Session;
 
 /**
- * Lets the hubs tell each other since when they have judged their alert rules without a break, so that one which comes back knows
- * what the other has paged for. It costs one message for each session and each change. The greatest long stands for "not now".
+ * Lets the hubs tell each other since when they have judged their alert rules without a break. A hub that comes back
+ * then knows which alerts the other has sent. It costs one message for each session and each change. The greatest long
+ * means that a hub does not judge its rules now.
  */
 public final class AlertingUptimeExchange {
     private long own = Long.MAX_VALUE;

@@ -14,9 +14,10 @@ import skycube.wire.FrameMessage;
 import skycube.wire.Report;
 
 /**
- * Foretells what one site has yet to send, and how long that will take. The site knows only of the windows that it has
- * loaded. Each of the others is taken to cost what that view's past windows have, and to come at their pace. Only the dearest
- * views are known by themselves, and the others by their mean, so that a forecast does not grow with the number of views.
+ * Estimates what one site has yet to send, and how long that will take. The site knows only the windows that it has
+ * loaded. Each other window is assumed to cost what its view's past windows did, and to come at their pace. Only the
+ * costliest views are tracked one by one, and the others by their mean, so the work does not grow with the number of
+ * views.
  */
 public final class BacklogForecast {
     /** For a view of which no past window has come yet. */
@@ -129,7 +130,7 @@ public final class BacklogForecast {
         if (debt.unsent.isEmpty()) {
             return loadedBytes;
         }
-        // What is loaded and not yet sent belongs to past windows too, and makes them dearer than they seem so far.
+        // What is loaded and not yet sent belongs to past windows too, so they cost more than they seem to so far.
         long pastBytes = cheapViews.bytes
                 + pasts.values().stream().mapToLong(past -> past.bytes).sum();
         double scale = 1 + loadedBytes / (1.0 + pastBytes);

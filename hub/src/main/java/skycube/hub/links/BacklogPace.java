@@ -5,8 +5,8 @@ import skycube.cube.Now;
 import skycube.hub.model.HubCapacity;
 
 /**
- * The rate at which all sites together may send backlog in their frames. It grows while such frames reach the disk promptly,
- * as far as the heap and the free disk allow, and halves each second once they do not.
+ * Sets the rate at which all sites together may send backlog in their frames. The rate grows while such frames reach
+ * the disk promptly, as far as the heap and the free disk allow. It halves each second once they do not.
  */
 final class BacklogPace {
     /** New names at this rate keep a core and a half busy. On a slower hub, each site's own credit is the limit. */
@@ -18,7 +18,7 @@ final class BacklogPace {
     /** A frame decodes to some fifty times its size, so a second's worth takes a fifth of the heap. */
     private static final long HEAP_DIVISOR = 256;
 
-    /** Its postings are some thirty times its size, so a minute's worth would fill the disk. */
+    /** A frame takes some thirty times its size on disk, so a minute's worth would fill the disk. */
     private static final long DISK_DIVISOR = 2_000;
 
     private final HubCapacity capacity;

@@ -57,12 +57,12 @@ public final class CatalogEntryVerifier {
     /** A site that fails one of these gets no more until its pause is over. */
     private static final int CHECKS_AT_ONCE = 64;
 
-    /** After a failed check, so that a thief cannot keep the hub busy. */
+    /** A site waits this long after a failed check, so that one with a stolen key cannot keep the hub busy. */
     private static final long PAUSE_MILLIS = 1_000;
 
     private static final int MAX_NAME_CHARS = 100;
 
-    private final CatalogSigner keys;
+    private final CatalogSigner signer;
     private final Store store;
     private final WorkerPool workerPool;
 
@@ -75,11 +75,11 @@ public final class CatalogEntryVerifier {
 
     private long signersVersion;
 
-    CatalogEntryVerifier(CatalogSigner keys, Store store, WorkerPool workerPool) {
-        this.keys = keys;
+    CatalogEntryVerifier(CatalogSigner signer, Store store, WorkerPool workerPool) {
+        this.signer = signer;
         this.store = store;
         this.workerPool = workerPool;
-        signersVersion = keys.signersVersion();
+        signersVersion = signer.signersVersion();
         store.scan(VETTED.prefix(), (key, value) -> {
             if (Arrays.equals(value, vettingMark())) {
                 vetted.add(new String(key, 1, key.length - 1, UTF_8));
@@ -154,8 +154,8 @@ public final class CatalogEntryVerifier {
 
     /** A site may hold genuine entries from before a hub's certificate was revoked, or its authority retired. */
     private void followSigners() {
-        if (signersVersion != keys.signersVersion()) {
-            signersVersion = keys.signersVersion();
+        if (signersVersion != signer.signersVersion()) {
+            signersVersion = signer.signersVersion();
             vetted.clear();
         }
     }
@@ -175,8 +175,8 @@ public final class CatalogEntryVerifier {
         if (!isVetted && trusted.contains(site)) {
             return SignedEntry.unsigned(news.stream().map(SignedEntry::entry).toList());
         }
-        List<Boolean> verdicts =
-                workerPool.map(news, one -> (!isVetted || keys.hasPresentSigner(one.proof())) && keys.verifies(one));
+        List<Boolean> verdicts = workerPool.map(
+                news, one -> (!isVetted || signer.hasPresentSigner(one.proof())) && signer.verifies(one));
         var passed = new ArrayList<SignedEntry>();
         var failed = new ArrayList<SignedEntry>();
         for (int i = 0; i < news.size(); i++) {
@@ -250,7 +250,7 @@ public final class CatalogEntryVerifier {
         };
     }
 
-    /** A thief chooses the name. */
+    /** The name may be forged, so it is not printed as it is. */
     private static String printable(String name) {
         return name.substring(0, Math.min(name.length(), MAX_NAME_CHARS)).replaceAll("[^\\w.~-]", "?");
     }

@@ -34,7 +34,7 @@ public final class CatalogExchange {
         this.connections = connections;
         this.sites = sites;
         peer = connections.peer();
-        entryCheck = new CatalogEntryVerifier(parts.keys(), parts.store(), workerPool);
+        entryCheck = new CatalogEntryVerifier(parts.signer(), parts.store(), workerPool);
     }
 
     public CatalogEntryVerifier entryCheck() {

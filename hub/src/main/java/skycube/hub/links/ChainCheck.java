@@ -49,7 +49,7 @@ final class ChainCheck {
         return isNews;
     }
 
-    /** That of the site's newest chain. */
+    /** Why the site's newest chain was refused, if it was. */
     Optional<Refusal> refusal() {
         return refusal;
     }

@@ -17,9 +17,10 @@ import skycube.wire.PeerMessage;
 import skycube.wire.Session;
 
 /**
- * What time it is at a hub. It trusts its own clock if some site bears it out, and otherwise goes by the sites. While they
- * are silent it goes on from what they last said. Until it has heard one, it has only the other hub's word.
- * One site alone may be lying, so it outvotes neither a site that has fallen silent nor two hubs that agree.
+ * Decides what time it is at a hub. It trusts the hub's clock if some site agrees with it, and otherwise goes by the
+ * sites. While they are silent it counts on from what they last said, and until it has heard one it can compare only
+ * with the other hub. One site may be lying, so alone it outvotes neither a site that has fallen silent nor two hubs
+ * that agree.
  *
  * <p>The more a wrong time would cost, the more evidence is asked for: {@link #now} tells which windows have begun,
  * {@link #confirmed} how many may be opened, {@link #earliest} where a query begins, and {@link #sealed} what expires.
@@ -232,7 +233,7 @@ public final class ClusterTime {
                 .toList();
     }
 
-    /** Of two in the middle, the earlier. */
+    /** For an even count, it takes the earlier of the two in the middle. */
     private static long median(LongStream times) {
         long[] sorted = times.sorted().toArray();
         return sorted[(sorted.length - 1) / 2];

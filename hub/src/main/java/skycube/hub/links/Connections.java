@@ -17,7 +17,7 @@ import skycube.wire.Dialing;
 import skycube.wire.Message;
 import skycube.wire.Session;
 
-/** A hub's sessions with the sites and with the other hub: who is connected, and what reaches whom. */
+/** Holds a hub's sessions with the sites and with the other hub, and says who is connected. */
 public final class Connections {
     /** Each change of the catalog costs a message to every site. So while the other hub can confirm them, changes gather this long for each. */
     private static final long NEWS_GAP_MILLIS_PER_SITE = 3;

@@ -7,35 +7,35 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
-import skycube.wire.KeptFrom;
+import skycube.wire.AddedFieldStartTimes;
 
 /**
- * What each site has said of the times from which it keeps the schema's added fields.
+ * Stores from when each site has kept the fields that were added to the schema.
  *
  * <pre>
- * '+' site     see {@link KeptFrom}
+ * '+' site     see {@link AddedFieldStartTimes}
  * </pre>
  */
 public final class FieldStartTimeStore {
     private final Store store;
-    private final Map<String, KeptFrom> bySite = new HashMap<>();
+    private final Map<String, AddedFieldStartTimes> bySite = new HashMap<>();
 
     FieldStartTimeStore(Store store) {
         this.store = store;
         store.scan(StoreTable.KEPT_FIELDS.prefix(), (key, value) -> {
             var name = new ByteReader(key);
             name.skip(1);
-            bySite.put(name.text(), KeptFrom.read(new ByteReader(value)));
+            bySite.put(name.text(), AddedFieldStartTimes.read(new ByteReader(value)));
         });
     }
 
-    public KeptFrom of(String site) {
-        return bySite.getOrDefault(site, KeptFrom.NONE);
+    public AddedFieldStartTimes of(String site) {
+        return bySite.getOrDefault(site, AddedFieldStartTimes.NONE);
     }
 
     /** Call it with a chain's first frame, whose sync makes this last too. */
-    void note(String site, KeptFrom said) {
-        KeptFrom all = said.with(of(site));
+    void note(String site, AddedFieldStartTimes said) {
+        AddedFieldStartTimes all = said.with(of(site));
         if (!all.equals(of(site))) {
             bySite.put(site, all);
             var value = new ByteWriter();

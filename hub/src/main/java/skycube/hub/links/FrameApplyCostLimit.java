@@ -16,9 +16,10 @@ import skycube.wire.Report;
 import skycube.wire.Report.Block;
 
 /**
- * Bounds the time and the disk that applying one frame takes, counted in bytes copied. The codec bounds only what a frame decodes to, but a block
- * is copied into each window that it names, and each window may need new totals. The window store holds only a part of that at a time.
- * The limit is as much as the whole heap, if the disk has room for that. It is far above a sound site's frames.
+ * Limits the time and the disk that applying one frame takes, counted in bytes copied. The codec limits only what a
+ * frame decodes to. But a block is copied into each window that it names, and each window may need new totals. The
+ * window store holds only a part of that at a time, so the limit is as large as the whole heap if the disk has room. A
+ * sound site's frames are far below it.
  */
 final class FrameApplyCostLimit {
     private static final long REPORT_BYTES = 1_000;

@@ -33,6 +33,9 @@ final class FrameInbox {
     /** A site leaves far less unacknowledged. Each frame counts for a kilobyte more than its length. */
     private static final long MAX_BYTES = 32 << 20;
 
+    /** A frame's wait at its site is rounded down to a second, and on a new connection it crosses within another. */
+    private static final long UNDATED_DOUBT_MILLIS = 2_000;
+
     record Waiting(EncodedFrame encoded, long since) {
         long bytes() {
             return encoded.frame().length + 1_000L;
@@ -43,9 +46,11 @@ final class FrameInbox {
             return since - 1_000L * encoded.waitedSeconds();
         }
 
-        /** It was built no earlier than this. One that overtook the hub's time on a new connection has met no queue. */
+        /** It was built no earlier than this. The first frames of a connection leave before the site knows the hub's time. */
         long builtSince() {
-            return encoded.builtSince() <= Now.LONG_AGO ? builtBy() : Math.min(encoded.builtSince(), builtBy());
+            return encoded.builtSince() <= Now.LONG_AGO
+                    ? builtBy() - UNDATED_DOUBT_MILLIS
+                    : Math.min(encoded.builtSince(), builtBy());
         }
     }
 

@@ -149,37 +149,42 @@ final class FrameValidator {
         require(
                 areInRange(status.late()) && (status.sealedAt() == Status.OPEN || areInRange(status.sealedAt())),
                 "a seal");
-        Withheld withheld = status.withheld();
-        if (withheld != null) {
-            require(withheld.caps()[0] > 0 && arePossible(withheld.caps(), shape), "a cap");
-            require(arePossible(withheld.totals(), shape), "a total");
-            require(
-                    withheld.relativeCaps().stream()
-                            .allMatch(cap -> cap.proportion().canLimit(cap.measure(), shape)),
-                    "a cap");
-            if (withheld.coarse() != null) {
-                require(arePossible(withheld.coarse().caps(), shape), "a cap");
-                check(NumberedCells.of(withheld.coarse().cells()), shape, false, new GroupKeyBuilder());
-            }
+        if (status.withheld() instanceof Withheld withheld) {
+            check(withheld, shape);
         }
-        for (RangeSplit split : status.splits()) {
-            DistributionValueRange range = split.range();
-            require(range.distribution() >= 0 && range.distribution() < shape.distributions(), "a split");
-            require(
-                    range.low() >= 0
-                            && range.low() <= range.high()
-                            && split.pieces().size() <= RangeSplit.WAYS,
-                    "a split");
-            require(
-                    split.pieces().stream()
-                            .allMatch(piece -> range.low() <= piece.low()
-                                    && piece.low() <= piece.high()
-                                    && piece.high() <= range.high()
-                                    && piece.high() - piece.low() < Math.max(1, RangeSplit.pieceWidth(range))
-                                    && piece.count() > 0
-                                    && piece.count() <= MAX_NUMBER),
-                    "a split");
+        status.splits().forEach(split -> check(split, shape));
+    }
+
+    private static void check(Withheld withheld, ViewShape shape) {
+        require(withheld.caps()[0] > 0 && arePossible(withheld.caps(), shape), "a cap");
+        require(arePossible(withheld.totals(), shape), "a total");
+        require(
+                withheld.relativeCaps().stream()
+                        .allMatch(cap -> cap.proportion().canLimit(cap.measure(), shape)),
+                "a cap");
+        if (withheld.coarse() != null) {
+            require(arePossible(withheld.coarse().caps(), shape), "a cap");
+            check(NumberedCells.of(withheld.coarse().cells()), shape, false, new GroupKeyBuilder());
         }
+    }
+
+    private static void check(RangeSplit split, ViewShape shape) {
+        DistributionValueRange range = split.range();
+        require(range.distribution() >= 0 && range.distribution() < shape.distributions(), "a split");
+        require(
+                range.low() >= 0
+                        && range.low() <= range.high()
+                        && split.pieces().size() <= RangeSplit.WAYS,
+                "a split");
+        require(
+                split.pieces().stream()
+                        .allMatch(piece -> range.low() <= piece.low()
+                                && piece.low() <= piece.high()
+                                && piece.high() <= range.high()
+                                && piece.high() - piece.low() < Math.max(1, RangeSplit.pieceWidth(range))
+                                && piece.count() > 0
+                                && piece.count() <= MAX_NUMBER),
+                "a split");
     }
 
     /** A key is checked only when it first crosses, since a frame that fails a check ends its chain. */

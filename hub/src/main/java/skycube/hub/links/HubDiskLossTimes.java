@@ -10,8 +10,8 @@ import skycube.hub.model.StoreTable;
 import skycube.wire.PeerMessage.DiskLostAt;
 
 /**
- * When each hub last may have lost what only its disk held: it started after a reboot, found its disk empty or old, or was
- * removed. The hubs tell each other.
+ * Tracks when each hub last may have lost what only its disk held: when it started after a reboot, found its disk empty
+ * or old, or was removed. The hubs tell each other.
  *
  * <pre>
  * 'L'     own otherHubs      earlier releases wrote two more times, which are not read

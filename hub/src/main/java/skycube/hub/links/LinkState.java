@@ -4,7 +4,7 @@ import java.util.function.Predicate;
 import skycube.cube.Now;
 import skycube.wire.FleetSite;
 
-/** As much of a hub's links as its answers may know. They see no connection, session or frame of a site. */
+/** The part of a hub's links that its answers may use. It hides the sites' connections, sessions and frames. */
 public interface LinkState {
     SiteReceiverRegistry sites();
 

@@ -31,9 +31,10 @@ import skycube.wire.vote.SealDigest;
 import skycube.wire.vote.SealDigestHistory;
 
 /**
- * Has other sites record each log before a final rests on it. A site that goes back to a snapshot cannot tell, and a hub that
- * was away cannot either, but the witnesses can. Equal logs give equal finals, so no two hubs can store rival ones. A site
- * whose log turns out to have a second history is refused until its loss is accepted.
+ * Has other sites, the <em>witnesses</em>, record a digest of each site's log before a final answer rests on it. A site
+ * that is restored from a snapshot cannot notice that, nor can a hub that was away, but the witnesses can. Equal logs
+ * give equal finals, so the hubs cannot store different ones. A site whose log turns out to have a second history is
+ * refused until its loss is accepted.
  *
  * <pre>
  * FOLLOWED_LOGS site     {@link SealDigestTracker}
@@ -58,7 +59,7 @@ public final class LogWitnessCoordinator {
     private record Open(String voter, long sentAt, Consumer<VoteReply> onReply) {}
 
     private final Store store;
-    private final SiteReceiverRegistry roster;
+    private final SiteReceiverRegistry receivers;
     private final VoterLinks voters;
     private final Map<String, Site> sites = new HashMap<>();
     /** By site, the time that some final waits for. It has the least long for a site whose new chain is to be checked. */
@@ -70,9 +71,9 @@ public final class LogWitnessCoordinator {
     private long nextId;
 
     /** @param firstId should differ from one process to the next, since the other hub may relay a late reply */
-    LogWitnessCoordinator(Store store, SiteReceiverRegistry roster, VoterLinks voters, long firstId) {
+    LogWitnessCoordinator(Store store, SiteReceiverRegistry receivers, VoterLinks voters, long firstId) {
         this.store = store;
-        this.roster = roster;
+        this.receivers = receivers;
         this.voters = voters;
         nextId = firstId;
     }
@@ -113,7 +114,7 @@ public final class LogWitnessCoordinator {
                             known != null && known.log.lossEpoch() == lossEpoch ? known : load(name, lossEpoch));
             site.isWrittenOff = member.writeOff().isPresent();
             site.committee.setMembers(committees.of(member));
-            roster.get(site.name).setPartedAt(site.log.partedAt());
+            receivers.get(site.name).setPartedAt(site.log.partedAt());
         }
     }
 
@@ -122,7 +123,7 @@ public final class LogWitnessCoordinator {
         var changed = new TreeMap<String, Site>();
         for (WindowStore.Arrival frame : frames) {
             Site site = requireNonNull(sites.get(frame.site()));
-            if (site.log.onFrame(frame.number() == 0, frame.progress().mark())) {
+            if (site.log.onFrame(frame.number() == 0, frame.progress().sealDigest())) {
                 changed.put(site.name, site);
             }
             if (!site.log.isChainChecked()) {
@@ -148,10 +149,10 @@ public final class LogWitnessCoordinator {
         wanted.forEach((name, end) -> pursue(
                 requireNonNull(sites.get(name)),
                 end,
-                (witness, trail) ->
-                        offers.computeIfAbsent(witness, _ -> new TreeMap<>()).put(name, trail),
+                (witness, digestHistory) ->
+                        offers.computeIfAbsent(witness, _ -> new TreeMap<>()).put(name, digestHistory),
                 now));
-        offers.forEach((witness, trails) -> offer(witness, trails, now));
+        offers.forEach((witness, digestHistories) -> offer(witness, digestHistories, now));
     }
 
     private static boolean isSettled(Site site, long end) {
@@ -163,46 +164,48 @@ public final class LogWitnessCoordinator {
 
     private void pursue(Site site, long end, BiConsumer<String, SealDigestHistory> offer, Now now) {
         if (site.log.isChainChecked()) {
-            site.committee.offer(site.log.trail(), end, offer, now);
+            site.committee.offer(site.log.digestHistory(), end, offer, now);
             if (now.since(site.readAt) >= WitnessCommittee.RETRY_MILLIS) {
                 site.committee
                         .unmatched()
-                        .forEach(
-                                (witness, trail) -> read(site, trail, read -> onRead(site, witness, trail, read), now));
+                        .forEach((witness, digestHistory) ->
+                                read(site, digestHistory, read -> onRead(site, witness, digestHistory, read), now));
             }
         } else if (now.since(site.readAt) >= WitnessCommittee.RETRY_MILLIS) {
-            SealDigestHistory trail = site.log.trail();
-            read(site, trail, read -> onChainRead(site, trail, read), now);
+            SealDigestHistory digestHistory = site.log.digestHistory();
+            read(site, digestHistory, read -> onChainRead(site, digestHistory, read), now);
         }
     }
 
-    private void offer(String witness, SortedMap<String, SealDigestHistory> trails, Now now) {
-        List<Site> offered = trails.keySet().stream().map(sites::get).toList();
+    private void offer(String witness, SortedMap<String, SealDigestHistory> digestHistories, Now now) {
+        List<Site> offered = digestHistories.keySet().stream().map(sites::get).toList();
         Consumer<VoteReply> onReply = reply -> {
             if (reply instanceof VoteReply.Witnessed(var _, boolean isOtherVersion, var unmatched) && !isOtherVersion) {
                 for (Site site : offered) {
                     if (unmatched.get(site.name) instanceof SealDigestHistory held) {
-                        site.committee.onUnmatched(witness, held, site.log.trail());
+                        site.committee.onUnmatched(witness, held, site.log.digestHistory());
                     } else {
                         site.committee.onRecorded(
-                                witness, requireNonNull(trails.get(site.name)).newest());
+                                witness,
+                                requireNonNull(digestHistories.get(site.name)).newest());
                     }
                 }
             }
         };
-        send(witness, id -> new VoteRequest.Witness(id, fleetDigest, trails), onReply, now);
+        send(witness, id -> new VoteRequest.Witness(id, fleetDigest, digestHistories), onReply, now);
     }
 
     /** Asks the site for its marks at the trail's times. A reply counts only if it comes from the followed chain's history. */
-    private void read(Site site, SealDigestHistory trail, Consumer<VoteReply.LogRead> onRead, Now now) {
+    private void read(Site site, SealDigestHistory digestHistory, Consumer<VoteReply.LogRead> onRead, Now now) {
         SealDigest own = site.log.chainsMark();
         if (own.equals(SealDigest.NONE)) {
             return;
         }
-        var times = new TreeSet<>(trail.times()
+        var times = new TreeSet<>(digestHistory
+                .times()
                 .subList(
-                        trail.marks().size() / SealDigestHistory.MAX_MARKS,
-                        trail.marks().size()));
+                        digestHistory.sealDigests().size() / SealDigestHistory.MAX_MARKS,
+                        digestHistory.sealDigests().size()));
         times.add(own.sealedBefore());
         site.readAt = now.elapsed();
         Consumer<VoteReply> onReply = reply -> {
@@ -219,7 +222,7 @@ public final class LogWitnessCoordinator {
     }
 
     private void onChainRead(Site site, SealDigestHistory checked, VoteReply.LogRead read) {
-        if (!site.log.isChainChecked() && site.log.trail().equals(checked)) {
+        if (!site.log.isChainChecked() && site.log.digestHistory().equals(checked)) {
             site.log.onChainRead(read);
             save(site);
         }
@@ -241,7 +244,7 @@ public final class LogWitnessCoordinator {
 
     private void save(Site site) {
         store.write(List.of(putOf(site)));
-        roster.get(site.name).setPartedAt(site.log.partedAt());
+        receivers.get(site.name).setPartedAt(site.log.partedAt());
     }
 
     private Site load(String name, long lossEpoch) {

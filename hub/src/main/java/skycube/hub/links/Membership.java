@@ -18,8 +18,8 @@ import skycube.wire.PeerMessage;
 import skycube.wire.Session;
 
 /**
- * What a hub knows of who belongs to the cluster, and of what it or the other hub may have missed or lost. That decides
- * whether a window may become final.
+ * Tracks who belongs to the cluster, and what this hub or the other may have missed or lost. That decides whether a
+ * window may become final.
  */
 public final class Membership {
     private final WindowStore windowStore;
@@ -30,7 +30,7 @@ public final class Membership {
     private final OwnRemovalProbe check;
     private final LogProgressExchange logs;
     private final HubDiskLossTimes diskLosses;
-    private final AbsenceDetector timeAway;
+    private final AbsenceDetector absenceDetector;
     private final List<FleetMessage.AboutFleet> fleetMessages = new ArrayList<>();
     private Set<String> postponedSites = Set.of();
 
@@ -49,7 +49,7 @@ public final class Membership {
         check = new OwnRemovalProbe(parts.layout(), parts.dialer(), start);
         logs = new LogProgressExchange(parts.store(), windowStore);
         diskLosses = new HubDiskLossTimes(parts.store(), peer, start);
-        timeAway = new AbsenceDetector(parts.store(), start);
+        absenceDetector = new AbsenceDetector(parts.store(), start);
     }
 
     /** What the other hub has said about changing the fleet since the last call. */
@@ -59,8 +59,8 @@ public final class Membership {
         return taken;
     }
 
-    public AbsenceDetector timeAway() {
-        return timeAway;
+    public AbsenceDetector absenceDetector() {
+        return absenceDetector;
     }
 
     public HubDiskLossTimes diskLosses() {
@@ -160,7 +160,7 @@ public final class Membership {
         if (peer.isUp()
                 || (!connections.isPeerAtAnySite()
                         && connections.sitesInReach(now).findAny().isPresent())) {
-            timeAway.onInTouch(peer.isUp(), now);
+            absenceDetector.onInTouch(peer.isUp(), now);
         }
         if (peer.session() instanceof Session session) {
             sites.time().tell(session, now);

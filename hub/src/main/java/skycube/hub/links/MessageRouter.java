@@ -182,7 +182,7 @@ final class MessageRouter {
 
     private void onPeerMessage(Message message, long arrivedAt, AnswerMessageListener listener, Now now) {
         switch (message) {
-            case PeerMessage.PresentSince since -> peer.presence().onMessage(since);
+            case PeerMessage.PresentSince since -> peer.uptimeExchange().onMessage(since);
             case Relayed(String site, Message.ToSite reply) -> connections.sendTo(site, new Relayed(site, reply), now);
             case Relayed(String site, EncodedFrame frame) -> {
                 peer.onBulk(frame.frame().length, arrivedAt);

@@ -37,15 +37,15 @@ public final class PeerHub {
     private final ClusterLayout file;
     private final String self;
     private final Connection.Dialer dialer;
-    private final LinkCongestionController budget = new LinkCongestionController();
+    private final LinkCongestionController congestion = new LinkCongestionController();
     private final DuplicateHubCheck duplicates = new DuplicateHubCheck();
-    private final AlertingUptimeExchange presence = new AlertingUptimeExchange();
+    private final AlertingUptimeExchange uptimeExchange = new AlertingUptimeExchange();
     private Optional<String> name = Optional.empty();
     private @Nullable Dialing dialing;
     private long leastRoom = LEAST_ROOM_BYTES;
     private @Nullable Session session;
-    private BulkBytesTracker sent = new BulkBytesTracker(budget);
-    private BulkBytesAcknowledger received = new BulkBytesAcknowledger();
+    private BulkBytesTracker sent = new BulkBytesTracker(congestion);
+    private BulkBytesAcknowledger acknowledger = new BulkBytesAcknowledger();
     private long overflowedAt = Now.LONG_AGO;
 
     PeerHub(ClusterLayout file, String self, Connection.Dialer dialer) {
@@ -73,8 +73,8 @@ public final class PeerHub {
         return name;
     }
 
-    public AlertingUptimeExchange presence() {
-        return presence;
+    public AlertingUptimeExchange uptimeExchange() {
+        return uptimeExchange;
     }
 
     public boolean isUp() {
@@ -83,12 +83,12 @@ public final class PeerHub {
 
     private boolean hasRoom() {
         return session != null
-                && sent.unconfirmedBytes() < Math.max(leastRoom, budget.bytesPerSecond() * QUEUE_MILLIS / 1_000);
+                && sent.unconfirmedBytes() < Math.max(leastRoom, congestion.bytesPerSecond() * QUEUE_MILLIS / 1_000);
     }
 
     /** Whether there is room for what can wait, without crowding out the sites' frames. */
     public boolean hasSpareRoom() {
-        return hasRoom() && budget.hasRoom();
+        return hasRoom() && congestion.hasRoom();
     }
 
     /** Sends a message that has bulk, if there is room for it. */
@@ -168,16 +168,16 @@ public final class PeerHub {
     }
 
     void onBulk(int bytes, long arrivedAt) {
-        received.onArrived(bytes, arrivedAt);
+        acknowledger.onArrived(bytes, arrivedAt);
     }
 
     boolean hasUnconfirmed() {
-        return received.hasUnconfirmed();
+        return acknowledger.hasUnconfirmed();
     }
 
     void confirm(Now now) {
         if (session != null) {
-            received.confirm(session, now);
+            acknowledger.confirm(session, now);
         }
     }
 
@@ -202,7 +202,7 @@ public final class PeerHub {
         } else if (session != null && session.silentMillis(now) > Dialing.HUB_SILENCE_MILLIS) {
             hangUp(now);
         }
-        presence.poll(session, now);
+        uptimeExchange.poll(session, now);
         if (sent.oldestMillis(now) > OVERDUE_MILLIS) {
             overflowedAt = now.elapsed();
         }
@@ -227,10 +227,10 @@ public final class PeerHub {
     private void use(@Nullable Session next) {
         if (next != session) {
             session = next;
-            presence.onSessionChanged();
+            uptimeExchange.onSessionChanged();
             sent.abandon();
-            sent = new BulkBytesTracker(budget);
-            received = new BulkBytesAcknowledger();
+            sent = new BulkBytesTracker(congestion);
+            acknowledger = new BulkBytesAcknowledger();
         }
     }
 }

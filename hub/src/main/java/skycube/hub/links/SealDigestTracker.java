@@ -10,9 +10,9 @@ import skycube.wire.vote.SealDigest;
 import skycube.wire.vote.SealDigestHistory;
 
 /**
- * The marks of the one history of a site's log that this hub's totals come from. A new chain may come from another history,
- * so its marks count only once the site has shown that its log passes through the earlier ones. It lasts until a loss of
- * the site's data is accepted.
+ * Keeps the seal digests of the one history of a site's log that this hub's totals come from. A new chain may come from
+ * another history, so its digests count only once the site has shown that its log has the earlier ones too. The tracker
+ * lasts until a loss of the site's data is accepted.
  *
  * <pre>
  * lossEpoch:8 hasParted [partedAt] trail
@@ -20,8 +20,8 @@ import skycube.wire.vote.SealDigestHistory;
  */
 final class SealDigestTracker {
     private final long lossEpoch;
-    private SealDigestHistory trail = SealDigestHistory.EMPTY;
-    /** Those of a chain that is not yet known to continue the trail. */
+    private SealDigestHistory digestHistory = SealDigestHistory.EMPTY;
+    /** The digests of a chain that is not yet known to continue the followed history. */
     private SealDigestHistory unchecked = SealDigestHistory.EMPTY;
 
     private boolean isChainChecked = true;
@@ -35,17 +35,17 @@ final class SealDigestTracker {
         return lossEpoch;
     }
 
-    SealDigestHistory trail() {
-        return trail;
+    SealDigestHistory digestHistory() {
+        return digestHistory;
     }
 
     /** The newest mark of the chain that is followed, checked or not. */
     SealDigest chainsMark() {
-        return isChainChecked ? trail.newest() : unchecked.newest();
+        return isChainChecked ? digestHistory.newest() : unchecked.newest();
     }
 
-    boolean chainHas(SealDigest mark) {
-        return (isChainChecked ? trail : unchecked).contains(mark);
+    boolean chainHas(SealDigest sealDigest) {
+        return (isChainChecked ? digestHistory : unchecked).contains(sealDigest);
     }
 
     boolean isChainChecked() {
@@ -59,31 +59,31 @@ final class SealDigestTracker {
 
     /** The hub's totals of the windows that end by this time all come from the trail's history. */
     long soundThrough() {
-        return isChainChecked && partedAt.isEmpty() ? trail.newest().sealedBefore() : Long.MIN_VALUE;
+        return isChainChecked && partedAt.isEmpty() ? digestHistory.newest().sealedBefore() : Long.MIN_VALUE;
     }
 
     /** Returns whether what is stored has changed. */
-    boolean onFrame(boolean beginsChain, SealDigest mark) {
+    boolean onFrame(boolean beginsChain, SealDigest sealDigest) {
         if (beginsChain) {
-            isChainChecked = trail.isEmpty() || mark.equals(trail.newest());
+            isChainChecked = digestHistory.isEmpty() || sealDigest.equals(digestHistory.newest());
             unchecked = SealDigestHistory.EMPTY;
         }
-        if (mark.sealedBefore() <= chainsMark().sealedBefore()) {
+        if (sealDigest.sealedBefore() <= chainsMark().sealedBefore()) {
             return false;
         }
         if (isChainChecked) {
-            trail = trail.with(List.of(mark));
+            digestHistory = digestHistory.with(List.of(sealDigest));
         } else {
-            unchecked = unchecked.with(List.of(mark));
+            unchecked = unchecked.with(List.of(sealDigest));
         }
         return isChainChecked;
     }
 
     /** Takes the site's reply to a check of its new chain against the trail. */
     void onChainRead(VoteReply.LogRead read) {
-        partedAt = partingOf(trail, read);
+        partedAt = partingOf(digestHistory, read);
         if (partedAt.isEmpty()) {
-            trail = trail.with(unchecked.marks());
+            digestHistory = digestHistory.with(unchecked.sealDigests());
             isChainChecked = true;
         }
     }
@@ -97,7 +97,7 @@ final class SealDigestTracker {
         if (read.found().contains(other.newest()) || other.newest().sealedBefore() < read.knownFrom()) {
             return OptionalLong.empty();
         }
-        return OptionalLong.of(other.marks().stream()
+        return OptionalLong.of(other.sealDigests().stream()
                 .filter(read.found()::contains)
                 .mapToLong(SealDigest::sealedBefore)
                 .max()
@@ -107,14 +107,14 @@ final class SealDigestTracker {
     byte[] encode() {
         var out = new ByteWriter().fixed(lossEpoch).flag(partedAt.isPresent());
         partedAt.ifPresent(out::signed);
-        return out.bytes(ControlMessageCodec.encode(trail)).toArray();
+        return out.bytes(ControlMessageCodec.encode(digestHistory)).toArray();
     }
 
     static SealDigestTracker decode(byte[] bytes) {
         var in = new ByteReader(bytes);
         var log = new SealDigestTracker(in.fixed());
         log.partedAt = in.flag() ? OptionalLong.of(in.signed()) : OptionalLong.empty();
-        log.trail = ControlMessageCodec.decodeTrail(in.bytes());
+        log.digestHistory = ControlMessageCodec.decodeTrail(in.bytes());
         return log;
     }
 }

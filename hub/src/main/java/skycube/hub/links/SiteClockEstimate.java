@@ -4,8 +4,8 @@ import skycube.cube.Now;
 import skycube.wire.FleetSite;
 
 /**
- * What one site holds the time to be, carried forward from its last frame. Its seal rests on two of its three clocks, and so
- * is the surer, but it may be held. Its leader's clock is one clock.
+ * Estimates one site's time from its last frame. The site's seal rests on two of its three clocks and so is the more
+ * reliable, but it may be held back. Its leader's time rests on one clock.
  *
  * @param earlier the time by the frame before the last
  * @param doubt the last frame may have taken this long to cross, so the site's times can be later by as much

@@ -79,6 +79,10 @@ public final class SiteReceiver {
     private long appliedAt = Now.LONG_AGO;
 
     private long chainBeganAt;
+    private long leadChangedAt = Now.LONG_AGO;
+    /** It is {@link Now#LONG_AGO} until the chain has carried a group. */
+    private long firstGroupsAt = Now.LONG_AGO;
+
     private long leaderChangedAt = Now.LONG_AGO;
 
     SiteReceiver(FleetSite site, PeerLogProgress peerLog, FrameCodec codec, long earlierSilenceMillis, Now now) {
@@ -178,6 +182,16 @@ public final class SiteReceiver {
         return chainBeganAt;
     }
 
+    /** When the site last began a chain, or turned to another hub for its orders. */
+    public long reroutedAt() {
+        return Math.max(chainBeganAt, leadChangedAt);
+    }
+
+    /** When the chain first carried a group. At a site that was idle, that is long after the chain began. */
+    public long firstGroupsAt() {
+        return firstGroupsAt;
+    }
+
     public long leaderChangedAt() {
         return leaderChangedAt;
     }
@@ -263,12 +277,13 @@ public final class SiteReceiver {
             begin(encoded.chain());
             firstFrame = new EncodedFrame(chain, 0, encoded.role(), encoded.progress(), encoded.origin(), new byte[0]);
             chainBeganAt = now.elapsed();
+            firstGroupsAt = Now.LONG_AGO;
         }
         if (!encoded.chain().equals(chain) || decoder == null) {
             replies.add(
                     encoded.number() == 0 || age == 0 ? new Lost(encoded.chain()) : new Ack(encoded.chain(), 0, true));
         } else if (encoded.number() == received && encoded.frame().length > 0) {
-            lead(!isRelayed && encoded.role() != Role.FOLLOW);
+            lead(!isRelayed && encoded.role() != Role.FOLLOW, now);
             enqueue(new Waiting(encoded, arrivedAt));
         } else if (inbox.isEmpty()) {
             replies.add(new Ack(chain, applied, encoded.number() > received));
@@ -305,6 +320,10 @@ public final class SiteReceiver {
             for (Decoded one : batch) {
                 FrameValidator.checkHeadings(one.frame(), one.of().encoded().progress(), views);
                 reports.addAll(one.frame().reports());
+            }
+            if (firstGroupsAt == Now.LONG_AGO
+                    && reports.stream().anyMatch(report -> !report.blocks().isEmpty())) {
+                firstGroupsAt = now.elapsed();
             }
             limit.check(
                     site.name(),
@@ -397,8 +416,9 @@ public final class SiteReceiver {
         }
     }
 
-    private void lead(boolean nowLeads) {
+    private void lead(boolean nowLeads, Now now) {
         if (nowLeads != leads) {
+            leadChangedAt = now.elapsed();
             orders = new SiteOrderBatcher();
         }
         leads = nowLeads;

@@ -10,7 +10,7 @@ import skycube.wire.LogPositionTimes;
 
 /** Says when one site was last heard, and how old its newest report is. All times are the hub's elapsed time. */
 public final class SiteRecency {
-    /** The contract's time after which a site is missing. */
+    /** A site that has been unreachable for this long is named as missing. */
     static final long UNREACHABLE_MILLIS = FreshnessBudget.LIMIT_MILLIS;
     /** A frame that was built this shortly before the hub woke is as good as a later one. */
     private static final long FRESH_MILLIS = 2_000;
@@ -20,7 +20,7 @@ public final class SiteRecency {
     private final long earlierSilenceMillis;
 
     private Progress progress = new Progress(0, 0, Long.MIN_VALUE, 0, 0, 0);
-    /** Those of the present chain's cuts. */
+    /** The times of the present chain's cuts. */
     private LogPositionTimes cutTimes = new LogPositionTimes();
 
     private long progressBuiltBy = Now.LONG_AGO;
@@ -160,7 +160,7 @@ public final class SiteRecency {
         cutTimes = new LogPositionTimes();
     }
 
-    /** Those of the present chain's cuts. */
+    /** The times of the present chain's cuts. */
     LogPositionTimes cutTimes() {
         return cutTimes;
     }

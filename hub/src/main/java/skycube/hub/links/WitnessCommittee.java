@@ -53,9 +53,10 @@ final class WitnessCommittee {
         });
     }
 
-    void onRecorded(String name, SealDigest mark) {
-        if (witnesses.get(name) instanceof Witness witness && mark.sealedBefore() >= witness.held.sealedBefore()) {
-            witness.held = mark;
+    void onRecorded(String name, SealDigest sealDigest) {
+        if (witnesses.get(name) instanceof Witness witness
+                && sealDigest.sealedBefore() >= witness.held.sealedBefore()) {
+            witness.held = sealDigest;
             witness.unmatched = SealDigestHistory.EMPTY;
             witness.partedAt = OptionalLong.empty();
             witnessedThrough = Math.max(witnessedThrough, heldByQuorum());
@@ -70,7 +71,7 @@ final class WitnessCommittee {
         if (followed.contains(held.newest())) {
             onContinued(name, witness, held.newest());
         } else {
-            held.marks().reversed().stream()
+            held.sealDigests().reversed().stream()
                     .filter(followed::contains)
                     .findFirst()
                     .ifPresent(shared -> onRecorded(name, shared));
@@ -80,10 +81,10 @@ final class WitnessCommittee {
 
     /** By witness, the trails that only the site itself can place. */
     Map<String, SealDigestHistory> unmatched() {
-        var trails = new TreeMap<String, SealDigestHistory>();
-        witnesses.forEach((name, witness) -> trails.put(name, witness.unmatched));
-        trails.values().removeIf(SealDigestHistory::isEmpty);
-        return trails;
+        var digestHistories = new TreeMap<String, SealDigestHistory>();
+        witnesses.forEach((name, witness) -> digestHistories.put(name, witness.unmatched));
+        digestHistories.values().removeIf(SealDigestHistory::isEmpty);
+        return digestHistories;
     }
 
     /** Takes the site's reply to a check of that witness's trail. */
@@ -110,11 +111,13 @@ final class WitnessCommittee {
                 : OptionalLong.empty();
     }
 
-    private void onContinued(String name, Witness witness, SealDigest mark) {
-        if (mark.sealedBefore() > witness.held.sealedBefore()) {
+    /** The mark is older than the last one if the witness has gone back to an old log. The next offer must then begin there. */
+    private void onContinued(String name, Witness witness, SealDigest sealDigest) {
+        if (sealDigest.sealedBefore() > witness.held.sealedBefore()) {
             witness.offeredAt = Now.LONG_AGO;
         }
-        onRecorded(name, mark);
+        witness.held = sealDigest;
+        onRecorded(name, sealDigest);
     }
 
     private long heldByQuorum() {
@@ -127,14 +130,14 @@ final class WitnessCommittee {
 
     /** The other hub may have given the witness any of the newest marks meanwhile, so an offer lists them all. */
     private static SealDigestHistory since(SealDigest held, SealDigestHistory followed) {
-        List<SealDigest> later = followed.marks().stream()
-                .filter(mark -> mark.sealedBefore() > held.sealedBefore())
+        List<SealDigest> later = followed.sealDigests().stream()
+                .filter(sealDigest -> sealDigest.sealedBefore() > held.sealedBefore())
                 .toList();
-        var marks =
+        var sealDigests =
                 new ArrayList<>(later.subList(Math.max(0, later.size() - SealDigestHistory.DENSE_MARKS), later.size()));
         if (!held.equals(SealDigest.NONE)) {
-            marks.addFirst(held);
+            sealDigests.addFirst(held);
         }
-        return new SealDigestHistory(marks);
+        return new SealDigestHistory(sealDigests);
     }
 }

@@ -1,2 +1,4 @@
-/** The hub's ends of its links: a {@code SiteReceiver} for each site, and the {@code PeerHub} for the other hub. */
+/**
+ * The hub's ends of its links. It has a {@code SiteReceiver} for each site, and a {@code PeerHub} for the other hub.
+ */
 package skycube.hub.links;

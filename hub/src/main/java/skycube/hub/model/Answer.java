@@ -7,11 +7,10 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.sql.Row;
 import skycube.sql.Rows;
-import skycube.wire.KeptFrom;
+import skycube.wire.AddedFieldStartTimes;
 
 /**
- * One revision of one window's answer, as the contract describes it. Immutable, and safe for any thread. Queries with
- * equal plans share it.
+ * One revision of one window's answer. Queries with equal plans share it. Immutable, and safe for any thread.
  *
  * @param revision safe in a URL
  * @param rollups rows of {@code rollupColumns}
@@ -149,7 +148,7 @@ public record Answer(
             Set<Degradation> degradedBy,
             boolean dataLoss,
             int silentProducers,
-            KeptFrom keptFrom) {
+            AddedFieldStartTimes keptFrom) {
         public Coverage(
                 String site,
                 long through,
@@ -158,7 +157,7 @@ public record Answer(
                 Set<Degradation> degradedBy,
                 boolean dataLoss,
                 int silentProducers) {
-            this(site, through, complete, late, degradedBy, dataLoss, silentProducers, KeptFrom.NONE);
+            this(site, through, complete, late, degradedBy, dataLoss, silentProducers, AddedFieldStartTimes.NONE);
         }
 
         public Coverage(String site, long through, boolean complete, long late, Set<Degradation> degradedBy) {

@@ -54,6 +54,7 @@ public enum StoreTable {
     FLEET_PROPOSALS('E'),
     LAST_TOPOLOGY('T'),
     UNPROVED_FLEET('U'),
+    SHOWN_REGIONS('Z'),
 
     DOUBTFUL_FINALS('D'),
 

@@ -2,7 +2,9 @@ package skycube.hub.tails;
 
 import skycube.cube.CorruptException;
 
-/** Pages are stored as they come, so a bad one shows only when its run is merged. */
+/**
+ * Thrown when a stored page cannot be read. Pages are stored undecoded, so a bad one shows only when its run is merged.
+ */
 public final class BrokenRunException extends RuntimeException {
     private final transient PageRun run;
 

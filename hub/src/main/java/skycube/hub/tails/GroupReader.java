@@ -2,7 +2,7 @@ package skycube.hub.tails;
 
 import skycube.cube.KeyedTotals;
 
-/** Reads exact groups in the order of their keys, a lot at a time. Any one thread at a time may use it. */
+/** Reads exact groups in the order of their keys, a batch at a time. One thread at a time may use it. */
 public interface GroupReader {
     int GROUPS_IN_LOT = 16_384;
     int KEY_BYTES_IN_LOT = 2 << 20;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.BinarySearch;
 import skycube.cube.Column;
 import skycube.cube.CorruptException;
 import skycube.cube.GroupKeyBuilder;
@@ -16,17 +17,16 @@ import skycube.wire.pages.GroupCursor;
 import skycube.wire.pages.KeyRange;
 import skycube.wire.pages.MergingCursor;
 import skycube.wire.pages.RunCursor;
-import skycube.wire.pages.SortedPage;
 
 /** Merges one range of keys out of several runs. The readers of different ranges share nothing that changes. */
 public final class KeyRangeMerger implements GroupReader {
-    /** Each range begins in the middle of a page of each run, and reads that half for nothing. */
-    private static final int PAGES_PER_RUN = 4;
+    /** Each range begins in the middle of a page of each run, and reads that half for nothing. A longer one would outgrow a task's output. */
+    private static final int PAGES_PER_RUN = 2;
 
     private record Indexed(PageRun run, List<byte[]> ends) {
         RunCursor open(ViewShape shape, KeyRange range) {
-            int first =
-                    SortedPage.search(ends.size(), page -> Arrays.compareUnsigned(ends.get(page), range.from()) >= 0);
+            int first = BinarySearch.firstIndex(
+                    ends.size(), page -> Arrays.compareUnsigned(ends.get(page), range.from()) >= 0);
             return new RunCursor(
                     shape,
                     IntStream.range(first, ends.size()).mapToObj(run::page).iterator(),

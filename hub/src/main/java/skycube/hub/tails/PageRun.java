@@ -6,7 +6,7 @@ import skycube.wire.pages.SortedPage;
 
 /** A run whose pages can be read in any order, by any thread. */
 public interface PageRun {
-    /** Strangers choose how long keys are, so an index keeps only so much of each. */
+    /** Keys come from records and can be long, so an index keeps only this much of each. */
     int INDEXED_KEY_BYTES = 256;
 
     /** For each page, the {@link #indexed} form of its end. */

@@ -15,7 +15,8 @@ import skycube.hub.model.StoreTable;
 import skycube.wire.pages.SortedPage;
 
 /**
- * The first so many pages of a run in the store. No two runs of a process have one serial, so a reader never meets another's pages.
+ * The pages that a run had in the store at one moment. No two runs of a process have the same serial, so a reader never
+ * meets another run's pages.
  *
  * <pre>
  * 't', serial, 0, number   the page's end, and its bytes

@@ -6,13 +6,18 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import skycube.cube.BinarySearch;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Span;
 import skycube.hub.ledger.CountedLogPrefix;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.model.Store;
@@ -41,6 +46,7 @@ public final class TailStore {
     private final Store store;
     private final Function<String, CountedLogPrefix> logs;
     private final Map<TailId, Tail> tails = new LinkedHashMap<>();
+    private final Map<String, Set<TailId>> idsBySite = new HashMap<>();
     private final Map<String, Long> bytesBySite = new HashMap<>();
     private long nextSerial;
 
@@ -92,6 +98,7 @@ public final class TailStore {
 
     public void drop(TailId id) {
         if (tails.remove(id) instanceof Tail tail) {
+            idsOf(id.site()).remove(id);
             bytesBySite.merge(id.site(), -tail.bytes, Long::sum);
             store.write(List.of(new Store.Delete(headKeyOf(tail)), tail.run.deletion()));
         }
@@ -108,7 +115,7 @@ public final class TailStore {
         return find(id).filter(tail -> tail.isWhole || Arrays.compareUnsigned(tail.end, key) > 0)
                 .map(tail -> {
                     int last = tail.run.pages() - 1;
-                    int number = SortedPage.search(last, page -> tail.run.reaches(page, key));
+                    int number = BinarySearch.firstIndex(last, page -> tail.run.reaches(page, key));
                     var seal = new TailSeal(
                             logs.apply(id.site()).history().newest().id(), tail.sealedAt);
                     return new TailPiece(seal, tail.run.page(number), tail.isWhole && number == last);
@@ -117,6 +124,21 @@ public final class TailStore {
 
     List<TailId> ids() {
         return List.copyOf(tails.keySet());
+    }
+
+    /** The bytes that have come so far of each of that site's tails of that view. */
+    Map<Span, Long> bytesBySpan(String site, long view) {
+        var bytes = new TreeMap<Span, Long>();
+        for (TailId id : idsOf(site)) {
+            if (id.window().view() == view) {
+                find(id).ifPresent(tail -> bytes.put(id.span(), tail.bytes));
+            }
+        }
+        return bytes;
+    }
+
+    long bytes() {
+        return bytesBySite.values().stream().mapToLong(Long::longValue).sum();
     }
 
     long bytesOf(String site) {
@@ -132,6 +154,10 @@ public final class TailStore {
         }
     }
 
+    private Set<TailId> idsOf(String site) {
+        return idsBySite.computeIfAbsent(site, _ -> new HashSet<>());
+    }
+
     private Tail begin(TailId id, CountedLogPrefix log, long sealedAt) {
         deleteLeftovers();
         drop(id);
@@ -140,6 +166,7 @@ public final class TailStore {
 
     private void put(TailId id, Tail tail) {
         long before = tails.put(id, tail) instanceof Tail old ? old.bytes : 0;
+        idsOf(id.site()).add(id);
         bytesBySite.merge(id.site(), tail.bytes - before, Long::sum);
     }
 

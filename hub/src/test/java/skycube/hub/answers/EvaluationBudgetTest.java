@@ -13,6 +13,7 @@ import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.hub.MemoryStore;
+import skycube.hub.answers.PublishDelay.LinkConditions;
 import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.hub.asks.OpenWindowSteering.Haste;
 import skycube.hub.ledger.WindowStore;
@@ -105,6 +106,6 @@ final class EvaluationBudgetTest {
         AnswerVersion shown = Evaluation.gather(pending, Schema.CDN, windowTotals, roll, false)
                 .conclude()
                 .shown();
-        pending.onEvaluated(shown, roll, Blur.NONE, false, 0, NOW);
+        pending.onEvaluated(shown, roll, Blur.NONE, LinkConditions.UNKNOWN, 0, NOW);
     }
 }

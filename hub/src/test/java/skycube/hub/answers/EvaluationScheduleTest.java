@@ -40,6 +40,18 @@ final class EvaluationScheduleTest {
     }
 
     @Test
+    void theFirstReportOfARefreshDoesNotCompleteTheRoundBefore() {
+        schedule.onReports(sites(0, 1), 6_000);
+        evaluateAt(6_000);
+
+        schedule.onReports(sites(2), 11_000);
+        assertThat(schedule.dueAt(Urgency.ANSWER)).isEqualTo(11_000);
+
+        schedule.onReports(sites(0, 1), 11_200);
+        assertThat(schedule.dueAt(Urgency.ANSWER)).isLessThan(10_200);
+    }
+
+    @Test
     void anAnswerThatNobodyReadsSkipsRoundsOrIsNotMadeAtAll() {
         schedule.onReports(sites(0, 1, 2), 1_500);
 

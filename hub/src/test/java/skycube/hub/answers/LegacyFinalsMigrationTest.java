@@ -2,17 +2,14 @@ package skycube.hub.answers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteWriter;
-import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;
-import skycube.hub.ledger.WindowId;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
@@ -31,7 +28,6 @@ final class LegacyFinalsMigrationTest {
     private static final QueryDefinition QUERY = new QueryDefinition(
             7, "sized", WITH_BYTES, new WindowSeries(60_000, 60_000, 0), 5_000, false, "", 0, false);
 
-    private final List<WindowId> keptBack = new ArrayList<>();
     private final MemoryStore store = new MemoryStore();
     private final FinalAnswerStore finals = new FinalAnswerStore(store);
 
@@ -54,19 +50,6 @@ final class LegacyFinalsMigrationTest {
         assertThat(finals.has(PRESENT, minute(601))).isFalse();
     }
 
-    @Test
-    void itsOpenWindowsAreKeptBackOnceSinceTheirTotalsStayWithTheFormerView() {
-        byte[] key = StoreTable.QUERY_PROGRESS.key().fixed(QUERY.id()).toArray();
-        store.write(List.of(
-                new Store.Put(key, new ByteWriter().signed(minute(2).start()).toArray())));
-
-        startHub();
-        startHub();
-
-        long view = Plan.compile(Schema.CDN, WITH_BYTES).view().id();
-        assertThat(keptBack).containsExactly(new WindowId(view, minute(2)), new WindowId(view, minute(3)));
-    }
-
     private void storeUnderFormerFingerprint(Span window) {
         finals.putPart(FORMER, window, 1, new byte[] {42});
         finals.putLastingHeading(FORMER, window, new byte[] {1});
@@ -74,8 +57,6 @@ final class LegacyFinalsMigrationTest {
 
     private void startHub() {
         var plans = new SharedPlans(Fleet.draft(LAYOUT, 1).founded(0), store, finals, new SiteNumbers());
-        plans.onNewFingerprint(query ->
-                LegacyFinalsMigration.shownWindowsOf(query, new Now(0, 200_000)).forEach(keptBack::add));
         plans.update(List.of(), List.of(QUERY));
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
+import skycube.hub.answers.PublishDelay.LinkConditions;
 import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.testing.KnownBug;
 
@@ -38,10 +39,34 @@ final class PublishDelayTest {
     @Test
     void behindABacklogItIsShownASecondSooner() {
         PublishDelay holding = holding(Blur.WIDE, 5_000);
-        holding.onEvaluated(Blur.WIDE, true, true, new Now(EVALUATED_AT, 0));
+        holding.onEvaluated(
+                Blur.WIDE, true, new LinkConditions(true, false, () -> Now.LONG_AGO), new Now(EVALUATED_AT, 0));
 
         assertThat(holding.isOver(new Now(EVALUATED_AT + 7_400, 0))).isFalse();
         assertThat(holding.isOver(new Now(EVALUATED_AT + 7_500, 0))).isTrue();
+    }
+
+    @Test
+    void itIsShownSoonerStillWhileEverySiteIsBeingHeard() {
+        PublishDelay holding = holding(Blur.WIDE, 5_000);
+        holding.onEvaluated(
+                Blur.WIDE,
+                true,
+                new LinkConditions(false, false, () -> EVALUATED_AT + 5_000),
+                new Now(EVALUATED_AT + 5_200, 0));
+
+        assertThat(holding.isOver(new Now(EVALUATED_AT + 6_400, 0))).isFalse();
+        assertThat(holding.isOver(new Now(EVALUATED_AT + 6_500, 0))).isTrue();
+    }
+
+    @Test
+    void butNotOnceALinkHasLackedRoomForItsGroups() {
+        PublishDelay holding = holding(Blur.WIDE, 5_000);
+        var later = new Now(EVALUATED_AT + 7_000, 0);
+        holding.onEvaluated(Blur.WIDE, true, new LinkConditions(true, true, later::elapsed), later);
+        holding.onEvaluated(Blur.WIDE, true, new LinkConditions(false, false, later::elapsed), later);
+
+        assertThat(holding.isOver(later)).isFalse();
     }
 
     @Test
@@ -74,7 +99,7 @@ final class PublishDelayTest {
     private static PublishDelay holding(Blur blur, long staleMillis) {
         var now = new Now(EVALUATED_AT, 0);
         var holding = new PublishDelay(EVALUATED_AT - staleMillis, now);
-        holding.onEvaluated(blur, true, false, now);
+        holding.onEvaluated(blur, true, LinkConditions.UNKNOWN, now);
         return holding;
     }
 }

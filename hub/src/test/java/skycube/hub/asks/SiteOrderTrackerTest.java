@@ -77,6 +77,31 @@ final class SiteOrderTrackerTest {
         assertThat(second.watchByTag()).isEmpty();
     }
 
+    /** At a flood's onset a site withholds only a few seconds of records, so it does not know many of the tags. */
+    @Test
+    void theNamesThatAListingWaitsForAreSpelledAlthoughARuleSharesItsView() {
+        List<GroupKey> groups =
+                IntStream.range(10, 30).mapToObj(n -> name("group " + n)).toList();
+        wishOfRule(0, List.of(), List.of());
+        wishOfRule(1, groups.subList(0, 10), List.of());
+        var now = new Now(1_010, 0);
+
+        orders.add(
+                new OpenWindowSteering.Wish(
+                        8,
+                        new WindowId(1, new Span(0, 60_000)),
+                        List.of(USUAL),
+                        1,
+                        new WatchedGroups(groups),
+                        List.of(),
+                        true,
+                        false,
+                        List.of()),
+                now);
+
+        assertThat(orders.news(now).orElseThrow().watch()).isEqualTo(groups);
+    }
+
     private Steer wishOfRule(int second, List<GroupKey> watch, List<GroupKey> inexact) {
         var now = new Now(1_000L * second, 0);
         var relative = List.of(new SendThreshold(1, 0, 0, new ProportionalLimit(0, 0.01f, 0)));

@@ -14,6 +14,7 @@ import skycube.wire.Catalog;
 import skycube.wire.DeletedIds;
 import skycube.wire.LookupPiece;
 import skycube.wire.QueryDefinition;
+import skycube.wire.QueryDefinitionFormat;
 import skycube.wire.SignedEntry;
 import skycube.wire.StoredQueryDecomposition;
 
@@ -98,7 +99,7 @@ class LookupUploadManagerTest {
         for (QueryDefinition entry : entries) {
             var out = new ByteWriter();
             entry.write(out);
-            QueryDefinition copy = QueryDefinition.read(new ByteReader(out.toArray()));
+            QueryDefinition copy = QueryDefinitionFormat.read(new ByteReader(out.toArray()));
             assertThat(copy).isEqualTo(entry);
             catalog = catalog.with(SignedEntry.unsigned(List.of(copy)));
         }

@@ -36,8 +36,10 @@ class ClaimFrontierBuilderTest {
                 .map(name -> new ClusterLayout.Site(
                         new SiteLocation(name, "europe"), "east", Long.MIN_VALUE, Long.MAX_VALUE))
                 .toList();
-        return wanted.frontierUnder(Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), all), 1)
-                .founded(0));
+        return wanted.frontierUnder(
+                Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), all), 1)
+                        .founded(0),
+                _ -> true);
     }
 
     private static List<String> namesOf(int sites) {

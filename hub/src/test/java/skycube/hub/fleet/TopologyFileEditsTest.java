@@ -12,6 +12,8 @@ import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
+import skycube.wire.FleetFormat;
+import skycube.wire.FleetSettings;
 import skycube.wire.RegionPeriod;
 import skycube.wire.TopologyRefusedException;
 
@@ -25,14 +27,14 @@ class TopologyFileEditsTest {
         var out = new ByteWriter();
         full.write(out);
         assertThat(full.sites()).hasSize(Fleet.MAX_SITES);
-        assertThat(Fleet.read(new ByteReader(out.toArray()))).isEqualTo(full);
+        assertThat(FleetFormat.read(new ByteReader(out.toArray()))).isEqualTo(full);
     }
 
     @Test
     void oneMoreIsRefusedAlsoIfTheFileHasDroppedOldSites() {
-        var request = new TopologyFileEdits(nearlyFull, fileWith(Fleet.MAX_SITES - 1, Fleet.MAX_SITES + 1));
+        var edits = new TopologyFileEdits(nearlyFull, fileWith(Fleet.MAX_SITES - 1, Fleet.MAX_SITES + 1));
 
-        assertThatThrownBy(() -> request.applyTo(nearlyFull, 0))
+        assertThatThrownBy(() -> edits.applyTo(nearlyFull, 0))
                 .isInstanceOf(TopologyRefusedException.class)
                 .hasMessageContaining("2000 sites in its life");
     }
@@ -83,7 +85,7 @@ class TopologyFileEditsTest {
 
         var out = new ByteWriter();
         full.write(out);
-        assertThat(Fleet.read(new ByteReader(out.toArray()))).isEqualTo(full);
+        assertThat(FleetFormat.read(new ByteReader(out.toArray()))).isEqualTo(full);
         assertThat(RegionPeriod.allOf(full))
                 .map(RegionPeriod::digest)
                 .doesNotHaveDuplicates()
@@ -100,8 +102,8 @@ class TopologyFileEditsTest {
 
         assertThat(new TopologyFileEdits(last, older).applyTo(fleet, 0)).isEqualTo(fleet);
         assertThat(new TopologyFileEdits(last, older).outdatedIn(fleet)).hasSize(1);
-        assertThat(new TopologyFileEdits(last, edited).applyTo(fleet, 0).settings())
-                .isEqualTo(edited.settings());
+        assertThat(FleetSettings.of(new TopologyFileEdits(last, edited).applyTo(fleet, 0)))
+                .isEqualTo(FleetSettings.of(edited));
     }
 
     private static Fleet fileServing(long since, long until) {

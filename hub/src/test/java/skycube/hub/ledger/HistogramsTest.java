@@ -68,7 +68,7 @@ final class HistogramsTest {
     /** Brings each run of those bands up to all that the values have in it. */
     private static void send(SiteTotalsByRow tally, int[] values, PercentileBands bands) {
         bands.runs().forEach(run -> {
-            int row = tally.row(SiteTotals.cellOf(GROUP, run));
+            int row = tally.row(HistogramCells.cellOf(GROUP, run));
             long count = Arrays.stream(values)
                     .filter(value ->
                             BucketRangeNumbering.first(run) <= value && value <= BucketRangeNumbering.last(run))

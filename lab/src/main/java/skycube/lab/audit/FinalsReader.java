@@ -14,6 +14,9 @@ import skycube.lab.client.Wait;
 
 /** Reads final answers from the hubs, waiting for them if it must, and checks that the hubs agree. */
 public final class FinalsReader {
+    /** An answer is held in memory as JSON, once for each hub. */
+    private static final long MAX_ROWS = 10_000_000;
+
     private final List<NodeHttpClient> hubs;
     private final long deadlineMillis;
     private final Findings findings;
@@ -48,13 +51,19 @@ public final class FinalsReader {
         await(queries, span).forEach(why -> findings.violation("never-final", why));
     }
 
-    /** Hands over each final answer inside the span, whole. */
+    /** Hands over each final answer inside the span, whole. One of over {@link #MAX_ROWS} rows is only counted. */
     public void read(List<RegisteredQuery> queries, Span span, Reader reader)
             throws IOException, SQLException, InterruptedException {
         for (RegisteredQuery query : queries) {
             for (Span window : query.windowsWithin(span)) {
+                List<FinalRowsReader> opened = open(query, window);
+                if (opened.stream()
+                        .anyMatch(rows -> rows.page().path("row_count").asLong() > MAX_ROWS)) {
+                    findings.count("final answers too large to check", 1);
+                    continue;
+                }
                 var claims = new ArrayList<ClaimedFinal>();
-                for (FinalRowsReader rows : open(query, window)) {
+                for (FinalRowsReader rows : opened) {
                     claims.add(ClaimedFinal.of(query, window, rows.page(), rows.next(Integer.MAX_VALUE)));
                 }
                 if (!claims.isEmpty()) {

@@ -139,7 +139,7 @@ public final class RawRecords implements Oracle, AutoCloseable {
                 .collect(Collectors.joining(", ", "{'position': BIGINT, 'booked': BIGINT, ", "}"));
     }
 
-    /** Written from the contract's words, not by calling the rule, so that a mistake in the rule shows. */
+    /** Written from the documents, not by calling the rule, so that a mistake in the rule shows. */
     private static String coarsened(String column, CoarseningRule rule) {
         return switch (rule) {
             case CoarseningRule.AfterFirst(char separator) ->

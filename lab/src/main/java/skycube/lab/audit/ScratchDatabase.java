@@ -20,7 +20,9 @@ import skycube.cube.Column;
 import skycube.lab.client.Folders;
 import skycube.lab.client.NodeHttpClient;
 
-/** A scratch DuckDB, set to the contract's meaning of SQL, whose files go when it is closed. For one thread. */
+/**
+ * A scratch DuckDB, set to the meaning of SQL in {@code docs/sql.md}. Its files go when it is closed. For one thread.
+ */
 final class ScratchDatabase implements AutoCloseable {
     private final Path folder;
     private final Connection connection;

@@ -51,7 +51,7 @@ record SelectClauses(List<Output> outputs, String where, List<String> keys, Stri
                 clause.apply(6));
     }
 
-    /** The query over another table, with ties broken by the group columns as the contract says. */
+    /** The query over another table, with ties broken by the group columns as documented. */
     String over(String table) {
         var ordering = new ArrayList<>(MaskedSql.split(order));
         ordering.addAll(keys);

@@ -57,6 +57,12 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
             description = "Start from a cluster that has already run for this long, such as 3d.")
     private @Nullable String age;
 
+    @Option(
+            names = "--retention",
+            paramLabel = "DURATION",
+            description = "Keep records, roll-ups and finals for this long, such as 8m. Narrow --audit to fit.")
+    private @Nullable String retention;
+
     @Mixin
     private WorkloadOptions workload = new WorkloadOptions();
 
@@ -66,6 +72,11 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
     public Integer call() throws IOException, SQLException, InterruptedException {
         Path out = Folders.fresh(named, "skycube-bench");
         TopologyBuilder blueprint = TopologyBuilder.local(sites);
+        if (retention != null) {
+            for (String kept : List.of("records", "minutes", "hours", "finals")) {
+                blueprint.root().withObject("retention").put(kept, retention);
+            }
+        }
         Topology topology = blueprint.write(out.resolve(Cluster.TOPOLOGY));
         workload.faults(topology);
         NodeLaunchSettings launcher =

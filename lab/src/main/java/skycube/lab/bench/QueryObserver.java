@@ -50,8 +50,10 @@ public final class QueryObserver implements AutoCloseable {
         Span span = workload.span(startMillis);
         new QueryChurnGenerator(clients.hubs(), workload.queries(clients), workload.changesPerSecond()).run(span);
         Wait.until(span.end() + AFTERWARDS_MILLIS);
+        // Under a short retention the older finals are gone, or would go during the wait.
+        long keptMillis = clients.topology().retention().finals().orElse(Long.MAX_VALUE) / 2;
         new FinalsReader(clients.hubs(), workload.settling().minusMillis(AFTERWARDS_MILLIS), findings)
-                .require(followed, span);
+                .require(followed, new Span(Math.max(span.start(), span.end() - keptMillis), span.end()));
     }
 
     @Override

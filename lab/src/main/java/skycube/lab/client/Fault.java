@@ -73,7 +73,7 @@ public record Fault(List<String> targets, Kind kind, double amount, long atMilli
         return targets.contains(name) || targets.contains(isHub ? "hubs" : "sites");
     }
 
-    /** Whether the contract's 15 s do not hold between that site and that hub while this lasts. */
+    /** Whether the promised 15 s do not hold between that site and that hub while this lasts. */
     public boolean excuses(String site, String hub) {
         return switch (kind) {
             case CUT -> hits(site, false);

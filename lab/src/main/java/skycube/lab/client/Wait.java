@@ -3,7 +3,7 @@ package skycube.lab.client;
 import java.io.IOException;
 import java.time.Duration;
 
-/** Waiting, by the wall clock that all machines of a run share. */
+/** Waits by the wall clock that all machines of a run share. */
 public final class Wait {
     private static final long POLL_MILLIS = 200;
 

@@ -17,7 +17,7 @@ import skycube.app.topology.Topology;
 import skycube.cube.SiteLocation;
 import skycube.lab.client.NodeHttpClient;
 
-/** A topology in the making, with plain HTTP and a {@code via} on each member's own host for its shaper. */
+/** Builds a topology with plain HTTP, and with a {@code via} on each member's own host for its shaper. */
 public final class TopologyBuilder {
     public static final List<String> HUBS = List.of("east", "west");
 

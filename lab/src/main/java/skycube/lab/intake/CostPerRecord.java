@@ -1,4 +1,4 @@
 package skycube.lab.intake;
 
-/** Of one record, in one format. */
+/** What one record costs in one format. */
 record CostPerRecord(double bytes, double encodeNanos, double decodeNanos) {}

@@ -191,7 +191,8 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
             flood(second, track.floodShare())
                     .flatMap(batch -> TotalledBatches.tally(TotalledBatches.aggregator(List.of(track)), batch)
                             .getFirst())
-                    .ifPresent(tally -> reader.accept(tally.toChunk().values()));
+                    .ifPresent(
+                            accumulator -> reader.accept(accumulator.toChunk().values()));
         }
     }
 

@@ -102,8 +102,8 @@ public final class TotalledBatches {
                         .orElseGet(() -> PartialTotals.empty(track.view.shape()));
                 tallies.get(index)
                         .filter(_ -> !track.view.distributions().isEmpty())
-                        .ifPresent(
-                                tally -> track.values[number] = tally.toChunk().values());
+                        .ifPresent(accumulator ->
+                                track.values[number] = accumulator.toChunk().values());
             }
         });
         fresh.forEach(track -> tracks.put(track.view, track));

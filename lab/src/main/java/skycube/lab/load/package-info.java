@@ -1,2 +1,2 @@
-/** Open-loop load for a site, sent as the contract asks of a careful producer, and the receipts that it earns. */
+/** Open-loop load for a site, sent as a careful producer would, and the receipts that it earns. */
 package skycube.lab.load;

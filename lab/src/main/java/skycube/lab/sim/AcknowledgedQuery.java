@@ -24,6 +24,10 @@ record AcknowledgedQuery(
         return simulation.world().timeline().now();
     }
 
+    Stream<Span> begunWindows() {
+        return definition.windows().begunBy(now());
+    }
+
     /** Those that have begun, up to the last that the simulation waits for. */
     Stream<Span> windows() {
         return definition.windows().begunBy(Math.min(now(), simulation.horizon()));
@@ -38,6 +42,14 @@ record AcknowledgedQuery(
     IntStream sitesOwing(Span window, int hub) {
         return sites().filter(site ->
                 simulation.judge().hasBeenIn(window, simulation.histories().get(site), query.question(), hub));
+    }
+
+    /** A hub on a disk that may be old gives no open answer that uses {@code region} until it has heard the other hub, or every site. */
+    boolean awaitsRegions(int hub, long from, long to) {
+        return query.question().usesRegion()
+                && simulation.regionDoubtsAt(hub).mayHaveMissedChange()
+                && IntStream.range(0, simulation.histories().size())
+                        .anyMatch(site -> !simulation.excuses().mustReach(site, hub, from, to));
     }
 
     FullyReadAnswer check(Answer answer, int hub, @Nullable FullyReadAnswer earlier) {

@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.lab.sim.judge.FullyReadAnswer;
@@ -9,7 +8,7 @@ import skycube.lab.sim.judge.SiteReceiptHistory;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 
-/** The contract's time limits, for one query at one hub. */
+/** Checks the promised time limits, for one query at one hub. */
 record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
     private static final long FRESH_MILLIS = 15_000;
     private static final long FINAL_MILLIS = 30_000;
@@ -60,7 +59,7 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
     static String summary(@Nullable FullyReadAnswer revision) {
         return revision == null
                 ? "no answer"
-                : (revision.answer().exact() ? "exact " : "degraded ")
+                : (revision.answer().isFinal() ? "final " : revision.answer().exact() ? "exact " : "degraded ")
                         + revision.answer().sites() + ", missing "
                         + revision.answer().missing();
     }
@@ -71,7 +70,8 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
             boolean owed = batch.at() >= watched.acknowledgedAt() + FRESH_MILLIS
                     && window.start() + SLACK_MILLIS <= now
                     && excuses().mustReach(site, hub, batch.at(), now)
-                    && !awaitsRegions(batch.at(), now);
+                    && !watched.awaitsRegions(hub, batch.at(), now)
+                    && !isMissingForVote(latest, site);
             Promise.ANSWERS_ARE_FRESH.require(
                     !owed || (latest != null && latest.through(name(site)) >= batch.position()),
                     "%s saved position %d at %s",
@@ -81,12 +81,16 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
         });
     }
 
-    /** Such a hub gives no open answer that uses {@code region} until it has heard the other hub, or every site. */
-    private boolean awaitsRegions(long from, long now) {
-        return watched.query().question().sql().contains("region")
-                && excuses().mayLackRegions(hub, now)
-                && IntStream.range(0, watched.simulation().histories().size())
-                        .anyMatch(site -> !excuses().mustReach(site, hub, from, now));
+    /** The answer must still be given, and must name the site. */
+    private boolean isMissingForVote(@Nullable FullyReadAnswer latest, int site) {
+        return latest != null
+                && latest.answer().missing().contains(name(site))
+                && watched.simulation()
+                        .regionDoubtsAt(hub)
+                        .awaitsVote(
+                                name(site),
+                                latest.answer().window(),
+                                watched.query().question());
     }
 
     private void checkMissing(FullyReadAnswer latest, int site, long now) {
@@ -96,7 +100,8 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
                     && excuses().isHealthy(site, start - AFTERMATH_MILLIS, now);
             Promise.COVERAGE_IS_HONEST.require(!healthy, "%s is healthy, but missing", name(site));
         } else if (!latest.isComplete(name(site))) {
-            boolean lost = excuses().isCutOff(site, hub, now - MISSING_MILLIS - SLACK_MILLIS, now);
+            // A request may wait, so the cut must have lasted until the reply.
+            boolean lost = excuses().isCutOff(site, hub, now - MISSING_MILLIS - SLACK_MILLIS, watched.now());
             Promise.COVERAGE_IS_HONEST.require(!lost, "%s has been cut off for 15 s, but is not missing", name(site));
         }
     }

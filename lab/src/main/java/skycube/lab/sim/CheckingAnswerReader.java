@@ -71,7 +71,7 @@ final class CheckingAnswerReader {
         noticeRestart();
         long now = watched.now();
         boolean all = turn++ % TURNS_BETWEEN_OLD == 0;
-        List<Span> due = watched.windows()
+        List<Span> due = watched.begunWindows()
                 .filter(window -> all || window.end() > now - RECENT_MILLIS)
                 .filter(this::isOwed)
                 .toList();

@@ -1,23 +1,18 @@
 package skycube.lab.sim;
 
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import skycube.cube.Span;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /**
- * When the contract's time limits bind, given the faults. Its promises of truth always do. What an operator stops is
- * excused exactly as if it had failed.
+ * Says when the promised time limits apply, given the faults. The promises of truth always do. What an operator stops
+ * is excused exactly as if it had failed.
  */
 final class DeadlineExemptions {
     /** The limits hold again "from 15 s after the return". */
     static final long GRACE_MILLIS = 15_000;
-
-    private static final Set<Fault.Kind> DOUBTFUL_STARTS =
-            EnumSet.of(Fault.Kind.REBOOT_HUB, Fault.Kind.WIPE_HUB, Fault.Kind.ROLL_BACK_HUB);
 
     private final VirtualTimeScheduler timeline;
     private final List<Fault> faults;
@@ -90,22 +85,6 @@ final class DeadlineExemptions {
                 && during(from, to)
                         .noneMatch(fault ->
                                 !fault.kind().part().isOfSite() && fault.weight(site, hub) != Fault.Weight.NONE);
-    }
-
-    /** Whether that hub has started on a disk that may be old, and the hubs were apart from then until lately. */
-    boolean mayLackRegions(int hub, long now) {
-        return faults.stream()
-                .filter(fault -> fault.target() == hub && DOUBTFUL_STARTS.contains(fault.kind()) && fault.to() <= now)
-                .anyMatch(start -> isApartThroughout(hub, start.to(), now - 2 * GRACE_MILLIS));
-    }
-
-    private boolean isApartThroughout(int hub, long from, long to) {
-        return faults.stream()
-                .filter(fault -> fault.kind() == Fault.Kind.CUT_HUB_LINK
-                        || fault.kind() == Fault.Kind.CUT_HUB_LINK_ONE_WAY
-                        || (fault.kind().part() == Fault.Part.HUB && fault.target() != hub))
-                .filter(fault -> fault.from() <= from && from < fault.to())
-                .anyMatch(fault -> to <= fault.to() || isApartThroughout(hub, fault.to(), to));
     }
 
     /** Whether each hub starts on an empty or old disk after that time. */

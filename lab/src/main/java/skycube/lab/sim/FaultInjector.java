@@ -13,7 +13,7 @@ import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 
-/** Makes faults happen, and mends them on time. */
+/** Begins faults, and ends them on time. */
 final class FaultInjector {
     private final World world;
     private final Network network;

@@ -17,7 +17,6 @@ import skycube.lab.sim.world.World;
 /** A client that follows one window at a time, changes hub after every answer, and passes {@code after}. */
 final class HubSwitchingReader {
     private static final long AFTER_MILLIS = 15_000;
-    /** No fault has this target. A query that concerns no site still needs its hub to run. */
     private final AcknowledgedQuery watched;
 
     private final World world;
@@ -84,7 +83,12 @@ final class HubSwitchingReader {
         boolean overdue = seen != null
                 && askingSince < since
                 && excuses.hasRoom(since, now)
-                && IntStream.range(0, world.sites().size()).anyMatch(site -> excuses.mustReach(site, hub, since, now))
+                && !watched.awaitsRegions(hub, since, now)
+                && IntStream.range(0, world.sites().size())
+                        .filter(site -> watched.simulation()
+                                .judge()
+                                .isMember(world.sites().get(site).layout().name()))
+                        .anyMatch(site -> excuses.mustReach(site, hub, since, now))
                 && watched.sites().allMatch(site -> excuses.mustReach(site, hub, since, now));
         if (overdue && watched.simulation().judge().mayBeOfOtherHistory(requireNonNull(seen))) {
             moveOn(null); // Every answer may regress from it, so the hub is right to give none.

@@ -3,7 +3,7 @@ package skycube.lab.sim;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /**
- * Something that an operator sets out to do, by the documents or with a slip. Details are drawn when it is done.
+ * Something that an operator sets out to do, by the documents or by mistake. Details are drawn when it is done.
  *
  * @param site the number of the site that it is about, if it is about one
  * @param hub the number of the hub at which it is asked, or which it is about

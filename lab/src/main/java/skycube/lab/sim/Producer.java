@@ -22,8 +22,8 @@ import skycube.lab.sim.world.World;
 import skycube.site.SiteLog;
 
 /**
- * A site's edge servers. One named producer sends its batches in order, and again if it hears no reply. Now and then a
- * stranger sends a few records from the past or the future.
+ * A site's edge servers. One named producer sends its batches in order, and again if it hears no reply. Now and then an
+ * unknown producer sends a few records from the past or the future.
  */
 final class Producer {
     private static final long BATCH_MILLIS = 500;

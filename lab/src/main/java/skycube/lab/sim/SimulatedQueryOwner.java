@@ -20,6 +20,7 @@ import skycube.lab.sim.judge.Oracle;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 import skycube.wire.QueryDefinition;
@@ -119,10 +120,35 @@ final class SimulatedQueryOwner {
         if (now >= nextTryAt && (stage == Stage.PUTTING || stage == Stage.DELETING)) {
             hub.serving().ifPresent(serving -> tryAt(serving, hub.machine().now()));
         }
+        requireLastChangeKept();
         readers.forEach(CheckingAnswerReader::act);
         if (roamer != null) {
             roamer.act();
         }
+    }
+
+    /** Later checks would fail too, but would not say why. */
+    private void requireLastChangeKept() {
+        boolean isUndoneAtHubs = (stage == Stage.STANDING || stage == Stage.DELETED)
+                && world.hubs().stream()
+                        .allMatch(hub -> hub.serving()
+                                .filter(it -> isKnownAt(it) == (stage == Stage.DELETED))
+                                .isPresent());
+        Promise.QUERIES_ARE_KEPT.require(
+                !isUndoneAtHubs || simulation.judge().hasNoSiteLeft() || !isOnlyAtWrittenOffSites(lastChange()),
+                "%s is %s only at sites that are written off",
+                name,
+                stage);
+    }
+
+    private boolean isOnlyAtWrittenOffSites(QueryDefinition change) {
+        List<SimulatedSite> holders = world.sites().stream()
+                .filter(site -> site.catalog().has(change))
+                .toList();
+        return !holders.isEmpty()
+                && holders.stream()
+                        .allMatch(site ->
+                                simulation.judge().isWrittenOff(site.layout().name()));
     }
 
     /** Each try to put has a name of its own, since two hubs that cannot talk may each take one and later rename it. */
@@ -158,9 +184,10 @@ final class SimulatedQueryOwner {
             enter(Stage.DELETED);
         } else if (reply == DeletionResult.UNKNOWN
                 && (simulation.judge().hasNoSiteLeft()
+                        || isOnlyAtWrittenOffSites(requireNonNull(definition))
                         || world.sites().stream()
                                 .anyMatch(site -> site.catalog().has(lastChange())))) {
-            // An earlier try took effect, though it was never confirmed.
+            // It was lost with all its copies, or an earlier try took effect without being confirmed.
             enter(Stage.DELETED);
         }
     }

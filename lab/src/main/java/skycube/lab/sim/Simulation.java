@@ -41,6 +41,7 @@ public final class Simulation {
     private final DeadlineExemptions excuses;
     private final Audience audience;
     private final FleetJudge judge;
+    private final List<RegionDoubtTracker> regionDoubts;
     private final FleetActionRunner administrator;
     private final List<Producer> producers = new ArrayList<>();
     private final List<SiteReceiptHistory> histories = new ArrayList<>();
@@ -56,6 +57,12 @@ public final class Simulation {
         this.excuses = new DeadlineExemptions(world.timeline(), scenario.faults());
         this.audience = audience;
         this.judge = new FleetJudge(world, histories);
+        this.regionDoubts = world.hubs().stream()
+                .map(hub -> new RegionDoubtTracker(world, hub))
+                .toList();
+        if (!scenario.actions().isEmpty()) {
+            regionDoubts.forEach(world.network()::addTap);
+        }
         world.sites().forEach(this::addProducer);
         this.operators = IntStream.range(0, scenario.queries().size())
                 .mapToObj(i -> new SimulatedQueryOwner(
@@ -111,6 +118,10 @@ public final class Simulation {
 
     DeadlineExemptions excuses() {
         return excuses;
+    }
+
+    RegionDoubtTracker regionDoubtsAt(int hub) {
+        return regionDoubts.get(hub);
     }
 
     List<SiteReceiptHistory> histories() {

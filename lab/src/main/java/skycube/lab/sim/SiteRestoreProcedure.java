@@ -12,7 +12,7 @@ import skycube.wire.Fleet;
 
 /** Starts a whole site on old or empty folders, and then accepts the loss or goes back to the right folders. */
 final class SiteRestoreProcedure {
-    /** A hub may stay down for 15 s, and then has twice the contract's 15 s to hear a site. */
+    /** A hub may stay down for 15 s, and then has twice the promised 15 s to hear a site. */
     private static final long REASON_MILLIS = 45_000;
 
     private final ProcedureContext tools;
@@ -92,7 +92,7 @@ final class SiteRestoreProcedure {
         });
     }
 
-    /** Nobody need notice a loss of which no final, witness or hub has kept a trace. */
+    /** Nobody need notice a loss of which no final, witness or hub has kept a trace. That is sure only once a final has counted the new log. */
     private void acceptLossIfRefused(Producer site, int lossesBefore, Runnable then) {
         long patientUntil = Math.max(tools.now(), tools.simulation.excuses().healedAt()) + REASON_MILLIS;
         BooleanSupplier isRefused = () -> tools.world.hubs().stream().anyMatch(hub -> isRefusedAt(hub, site));
@@ -102,7 +102,9 @@ final class SiteRestoreProcedure {
                 && tools.simulation.excuses().haveBothHubsLostDisks(since);
         tools.steps.when(
                 site.history().name() + " to be refused",
-                () -> isRefused.getAsBoolean() || tools.now() > patientUntil,
+                () -> isRefused.getAsBoolean()
+                        || (tools.now() > patientUntil
+                                && tools.judge.hasFinalAfter(site.history().name(), since)),
                 () -> {
                     if (isRefused.getAsBoolean()) {
                         acceptLoss(site, lossesBefore, isForgotten, then);

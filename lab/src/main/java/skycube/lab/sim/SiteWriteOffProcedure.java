@@ -38,7 +38,7 @@ final class SiteWriteOffProcedure {
         writeOffEarlierIfStuck(site, from);
     }
 
-    /** It waits for both hubs to serve, since a cluster that loses all its disks together is promised nothing. */
+    /** It waits for both hubs to serve and to have the fleet, since a cluster that loses all its disks together is promised nothing. */
     void loseTogether(IntPredicate isLost, SimulatedHub hub) {
         List<Producer> sites = IntStream.range(0, tools.world.layout().sites().size())
                 .filter(isLost)
@@ -46,7 +46,9 @@ final class SiteWriteOffProcedure {
                 .toList();
         tools.steps.when(
                 "both hubs to serve",
-                () -> tools.world.hubs().stream().allMatch(one -> one.serving().isPresent()),
+                () -> tools.world.hubs().stream()
+                        .allMatch(
+                                one -> one.serving().isPresent() && one.fleet().isPresent()),
                 () -> sites.forEach(site ->
                         tools.alone(site, () -> loseAndWriteOff(site, hub)).run()));
     }

@@ -5,7 +5,9 @@ import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
-/** Chance as a pure function, so that a domain's or an object's traits need no table and agree at every site. */
+/**
+ * Random numbers as a pure function, so that a domain's or an object's traits need no table and agree at every site.
+ */
 public final class HashedRandom {
     private static final int BELL_BITS = 12;
 

@@ -46,6 +46,7 @@ final class AnswerWatcher {
     private final Map<Asked, ReferenceAnswerCalculator> finals = new HashMap<>();
     private final Map<Long, Long> recountedAt = new HashMap<>();
     private long caughtUpAt;
+    private long degradedAnswers;
     private long stalestMillis;
 
     AnswerWatcher(Setup setup, VirtualTimeScheduler timeline, Findings findings) {
@@ -80,6 +81,10 @@ final class AnswerWatcher {
         };
     }
 
+    long degradedAnswers() {
+        return degradedAnswers;
+    }
+
     Optional<String> unfinished() {
         return owed.stream().findFirst().map(Reading::toString);
     }
@@ -99,6 +104,7 @@ final class AnswerWatcher {
     private void accept(Reading reading, Plan plan, Answer answer) {
         long now = timeline.now();
         answer.sites().forEach(coverage -> cover(reading, coverage));
+        degradedAnswers += answer.exact() ? 0 : 1;
         boolean promisesUse = setup.measured().contains(now) && answer.window().contains(now - PROMISED_MILLIS);
         if (promisesUse && answer.window().contains(now)) {
             measureBounds(plan, answer);

@@ -73,6 +73,11 @@ final class Trial implements TestHooks {
                 .orElse(Long.toHexString(view)));
     }
 
+    /** How many of the streamed answers were not exact. */
+    long degradedAnswers() {
+        return watch.degradedAnswers();
+    }
+
     private long now() {
         return timeline.now();
     }

@@ -26,7 +26,7 @@ import skycube.site.views.CubeSettings;
 import skycube.site.views.FolderPaneStore;
 import skycube.site.views.SiteCube;
 
-/** A real cube on real threads and files, fed from a tape as fast as it takes it. */
+/** A real cube on real threads and files, fed recorded batches as fast as it takes them. */
 final class CubeHarness implements AutoCloseable {
     private static final int LOADS_AT_ONCE = 16;
 

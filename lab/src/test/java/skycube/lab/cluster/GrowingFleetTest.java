@@ -105,6 +105,27 @@ class GrowingFleetTest {
         }
     }
 
+    @Test
+    void aNewSiteWhoseFileLacksTheAddedColumnsKeepsThemFromItsFirstBatch() throws Exception {
+        try (Cluster cluster = Cluster.start(blueprint, folder)) {
+            blueprint.root().set("schema", NodeHttpClient.JSON.readTree(GROWN));
+            Wait.until("the change", PATIENCE, () -> apply("schema").contains("origin_us"));
+            blueprint.root().remove("schema");
+            long since = System.currentTimeMillis() + 15_000;
+            blueprint.addSite(new SiteLocation("s1", "asia")).put("since", since);
+            assertThat(apply("site", "s1")).contains("The fleet has s1 in asia since");
+
+            cluster.startOn(_ -> true, _ -> new Link(20, Duration.ofMillis(100)));
+            NodeHttpClient node = cluster.clients().ingestAt("s1").getFirst();
+            Wait.until("the new node", PATIENCE, () -> node.role().isPresent());
+            var _ = post(node, "/v1/records", "x-ndjson", RECORD.formatted(since + 60_000));
+
+            assertThat(cluster.clients().node("s1-1").open("/v1/records?from=0&to=" + (since + 600_000)))
+                    .asString(UTF_8)
+                    .contains("\"city\":\"ulm.bw.de\",\"origin_us\":7");
+        }
+    }
+
     private String apply(String... what) throws IOException {
         Path file = folder.resolve(Cluster.TOPOLOGY);
         blueprint.write(file);

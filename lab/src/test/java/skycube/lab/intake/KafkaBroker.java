@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.GroupState;
@@ -23,17 +24,20 @@ import skycube.lab.cluster.Ports;
 /** A real Kafka broker, which is its own controller, in a process of its own. */
 final class KafkaBroker implements AutoCloseable {
     private final String address = "127.0.0.1:" + Ports.take();
+    private final String secureAddress = "127.0.0.1:" + Ports.take();
+    private final Path keys;
     private final Program program;
     private final Admin admin;
 
     KafkaBroker(Path home) throws IOException, InterruptedException {
-        String settings = Files.writeString(
-                        home.resolve("server.properties"), """
+        keys = makeKeys(home);
+        String settings = Files.writeString(home.resolve("server.properties"), """
                 process.roles=broker,controller
                 node.id=1
-                listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d
+                listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d,SASL_SSL://%4$s
                 controller.quorum.voters=1@127.0.0.1:%2$d
                 controller.listener.names=CONTROLLER
+                listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_SSL:SASL_SSL
                 log.dirs=%3$s
                 log.cleaner.dedupe.buffer.size=2097152
                 offsets.topic.replication.factor=1
@@ -43,7 +47,13 @@ final class KafkaBroker implements AutoCloseable {
                 transaction.state.log.num.partitions=1
                 group.initial.rebalance.delay.ms=0
                 group.min.session.timeout.ms=1000
-                """.formatted(address, Ports.take(), home.resolve("data")))
+                ssl.keystore.location=%5$s
+                ssl.keystore.password=secret
+                sasl.enabled.mechanisms=SCRAM-SHA-512
+                listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=\
+                org.apache.kafka.common.security.scram.ScramLoginModule required;
+                """.formatted(
+                                address, Ports.take(), home.resolve("data"), secureAddress, keys))
                 .toString();
         try (var format = java(
                 home,
@@ -51,6 +61,8 @@ final class KafkaBroker implements AutoCloseable {
                 "format",
                 "-t",
                 Uuid.randomUuid().toString(),
+                "--add-scram",
+                "SCRAM-SHA-512=[name=ada,password=right]",
                 "-c",
                 settings)) {
             format.exitCode();
@@ -61,6 +73,16 @@ final class KafkaBroker implements AutoCloseable {
 
     String address() {
         return address;
+    }
+
+    /** It speaks TLS, and knows the user ada with the password "right". */
+    String secureAddress() {
+        return secureAddress;
+    }
+
+    /** A PKCS #12 file with the broker's certificate, under the password "secret". */
+    Path keys() {
+        return keys;
     }
 
     Admin admin() {
@@ -100,15 +122,19 @@ final class KafkaBroker implements AutoCloseable {
                         .join());
     }
 
-    /** The committed values of a topic with one partition. */
-    List<String> valuesOf(String topic) {
+    /** The committed values of a topic with one partition. A killed member's transaction hides all later ones, so this waits until that is aborted. */
+    List<String> valuesOf(String topic) throws ExecutionException, InterruptedException {
         var only = new TopicPartition(topic, 0);
+        long end = admin.listOffsets(Map.of(only, OffsetSpec.latest()))
+                .partitionResult(only)
+                .get()
+                .offset();
         Map<String, Object> settings = Map.of("bootstrap.servers", address, "isolation.level", "read_committed");
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.assign(List.of(only));
             consumer.seek(only, 0);
             var values = new ArrayList<String>();
-            for (long end = consumer.endOffsets(List.of(only)).get(only); consumer.position(only) < end; ) {
+            while (consumer.position(only) < end) {
                 consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
             }
             return values;
@@ -119,6 +145,19 @@ final class KafkaBroker implements AutoCloseable {
     public void close() throws IOException {
         admin.close();
         program.close();
+    }
+
+    private static Path makeKeys(Path home) throws IOException, InterruptedException {
+        Path file = home.resolve("keys.p12");
+        String options = "-genkeypair -keyalg EC -dname CN=broker -ext san=ip:127.0.0.1 -storepass secret -keystore";
+        var command = new ArrayList<>(List.of(options.split(" ")));
+        command.addFirst(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+        command.add(file.toString());
+        try (var keytool = new Program(home, command, Map.of())) {
+            keytool.exitCode();
+        }
+        return file;
     }
 
     private static Program java(Path home, String... arguments) throws IOException {

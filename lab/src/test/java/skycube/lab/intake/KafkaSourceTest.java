@@ -118,6 +118,35 @@ class KafkaSourceTest {
                 .isEqualTo(IntStream.range(0, 30).boxed().toList());
     }
 
+    @Test
+    void itReadsAndKeepsRecordsOverTlsWithSaslAndNamesEachSlip() throws Exception {
+        broker.createTopic("secure", 1);
+        write("secure", 0, 0, 10);
+        try (var producer = broker.producer()) {
+            producer.send(new ProducerRecord<>("secure", "garbage")).get();
+        }
+        String trust = "ssl.truststore.location=" + broker.keys() + "\nssl.truststore.password=secret\n";
+
+        assertThat(consumeSecurely("wrong", trust)).startsWith("70 ").contains("Authentication failed");
+        assertThat(consumeSecurely("right", "")).startsWith("70 ").contains("unable to find valid certification path");
+        assertThat(consumeSecurely("right", trust)).startsWith("0 ");
+
+        assertThat(saved("secure")).hasSize(10);
+        assertThat(broker.valuesOf("secure.rejected")).containsExactly("garbage");
+    }
+
+    /** Returns the exit code, and then the output. */
+    private static String consumeSecurely(String password, String trust) throws Exception {
+        Path home = Files.createTempDirectory(folder, "member");
+        Path settings = Files.writeString(home.resolve("client.properties"), trust + """
+                security.protocol=SASL_SSL
+                sasl.mechanism=SCRAM-SHA-512
+                sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required username="ada" password="%s";
+                """.formatted(password));
+        int exitCode = exitCodeOf(consume(broker.secureAddress(), settings, "secure", "--once", "--start=beginning"));
+        return exitCode + " " + Files.readString(home.resolve("output.log"));
+    }
+
     /** Its requests wait in the sockets of paused nodes, which save them once it is dead. */
     private static void killWithBatchesInDoubt(Program victim) throws Exception {
         for (NodeProcess node : cluster.nodesOf("s0")) {
@@ -161,7 +190,10 @@ class KafkaSourceTest {
     }
 
     private static int exitCodeOf(String... arguments) throws Exception {
-        Program program = consume(arguments);
+        return exitCodeOf(consume(arguments));
+    }
+
+    private static int exitCodeOf(Program program) throws InterruptedException {
         try {
             return program.exitCode();
         } finally {
@@ -170,13 +202,18 @@ class KafkaSourceTest {
     }
 
     private static Program consume(String... arguments) throws IOException {
+        return consume(broker.address(), folder.resolve("client.properties"), arguments);
+    }
+
+    /** Its output goes beside its settings. */
+    private static Program consume(String brokers, Path settings, String... arguments) throws IOException {
         var command = new ArrayList<>(List.of(
                 "consume",
-                "--brokers=" + broker.address(),
-                "--kafka-config=" + folder.resolve("client.properties"),
+                "--brokers=" + brokers,
+                "--kafka-config=" + settings,
                 "--token-file=" + folder.resolve("secrets/ingest.token")));
         command.addAll(List.of(arguments));
-        return Program.sendingTo(cluster, folder, command);
+        return Program.sendingTo(cluster, settings.resolveSibling("."), command);
     }
 
     private static int leases() throws IOException, InterruptedException {

@@ -127,6 +127,36 @@ abstract class ConsoleChecks {
     }
 
     @Test
+    void amongHundredsOfSitesThoseInTroubleCanBeFoundAndAnAnswerNamesOnlyAFew() throws Exception {
+        try (Browser browser = Browser.open(stage.hub("east").address() + "/console/")) {
+            browser.driver().executeAsyncScript("""
+                    const names = Array.from({length: 300}, (_, i) => `s${i}`);
+                    const sites = names.map(site => ({site, region: 'asia', reachable: site !== 's7', degraded_by: [],
+                        refused: site === 's7' ? 'its log went back' : null, silent_producers: site === 's250' ? 1 : 0,
+                        silent_ms: 0, bytes_per_minute: 0, windows_owed: 0}));
+                    const answer = {window: {start: 0, end: 5000}, columns: [], rows: [], row_count: 0, missing: names.slice(200),
+                        sites: Object.fromEntries(names.map(site => [site, {silent_producers: 1}]))};
+                    document.querySelector('main').hidden = false;
+                    Promise.all([import('./sites.js'), import('./table.js')]).then(async ([tiles, table]) => {
+                        await tiles.showSites(sites);
+                        await tiles.showSites(sites.slice(1));
+                        table.drawAnswer(answer, {});
+                    }).then(arguments[0], arguments[0]);
+                    """);
+
+            assertThat(browser.texts("#state .missing"))
+                    .containsExactly(
+                            "missing: s200, s201, s202, s203, s204, s205 and 94 more",
+                            "silent producers: s0, s1, s2, s3, s4, s5 and 294 more");
+            assertThat(browser.texts("#sites-summary").getFirst()).endsWith("refused: s7 · silent producers: s250");
+            assertThat(browser.texts(".site[hidden] b")).containsExactly("s0");
+            assertThat(browser.texts(".site:not([hidden]) b")).hasSize(60).startsWith("s7", "s250", "s1");
+            browser.type("site-filter", "Silent");
+            assertThat(browser.texts(".site:not([hidden]) b")).containsExactly("s250");
+        }
+    }
+
+    @Test
     void aOneTimeAnswerIsSortedByTheHubAndOnAPhoneLiesAboveTheEditor() throws Exception {
         try (Browser browser = signedIn()) {
             browser.driver().manage().window().setSize(new Dimension(420, 1_000));

@@ -44,7 +44,7 @@ class BusyHubsTest implements TestHooks {
                 parts.layout(),
                 parts.name(),
                 parts.store(),
-                parts.keys(),
+                parts.signer(),
                 parts.dialer(),
                 charged.codec(),
                 parts.workers(),

@@ -31,6 +31,7 @@ import skycube.wire.ClusterLayout;
 import skycube.wire.DeletedIds;
 import skycube.wire.EntryProof;
 import skycube.wire.Fleet;
+import skycube.wire.FleetFormat;
 import skycube.wire.QueryDefinition;
 import skycube.wire.SignedEntry;
 
@@ -289,7 +290,7 @@ class CatalogProofsTest {
         assertThatThrownBy(() -> forge(SimulatedCatalogSigner.FIRST.signed(List.of(later))))
                 .hasMessageContaining("the fleet has confirmed format " + later.format());
         for (var hub : hubs.world().hubs()) {
-            assertThat(Fleet.read(new ByteReader(hub.disk().get(StoreTable.FLEET.prefix()))))
+            assertThat(FleetFormat.read(new ByteReader(hub.disk().get(StoreTable.FLEET.prefix()))))
                     .isEqualTo(fleet);
         }
     }
@@ -393,10 +394,10 @@ class CatalogProofsTest {
         hubs.world().timeline().runFor(60);
     }
 
-    private void restartBoth(CatalogSigner keys, boolean loseDisks) {
+    private void restartBoth(CatalogSigner signer, boolean loseDisks) {
         hubs.world().hubs().forEach(hub -> hub.kill());
         for (var hub : hubs.world().hubs()) {
-            hub.setKeys(keys);
+            hub.setKeys(signer);
             if (loseDisks) {
                 hub.replaceDisk(new SimulatedHubStore());
             }

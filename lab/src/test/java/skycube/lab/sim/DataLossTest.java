@@ -49,7 +49,7 @@ class DataLossTest {
         SimulatedLog copy = leaveWestUnableToFollow();
         hubs.machine(WEST).kill();
 
-        startOn(copy);
+        hubs.restartSiteOn(1, copy);
         mend("s1", "west");
         hubs.machine(WEST).start();
         runUntil(100);
@@ -63,7 +63,7 @@ class DataLossTest {
         SimulatedLog copy = leaveWestUnableToFollow();
         hubs.machine(EAST).replaceDisk(new SimulatedHubStore());
 
-        startOn(copy);
+        hubs.restartSiteOn(1, copy);
         mend("s1", "west");
         hubs.machine(EAST).start();
         runUntil(100);
@@ -115,7 +115,7 @@ class DataLossTest {
 
     @Test
     void anEmptiedHubDoesNotWaitOverARebootThatBothHubsHaveChecked() {
-        startOn(site().log().copy().onCopiedFolders());
+        hubs.restartSiteOn(1, site().log().copy().onCopiedFolders());
         runUntil(50);
 
         hubs.machine(EAST).kill();
@@ -133,7 +133,7 @@ class DataLossTest {
         runUntil(45);
         assertThat(answer(EAST, 30).isFinal()).isTrue();
         copy.acceptDataLoss();
-        startOn(copy);
+        hubs.restartSiteOn(1, copy);
 
         var builder = new BatchBuilder(Schema.CDN);
         builder.add(TwoHubs.at(32), "late.example", "/", 200, 1, 1);
@@ -179,7 +179,7 @@ class DataLossTest {
     @Test
     void aSiteThatOnlyMovedToCopiedFoldersNeedsTheOtherHubJustOnce() {
         hubs.machine(EAST).kill();
-        startOn(site().log().copy().onCopiedFolders());
+        hubs.restartSiteOn(1, site().log().copy().onCopiedFolders());
         runUntil(60);
         assertThat(answer(WEST, 40).isFinal()).isFalse();
 
@@ -238,7 +238,7 @@ class DataLossTest {
         List<Answer> shown = follow(EAST, 25);
         runUntil(53);
 
-        startOn(copy);
+        hubs.restartSiteOn(1, copy);
         runUntil(120);
 
         for (int second = 25; second <= 45; second += 5) {
@@ -265,7 +265,7 @@ class DataLossTest {
         runUntil(41);
         Answer atEast = answer(EAST, 25);
         assertThat(atEast.isFinal()).isTrue();
-        startOn(copy);
+        hubs.restartSiteOn(1, copy);
         runUntil(50);
 
         hubs.machine(WEST).start();
@@ -286,7 +286,7 @@ class DataLossTest {
         SimulatedLog copy = site().log().copy();
         copy.acceptDataLoss();
         runUntil(40);
-        startOn(copy);
+        hubs.restartSiteOn(1, copy);
         runUntil(90);
         Answer.Coverage before = entry(answer(WEST, 30));
         assertThat(before.complete()).isTrue();
@@ -305,7 +305,7 @@ class DataLossTest {
         runUntil(40);
         save(at(40 + 600));
 
-        startOn(copy);
+        hubs.restartSiteOn(1, copy);
         runUntil(720);
 
         assertThat(answer(EAST, 640).isFinal()).isTrue();
@@ -351,7 +351,7 @@ class DataLossTest {
         Answer atEast = answer(EAST, 30);
         assertThat(atEast.isFinal()).isTrue();
         hubs.machine(EAST).kill();
-        startOn(isCopyNoticed ? copy.onCopiedFolders() : copy);
+        hubs.restartSiteOn(1, isCopyNoticed ? copy.onCopiedFolders() : copy);
         hubs.machine(WEST).start();
         runUntil(95);
         return atEast;
@@ -437,15 +437,6 @@ class DataLossTest {
     private void restart(int hub) {
         hubs.machine(hub).kill();
         hubs.machine(hub).start();
-    }
-
-    private void startOn(SimulatedLog log) {
-        site().nodes().forEach(SimulatedNode::kill);
-        hubs.producer(1).onLogReplaced();
-        hubs.producer(1).history().onRestore(log);
-        site().replaceLog(log);
-        hubs.run(1);
-        site().nodes().forEach(SimulatedNode::start);
     }
 
     private SimulatedSite site() {

@@ -13,11 +13,14 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.TestHooks;
 import skycube.wire.FleetMessage;
+import skycube.wire.FleetSite;
 import skycube.wire.MessageCodec;
 import skycube.wire.VoteRequest;
 
@@ -158,6 +161,47 @@ class FinalClaimsTest {
                     .as("q" + query)
                     .isTrue();
         }
+    }
+
+    @Test
+    void aVoteThatNeedsARestoredSiteAssumesNoClaimsIfALaterOneCanCollectThem() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 6);
+        hubs.put(EAST, "s3", COUNT + " WHERE site = 's3'");
+        SimulatedLog copy = hubs.world().sites().get(1).log().copy();
+        hubs.runUntil(30);
+        hubs.restartSiteOn(1, copy);
+        hubs.stopSite(3);
+        hubs.runUntil(60);
+        hubs.reboot(WEST);
+        hubs.runUntil(80);
+        hubs.separate("s4", "east", "west");
+        hubs.run(10);
+
+        FleetSite moved = hubs.hub(EAST).fleet().site("s0").orElseThrow().withRegion("r1", at(0));
+        assertThat(hubs.<ChangeOutcome>call(EAST, (hub, now) -> hub.putSite(moved, now)))
+                .isEqualTo(new ChangeOutcome.Made());
+        hubs.join("s4", "east", "west");
+        hubs.run(20);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s3", at(30), now));
+        hubs.run(20);
+
+        assertThat(hubs.isFinal(EAST, "s3", 40)).isTrue();
+    }
+
+    @Test
+    void aLostSiteIsNotClaimedBecauseManyOthersAreFurtherBehind() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 8);
+        List.of("s6", "s7").forEach(site -> hubs.put(EAST, site, COUNT + " WHERE site = '" + site + "'"));
+        hubs.runUntil(30);
+        hubs.stopSite(6);
+        hubs.runUntil(60);
+        hubs.reboot(WEST);
+        hubs.runUntil(80);
+
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s6", at(30), now));
+        hubs.run(20);
+
+        assertThat(hubs.isFinal(EAST, "s6", 40)).isTrue();
     }
 
     private static long bytesOfClaimsInAMinute(int queries) {

@@ -11,7 +11,7 @@ final class FiveMinuteFinals implements TestHooks {
                 parts.layout(),
                 parts.name(),
                 parts.store(),
-                parts.keys(),
+                parts.signer(),
                 parts.dialer(),
                 parts.codec(),
                 parts.workers(),

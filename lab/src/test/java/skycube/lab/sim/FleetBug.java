@@ -31,7 +31,9 @@ enum FleetBug implements TestHooks {
                             CatalogAndVoteLog.class,
                             withAllMarksAlike(parts.catalog()),
                             "newestMark",
-                            (SealDigest mark) -> mark.equals(SealDigest.NONE) ? mark : markAt(mark.sealedBefore())));
+                            (SealDigest sealDigest) -> sealDigest.equals(SealDigest.NONE)
+                                    ? sealDigest
+                                    : markAt(sealDigest.sealedBefore())));
         }
     },
     /** It then makes them again, and after a write-off they come out otherwise. */

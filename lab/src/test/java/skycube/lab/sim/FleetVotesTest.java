@@ -9,6 +9,7 @@ import static skycube.lab.sim.TwoHubs.at;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,7 @@ import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.TestHooks;
 import skycube.wire.FleetMessage;
 import skycube.wire.MessageCodec;
 import skycube.wire.VoteRequest;
@@ -48,6 +50,18 @@ class FleetVotesTest {
         hubs.runUntil(80);
 
         assertIsFinalWithout(hubs.answer(WEST, "all", 60), "s1");
+    }
+
+    @Test
+    void emptiedHubsThatHearNoSiteSayThatTheyHaveNoFleetToChange() {
+        var alone = new TwoHubs(TestHooks.UNTOUCHED, 1);
+        alone.stopSite(0);
+        List.of(EAST, WEST).forEach(hub -> alone.restartOn(hub, new SimulatedHubStore()));
+        alone.run(20);
+
+        assertThat(alone.<ChangeOutcome>call(EAST, (hub, now) -> hub.writeOff("s0", TwoHubs.at(20), now)))
+                .asString()
+                .contains("nothing has changed", "no fleet to change");
     }
 
     @Test
@@ -215,6 +229,35 @@ class FleetVotesTest {
         hubs.runUntil(75);
 
         assertThat(hubs.hub(WEST).fleet().voters()).containsExactly("s0", "s2");
+    }
+
+    @Test
+    void anEditThatTheSitesMayHaveAcceptedIsNotCalledRefusedOnceItsTimeHasPassed() {
+        TwoHubs hubs = cluster(3);
+        var isAccepting = new AtomicBoolean();
+        hubs.world().network().addTap((_, _, bytes, _) -> {
+            if (LostMotions.requestIn(bytes).orElse(null) instanceof VoteRequest.Accept
+                    && !isAccepting.getAndSet(true)) {
+                for (String site : List.of("s0", "s1", "s2")) {
+                    List.of("east", "west")
+                            .forEach(hub -> hubs.world().network().cut(site, hub));
+                }
+            }
+        });
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).setFile(TopologyEdits.withUntil(hubs.machine(EAST).file(), "s1", at(45)));
+        hubs.machine(EAST).start();
+        hubs.runUntil(70);
+
+        assertThat(hubs.hub(EAST).status(hubs.machine(EAST).machine().now()).warnings())
+                .anyMatch(warning -> warning.contains("its edit waits"))
+                .noneMatch(warning -> warning.contains("was refused"));
+
+        hubs.join("east", "s0", "s1", "s2");
+        hubs.join("west", "s0", "s1", "s2");
+        hubs.run(30);
+
+        assertThat(hubs.hub(EAST).fleet().site("s1").orElseThrow().until()).isEqualTo(at(45));
     }
 
     private TwoHubs cluster(int sites) {

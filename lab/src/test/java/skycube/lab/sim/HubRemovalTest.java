@@ -6,6 +6,7 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,9 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.SiteLocation;
+import skycube.hub.model.Answer;
+import skycube.hub.model.AnswerReply;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.TestHooks;
 import skycube.testing.KnownBug;
 import skycube.wire.ClusterLayout;
@@ -65,6 +69,61 @@ class HubRemovalTest {
     }
 
     @Test
+    void aHubThatIsAddedAgainGivesNoOpenAnswerInPlaceOfAFinalThatItHasDiscarded() {
+        writeOffWhileWestIsRemoved();
+
+        assertThat(hubs.read(WEST, "all", 25)).isInstanceOf(AnswerReply.NotYet.class);
+        hubs.join("east", "west");
+        hubs.run(20);
+        assertThat(hubs.answer(WEST, "all", 25).isFinal()).isTrue();
+    }
+
+    @Test
+    void itKeepsTheFinalsThatNoChangeHasTouchedMeanwhile() {
+        writeOffWhileWestIsRemoved();
+
+        assertThat(hubs.isFinal(WEST, "all", 20)).isTrue();
+    }
+
+    @Test
+    void itKeepsWhatALostSiteHadDeliveredToTheWindowsBeforeItsWriteOff() {
+        hubs.put(EAST, "all", TwoHubs.COUNT);
+        hubs.runUntil(32);
+        hubs.stopSite(1);
+        hubs.runUntil(60);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(50), now));
+        List<Answer.Coverage> before = hubs.answer(WEST, "all", 40).sites();
+        hubs.machine(WEST).kill();
+        hubs.run(10);
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+        edit(file -> TopologyEdits.withUntil(file, "s2", at(1_000)));
+        edit(file -> TopologyEdits.withHubs(file, List.of("east", "west")));
+
+        hubs.machine(WEST).start();
+        hubs.run(20);
+
+        assertThat(hubs.answer(WEST, "all", 40).sites()).hasSize(3).isEqualTo(before);
+    }
+
+    @Test
+    void anOutdatedRemovalSaysHowToAskAlsoWhileAnEmptiedHubLacksASite() {
+        hubs.machine(WEST).kill();
+        hubs.run(10);
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+        edit(file -> TopologyEdits.withHubs(file, List.of("east", "west")));
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.runWhile(() -> hubs.machine(EAST).fleet().isEmpty());
+
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+
+        assertThat(hubs.status(EAST).warnings()).first().asString().contains("it is outdated", "restart this hub once");
+    }
+
+    @Test
     void finalsAreTheSameIfAHiddenSiteIsWrittenOff() {
         giveUpHiddenWestAndS1(hubs);
 
@@ -82,6 +141,23 @@ class HubRemovalTest {
         assertThat(small.answer(WEST, "s1", 100).isFinal())
                 .as("the hubs' finals")
                 .isFalse();
+    }
+
+    /** West is then added again, and does not hear east. */
+    private void writeOffWhileWestIsRemoved() {
+        hubs.put(EAST, "all", TwoHubs.COUNT);
+        hubs.runUntil(100);
+        assertThat(hubs.answer(WEST, "all", 25).isFinal()).isTrue();
+        hubs.machine(WEST).kill();
+        hubs.run(10);
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+        hubs.stopSite(1);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(25), now));
+        hubs.separate("east", "west");
+        hubs.machine(WEST).start();
+        hubs.run(10);
+        edit(file -> TopologyEdits.withHubs(file, List.of("east", "west")));
     }
 
     private static void giveUpHiddenWestAndS1(TwoHubs hubs) {

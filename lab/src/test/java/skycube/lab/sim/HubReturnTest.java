@@ -12,11 +12,13 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import skycube.cube.Span;
+import skycube.hub.model.Answer;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.Cube;
+import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.wire.CopyMessage;
 import skycube.wire.FrameMessage;
@@ -28,19 +30,30 @@ class HubReturnTest {
     @ParameterizedTest
     @EnumSource(names = {"KILL_HUB", "WIPE_HUB"})
     void aFloodedOpenWindowIsNotLoadedAgain(Fault.Kind fault) {
-        Scenario scenario = Scenario.calm(
-                        new TrafficSettings(200, 3_000, 1.1, false, 12),
-                        StandingQuery.of(
-                                QueryModel.by("domain", SelectedValue.TOTAL_BYTES)
-                                        .first(20, QueryModel.Order.DESC),
-                                60))
-                .with(Fault.Kind.FLOOD, 0, 55, 45, 1_000)
-                .with(fault, 0, 80, 10, 0);
         var loads = new CountedLoads();
 
-        Recording.of(scenario, loads);
+        Recording.of(floodedTopList(fault), loads);
 
         assertThat(loads.ofSecondMinute).isZero();
+    }
+
+    /** To load it again would take seconds, and hold up every window of its series. */
+    @ParameterizedTest
+    @EnumSource(names = {"KILL_HUB", "WIPE_HUB"})
+    void norIsOneOfWhichTheSiteKeepsOnlyCaps(Fault.Kind fault) {
+        var loads = new CountedLoads() {
+            @Override
+            public Uplink.Parts uplink(Uplink.Parts parts) {
+                return Tampering.replace(super.uplink(parts), OutboxBudget.class, new OutboxBudget(4 << 20, () -> 0));
+            }
+        };
+
+        var run = Recording.of(floodedTopList(fault), loads);
+
+        assertThat(run.live("q0", 95, 115)).anyMatch(seen -> seen.isDegradedBy("s0", Answer.Degradation.SKETCH));
+        assertThat(loads.ofSecondMinute)
+                .as("only the load for its final answer")
+                .isOne();
     }
 
     @Test
@@ -85,7 +98,18 @@ class HubReturnTest {
         assertThat(Collections.max(requestsByTime.values())).isGreaterThan(3);
     }
 
-    private static final class CountedLoads implements TestHooks {
+    private static Scenario floodedTopList(Fault.Kind fault) {
+        return Scenario.calm(
+                        new TrafficSettings(200, 3_000, 1.1, false, 12),
+                        StandingQuery.of(
+                                QueryModel.by("domain", SelectedValue.TOTAL_BYTES)
+                                        .first(20, QueryModel.Order.DESC),
+                                60))
+                .with(Fault.Kind.FLOOD, 0, 55, 45, 1_000)
+                .with(fault, 0, 80, 10, 0);
+    }
+
+    private static class CountedLoads implements TestHooks {
         int ofSecondMinute;
 
         @Override

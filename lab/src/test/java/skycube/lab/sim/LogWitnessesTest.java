@@ -17,11 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.hub.model.Answer;
-import skycube.hub.model.AnswerReply;
 import skycube.hub.model.SiteStatus;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
-import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.site.uplink.Uplink;
@@ -40,7 +38,7 @@ class LogWitnessesTest {
         TwoHubs hubs = start(TestHooks.UNTOUCHED, sites);
         Answer atEast = restoreWithHubsAwayInTurn(hubs);
 
-        assertThat(isFinal(hubs, WEST, 30)).isFalse();
+        assertThat(hubs.isFinal(WEST, "all", 30)).isFalse();
         assertThat(status(hubs, WEST).refusal()).get().asString().contains("accept-loss s1");
 
         hubs.machine(EAST).start();
@@ -59,7 +57,7 @@ class LogWitnessesTest {
         TwoHubs hubs = start(TestHooks.UNTOUCHED, 4);
         restoreUnseenByTheLastSite(hubs, "s3");
 
-        assertThat(isFinal(hubs, WEST, "s1", 30)).isFalse();
+        assertThat(hubs.isFinal(WEST, "s1", 30)).isFalse();
     }
 
     @Test
@@ -68,7 +66,7 @@ class LogWitnessesTest {
         TwoHubs hubs = start(TestHooks.UNTOUCHED, 3);
         restoreUnseenByTheLastSite(hubs, "s2");
 
-        assertThat(isFinal(hubs, WEST, "s1", 30)).as("a second final").isFalse();
+        assertThat(hubs.isFinal(WEST, "s1", 30)).as("a second final").isFalse();
     }
 
     @Test
@@ -83,7 +81,7 @@ class LogWitnessesTest {
         assertThat(site(hubs).save(null, lost.build())).isPresent();
         hubs.run(1);
         hubs.machine(EAST).kill();
-        startOn(hubs, copy);
+        hubs.restartSiteOn(1, copy);
         hubs.machine(WEST).start();
         hubs.runUntil(95);
 
@@ -106,7 +104,7 @@ class LogWitnessesTest {
         hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(40);
         assertThat(status(hubs, WEST).refusal()).isPresent();
-        assertThat(isFinal(hubs, WEST, 30)).isFalse();
+        assertThat(hubs.isFinal(WEST, "all", 30)).isFalse();
     }
 
     /** Machines that resume from their memory begin no new epoch, and two sites are too few for witnesses. */
@@ -123,13 +121,13 @@ class LogWitnessesTest {
         hubs.runUntil(32);
         hubs.machine(WEST).kill();
         hubs.machine(EAST).kill();
-        startOn(hubs, copy);
+        hubs.restartSiteOn(1, copy);
         hubs.runUntil(80);
         hubs.machine(EAST).start();
         hubs.run(30);
 
         assertThat(status(hubs, EAST).refusal()).isPresent();
-        assertThat(isFinal(hubs, EAST, 60)).isFalse();
+        assertThat(hubs.isFinal(EAST, "all", 60)).isFalse();
     }
 
     @Test
@@ -144,7 +142,24 @@ class LogWitnessesTest {
         hubs.runUntil(60);
 
         assertThat(status(hubs, EAST).refusal()).isEmpty();
-        assertThat(isFinal(hubs, EAST, 40)).isTrue();
+        assertThat(hubs.isFinal(EAST, "all", 40)).isTrue();
+    }
+
+    @Test
+    void aWitnessThatHasGoneBackToAnOldLogRecordsTheOtherLogsAgain() {
+        TwoHubs hubs = start(TestHooks.UNTOUCHED, 4);
+        hubs.runUntil(35);
+        SimulatedLog copy = site(hubs).log().copy();
+        copy.acceptDataLoss();
+        hubs.runUntil(60);
+        hubs.restartSiteOn(1, copy);
+        hubs.runUntil(90);
+
+        hubs.put(EAST, "s0", COUNT + " WHERE site = 's0'");
+        hubs.stopSite(3);
+        hubs.runUntil(140);
+
+        assertThat(hubs.isFinal(EAST, "s0", 110)).isTrue();
     }
 
     private static TwoHubs start(TestHooks seams, int sites) {
@@ -174,28 +189,11 @@ class LogWitnessesTest {
         Answer atEast = hubs.answer(EAST, query, 30);
         assertThat(atEast.isFinal()).isTrue();
         hubs.machine(EAST).kill();
-        startOn(hubs, copy);
+        hubs.restartSiteOn(1, copy);
         meanwhile.run();
         hubs.machine(WEST).start();
         hubs.runUntil(95);
         return atEast;
-    }
-
-    private static void startOn(TwoHubs hubs, SimulatedLog log) {
-        site(hubs).nodes().forEach(SimulatedNode::kill);
-        hubs.producer(1).onLogReplaced();
-        hubs.producer(1).history().onRestore(log);
-        site(hubs).replaceLog(log);
-        hubs.run(1);
-        site(hubs).nodes().forEach(SimulatedNode::start);
-    }
-
-    private static boolean isFinal(TwoHubs hubs, int hub, int second) {
-        return isFinal(hubs, hub, "all", second);
-    }
-
-    private static boolean isFinal(TwoHubs hubs, int hub, String query, int second) {
-        return hubs.read(hub, query, second) instanceof AnswerReply.Found(Answer answer) && answer.isFinal();
     }
 
     private static SimulatedSite site(TwoHubs hubs) {

@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
 
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.hub.model.DeletionResult;
+import skycube.hub.model.QueryRequest;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.SimulatedProcess;
 import skycube.lab.sim.world.TestHooks;
 import skycube.testing.KnownBug;
 
@@ -70,6 +76,98 @@ class OpenBugsTest {
                 hubs.call(TwoHubs.WEST, (hub, now) -> hub.answer("q", TwoHubs.at(25), shown.revision(), now));
 
         assertThat(next).as("the reply to after").isInstanceOf(AnswerReply.Found.class);
+    }
+
+    @Test
+    @KnownBug(value = "both machines that had the deletion are gone", failsWith = "the deleted query")
+    void aDeletionOutlastsTheHubAndTheSiteThatHadIt() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
+        hubs.put(EAST, "q", COUNT);
+        hubs.cut(EAST, "west", "s0", "s2");
+        hubs.cut(TwoHubs.WEST, "s1");
+        hubs.run(10);
+        assertThat(deleteByName(hubs, EAST)).isEqualTo(DeletionResult.DELETED);
+
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.reconnect(EAST);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", TwoHubs.at(20), now));
+
+        assertThat(hubs.hub(EAST).query("q")).as("the deleted query").isEmpty();
+    }
+
+    @Test
+    @KnownBug(
+            value = "the longest gap between reports and the longest detour take 7.5 s each",
+            failsWith = "the late sites")
+    void aSlowlyRefreshedQueryStaysFreshWhenTheWayUpIsCutJustBeforeItsReport() {
+        assertThat(LongStream.of(6_900, 7_050, 7_200).boxed().flatMap(OpenBugsTest::sitesMissingIfCutAfter))
+                .as("the late sites")
+                .isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "an emptied hub knows only the sites of its file", failsWith = "the emptied hub")
+    void anEmptiedHubCatchesUpFromASiteThatItsFileLacks() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
+        hubs.cut(TwoHubs.WEST, "east", "s0", "s1");
+        hubs.machine(TwoHubs.WEST).setFile(TopologyEdits.without(hubs.world().layout(), "s2"));
+        hubs.restartOn(TwoHubs.WEST, new SimulatedHubStore());
+        hubs.run(30);
+
+        assertThat(hubs.machine(TwoHubs.WEST).serving()).as("the emptied hub").isPresent();
+    }
+
+    @Test
+    @KnownBug(value = "the hubs date their reboot by a wrong time", failsWith = "the window after the reboot")
+    void anOverrideSparesTheWindowsThatEndedAfterTheHubsLastReboot() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2);
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        for (int hub : List.of(EAST, TwoHubs.WEST)) {
+            hubs.cut(hub, "s0", "s1");
+            hubs.machine(hub).machine().setClockOff(300_000);
+            hubs.reboot(hub);
+        }
+        hubs.run(10);
+        hubs.setAllClocksOff(0);
+        List.of("east", "west").forEach(hub -> hubs.join(hub, "s0", "s1"));
+        hubs.runUntil(60);
+        hubs.stopSite(1);
+        hubs.runUntil(90);
+
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", TwoHubs.at(60), now));
+        hubs.runUntil(130);
+
+        assertThat(hubs.isFinal(EAST, "s1", 110)).isTrue();
+        assertThat(hubs.isFinal(EAST, "s1", 70))
+                .as("the window after the reboot")
+                .isTrue();
+    }
+
+    /** The leader of s2 can send no more, from that long after its report. It has just spoken, to confirm another query. */
+    private static Stream<String> sitesMissingIfCutAfter(long millis) {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
+        var slow = new QueryRequest("q", COUNT, 120_000, 20_000, 10_000, false, OptionalLong.empty(), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(slow, now));
+        hubs.runUntil(30);
+        List<Answer> shown = hubs.follow(EAST, "q", OptionalLong.empty());
+        hubs.run(1);
+        long through = shown.getLast().sites().getLast().through();
+        hubs.runWhile(() -> shown.getLast().sites().getLast().through() == through);
+
+        SimulatedProcess leader =
+                hubs.world().sites().getLast().leader().orElseThrow().machine();
+        hubs.world()
+                .timeline()
+                .after(
+                        millis,
+                        () -> hubs.world()
+                                .hubs()
+                                .forEach(hub -> hubs.world().network().cut(leader, hub.machine())));
+        hubs.world().timeline().runFor(millis - 400);
+        hubs.put(EAST, "other", COUNT + " WHERE status = 500");
+        hubs.run(15);
+        return shown.stream().flatMap(answer -> answer.missing().stream());
     }
 
     private static DeletionResult deleteByName(TwoHubs hubs, int at) {

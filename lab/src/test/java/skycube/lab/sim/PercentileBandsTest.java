@@ -27,18 +27,63 @@ class PercentileBandsTest {
                             .havingAtLeast(40_000),
                     15));
 
+    private static final QueryModel SLOWEST =
+            QueryModel.by("domain", SelectedValue.MEAN, SelectedValue.P50).first(3, QueryModel.Order.DESC);
+    private static final QueryModel FASTEST = SLOWEST.first(3, QueryModel.Order.ASC);
+
     @Test
     void everyPromiseHoldsThroughRandomFaults() {
+        assertPromisesHold(QUERIES);
+    }
+
+    @Test
+    void soItDoesForTopListsThatOnlyShowTheirPercentiles() {
+        assertPromisesHold(List.of(
+                StandingQuery.of(SLOWEST, 20),
+                StandingQuery.of(FASTEST, 20),
+                StandingQuery.of(
+                        QueryModel.by("region path", SelectedValue.HITS, SelectedValue.P99)
+                                .first(2, QueryModel.Order.ASC),
+                        15)));
+    }
+
+    @Test
+    void aRankingThatNeedsEveryGroupTakesOnlyTheHistogramsThatItShows() {
+        long withoutPercentile =
+                bytesOf(QueryModel.by("domain", SelectedValue.MEAN).first(3, QueryModel.Order.ASC));
+        long allHistograms = bytesOf(FASTEST.first(300, QueryModel.Order.ASC)) - withoutPercentile;
+
+        assertThat(bytesOf(FASTEST) - withoutPercentile).isLessThan(allHistograms / 2);
+    }
+
+    private static long bytesOf(QueryModel query) {
+        Scenario usual = Scenario.of(1);
+        var load = new TrafficSettings(1_000, 100, 0.3, false, usual.load().floodNameBytes());
+        Outcome outcome = Simulation.run(new Scenario(
+                1,
+                usual.sites(),
+                load,
+                usual.memoryBytes(),
+                List.of(StandingQuery.of(query, 30)),
+                List.of(),
+                List.of()));
+        assertThat(outcome.report()).isEmpty();
+
+        return outcome.uplinkBytes().stream().mapToLong(bytes -> bytes).sum();
+    }
+
+    private static void assertPromisesHold(List<StandingQuery> queries) {
         Stream<Outcome> outcomes = LongStream.rangeClosed(Long.getLong("bands.from", 1), Long.getLong("bands.to", 4))
                 .parallel()
-                .mapToObj(seed -> Simulation.run(scenario(seed)));
+                .mapToObj(seed -> Simulation.run(scenario(seed, queries)));
+
         assertThat(outcomes.flatMap(outcome -> outcome.report().stream()).toList())
                 .isEmpty();
     }
 
-    private static Scenario scenario(long seed) {
+    private static Scenario scenario(long seed, List<StandingQuery> queries) {
         Scenario usual = Scenario.of(seed);
         var load = new TrafficSettings(50, 40, 1.1, false, usual.load().floodNameBytes());
-        return new Scenario(seed, usual.sites(), load, usual.memoryBytes(), QUERIES, List.of(), usual.faults());
+        return new Scenario(seed, usual.sites(), load, usual.memoryBytes(), queries, List.of(), usual.faults());
     }
 }

@@ -308,6 +308,23 @@ class RegionChangesTest {
     }
 
     @Test
+    void aRebootDoesNotTakeTheSiteOutOfAnswersThatWereShownWithoutKnowingOfTheProposal() {
+        motions.lose(VoteRequest.Fence.class);
+        restart(WEST, moved);
+        hubs.separate("west", "east");
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.run(30);
+        long start = now() / SLIDE_MILLIS * SLIDE_MILLIS;
+        assertThat(answer("labelled", start).sites()).hasSize(1);
+
+        hubs.join("west", "east");
+        hubs.reboot(EAST);
+        hubs.run(30);
+
+        assertThat(answer("labelled", start).sites()).hasSize(1);
+    }
+
+    @Test
     @KnownBug(value = "no node in reach knows of the proposal", failsWith = "to contain only")
     void emptiedHubsAlsoAllowForWhatOnlyAnAbsentVoterHasAccepted() {
         emptyHubsOnceAcceptedBy("s0");

@@ -28,6 +28,7 @@ import skycube.wire.Message;
 import skycube.wire.MessageCodec;
 import skycube.wire.OrderMessage;
 import skycube.wire.PeerMessage;
+import skycube.wire.SessionMessage;
 
 /** Whatever delays the batches of s0, an answer at west has all that are 15 s old, or names that site as missing. */
 @Execution(CONCURRENT)
@@ -38,6 +39,7 @@ class StaleAnswersTest implements TestHooks {
 
     private boolean areCubesStuck;
     private boolean areFramesSlow;
+    private boolean areClockReadingsLost;
     private boolean areAsksLost;
     private final TwoHubs hubs = new TwoHubs(this);
     private final VirtualTimeScheduler timeline = hubs.world().timeline();
@@ -136,6 +138,26 @@ class StaleAnswersTest implements TestHooks {
         assertThat(namings).isZero();
     }
 
+    @Test
+    void atAHubThatIsCutOffJustAfterKeptFramesOvertookItsClockReading() {
+        timeline.every(
+                50,
+                () -> saved.put(
+                        timeline.now(), hubs.world().sites().getFirst().log().position()));
+        hubs.cutOff(WEST);
+        timeline.runFor(10_500);
+        areClockReadingsLost = true;
+        hubs.join("west", "s0");
+        long joinedAt = timeline.now();
+        hubs.runWhile(() -> hubs.world().network().deliveredAt("s0", "west") < joinedAt);
+        timeline.runFor(300);
+        hubs.cut(WEST, "s0");
+
+        readFor(20);
+
+        assertThat(namings).isPositive();
+    }
+
     /** Checks a reader, one on another thread, and the newest answer of a stream. */
     private void readFor(int seconds) {
         List<Answer> streamed = hubs.follow(WEST, "count", OptionalLong.empty());
@@ -191,6 +213,10 @@ class StaleAnswersTest implements TestHooks {
                 Now now = (Now) arguments[2];
                 arguments[2] = new Now(now.elapsed() + SLOW_MILLIS, now.wall() + SLOW_MILLIS);
                 timeline.after(SLOW_MILLIS, deliver::get);
+                return "nothing is returned";
+            }
+            if (areClockReadingsLost
+                    && MessageCodec.decode((byte[]) arguments[1]) instanceof SessionMessage.ElapsedTime) {
                 return "nothing is returned";
             }
             if (areAsksLost && isOrders(MessageCodec.decode((byte[]) arguments[1]))) {

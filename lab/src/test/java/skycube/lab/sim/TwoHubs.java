@@ -21,7 +21,9 @@ import skycube.hub.model.QueryRequest;
 import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
@@ -104,6 +106,13 @@ final class TwoHubs {
         machine(hub).start();
     }
 
+    /** Starts the hub again on its own disk, without the hint that proves that disk to be current. */
+    void reboot(int hub) {
+        machine(hub).kill();
+        machine(hub).reboot();
+        machine(hub).start();
+    }
+
     /** Restarts the hub with a topology that leaves out the other. */
     void askToRemoveOtherAt(int hub) {
         machine(hub).kill();
@@ -132,6 +141,17 @@ final class TwoHubs {
         world.sites().get(site).nodes().forEach(SimulatedNode::kill);
     }
 
+    /** Stops the site for a second, and starts it on that log in place of its own. */
+    void restartSiteOn(int number, SimulatedLog log) {
+        SimulatedSite site = world.sites().get(number);
+        stopSite(number);
+        producer(number).onLogReplaced();
+        producer(number).history().onRestore(log);
+        site.replaceLog(log);
+        run(1);
+        site.nodes().forEach(SimulatedNode::start);
+    }
+
     HubStatus status(int hub) {
         return hub(hub).status(machine(hub).machine().now());
     }
@@ -143,6 +163,11 @@ final class TwoHubs {
 
     Answer answer(int hub, String query, int second) {
         return ((AnswerReply.Found) read(hub, query, second)).answer();
+    }
+
+    /** False also if the hub gives no answer. */
+    boolean isFinal(int hub, String query, int second) {
+        return read(hub, query, second) instanceof AnswerReply.Found(Answer answer) && answer.isFinal();
     }
 
     /** Returns a list to which the stream's answers are added. */

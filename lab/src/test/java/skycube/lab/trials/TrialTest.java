@@ -98,6 +98,27 @@ class TrialTest {
     }
 
     @Test
+    void aListingIsNotDegradedWhileTheNamesOfAnIdleSitesFirstRecordsCross() {
+        // On this link the first names outlast the usual hold of 2 s, and no later refresh does.
+        var setup = new Setup(
+                "first names",
+                DesignVariant.BUILT,
+                Setup.layout(2),
+                List.of(new TotalledBatches(Profile.DEFAULT.withDomains(40_000), "reel", 20_000)),
+                List.of(new Query("listing", "SELECT domain, count(*) FROM requests GROUP BY domain", 60)),
+                List.of(),
+                28_000,
+                60,
+                1);
+        var findings = new Findings();
+        var trial = new Trial(setup, findings);
+
+        assertThat(trial.run().stalestMillis()).isLessThan(15_000);
+        assertThat(findings.examples()).isEmpty();
+        assertThat(trial.degradedAnswers()).isZero();
+    }
+
+    @Test
     void theRelaySparesASiteNearlyHalfOfItsBytes() {
         TrialMetricsCollector relayed = run(setup(DesignVariant.BUILT, QueryMixGenerator.HEADLINE, USUAL_LINK, 2));
         TrialMetricsCollector direct = run(setup(DesignVariant.BOTH_HUBS, QueryMixGenerator.HEADLINE, USUAL_LINK, 2));

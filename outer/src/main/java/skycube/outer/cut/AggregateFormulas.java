@@ -22,8 +22,8 @@ import skycube.outer.tree.DuckDbSyntaxService;
 /** Spells an aggregate over records as a formula over the {@link SiteAggregate}s that sites keep. */
 final class AggregateFormulas {
     private final RecordsRead read;
-    private final DuckDbSyntaxService engine;
-    private final RecordPredicateTranslator tests;
+    private final DuckDbSyntaxService syntax;
+    private final RecordPredicateTranslator predicates;
     private final MonotoneExpressions monotone;
     private final boolean mustMerge;
     private final boolean hasRecords;
@@ -32,12 +32,12 @@ final class AggregateFormulas {
      * @param mustMerge whether the hub joins several of the part's groups into one, which it cannot do with percentiles
      * @param hasRecords whether each group has at least one record
      */
-    AggregateFormulas(RecordsRead read, RecordPredicateTranslator tests, boolean mustMerge, boolean hasRecords) {
+    AggregateFormulas(RecordsRead read, RecordPredicateTranslator predicates, boolean mustMerge, boolean hasRecords) {
         this.read = read;
-        this.tests = tests;
+        this.predicates = predicates;
         this.mustMerge = mustMerge;
         this.hasRecords = hasRecords;
-        engine = read.engine();
+        syntax = read.syntax();
         monotone = new MonotoneExpressions(read);
     }
 
@@ -47,7 +47,7 @@ final class AggregateFormulas {
             return Optional.empty();
         }
         return member(call, "filter")
-                .map(tests::passing)
+                .map(predicates::passing)
                 .orElse(Optional.of(RecordPredicate.TRUE))
                 .flatMap(filter -> childrenOf(call).isEmpty()
                         ? Optional.of(SiteAggregate.count(filter).node())
@@ -60,7 +60,7 @@ final class AggregateFormulas {
      */
     JsonNode withExtremeAsTotal(JsonNode call) {
         RecordPredicate filter =
-                member(call, "filter").flatMap(tests::passingOnlyRecords).orElse(RecordPredicate.TRUE);
+                member(call, "filter").flatMap(predicates::passingOnlyRecords).orElse(RecordPredicate.TRUE);
         return ArgMinMaxAggregate.of(call)
                 .filter(_ -> !read.records().areOptional())
                 .flatMap(pick -> split(pick.value(), filter)
@@ -74,7 +74,9 @@ final class AggregateFormulas {
     /** Totals know nothing of the rows that a join adds. */
     private boolean skipsRowsWithoutRecord(JsonNode call) {
         return !read.records().areOptional()
-                || member(call, "filter").flatMap(tests::passingOnlyRecords).isPresent()
+                || member(call, "filter")
+                        .flatMap(predicates::passingOnlyRecords)
+                        .isPresent()
                 || childrenOf(call).stream().limit(1).anyMatch(read::isNullWithoutRecord);
     }
 
@@ -89,7 +91,7 @@ final class AggregateFormulas {
                 .flatMap(type -> (switch (name) {
                             case "sum" -> split(asNumber(argument), filter).flatMap(this::sum);
                             case "countif" ->
-                                split(asNumber(engine.cast(argument, "BOOLEAN")), filter)
+                                split(asNumber(syntax.cast(argument, "BOOLEAN")), filter)
                                         .flatMap(this::sum);
                             case "avg" ->
                                 type.equals("DOUBLE")
@@ -102,11 +104,11 @@ final class AggregateFormulas {
                             case "bool_or" ->
                                 split(asNumber(argument), filter)
                                         .flatMap(this::sum)
-                                        .map(sum -> engine.template("_0 > 0", sum));
+                                        .map(sum -> syntax.template("_0 > 0", sum));
                             case "bool_and" ->
-                                split(asNumber(engine.template("NOT _0", argument)), filter)
+                                split(asNumber(syntax.template("NOT _0", argument)), filter)
                                         .flatMap(this::sum)
-                                        .map(sum -> engine.template("_0 = 0", sum));
+                                        .map(sum -> syntax.template("_0 = 0", sum));
                             case "median", "quantile_disc", "quantile_cont" ->
                                 mustMerge ? Optional.<JsonNode>empty() : percentiles(call, filter);
                             default -> Optional.<JsonNode>empty();
@@ -115,15 +117,16 @@ final class AggregateFormulas {
                                         .filter(total -> total.type().equals(type))
                                         .isPresent()
                                 ? formula
-                                : engine.cast(formula, type)));
+                                : syntax.cast(formula, type)));
     }
 
     private JsonNode asNumber(JsonNode value) {
-        return read.typeOf(value).equals(Optional.of("BOOLEAN")) ? engine.cast(value, "INTEGER") : value;
+        return read.typeOf(value).equals(Optional.of("BOOLEAN")) ? syntax.cast(value, "INTEGER") : value;
     }
 
     private Optional<Split> split(JsonNode value, RecordPredicate filter) {
-        return tests.pieces()
+        return predicates
+                .pieces()
                 .of(value)
                 .map(split -> new Split(
                         split.pieces().stream()
@@ -152,17 +155,17 @@ final class AggregateFormulas {
                         .apply(
                                 term.column().isEmpty() || mayStayNull
                                         ? total
-                                        : engine.template("coalesce(_0, 0)", total)));
+                                        : syntax.template("coalesce(_0, 0)", total)));
             }
         }
         JsonNode sum = terms.stream()
-                .reduce((left, right) -> engine.template("_0 + _1", left, right))
+                .reduce((left, right) -> syntax.template("_0 + _1", left, right))
                 .orElse(integer(0));
         return Optional.of(isNullWhenItShouldBe ? sum : ifAny(split.whereDefined(), sum));
     }
 
     private JsonNode ifAny(RecordPredicate test, JsonNode value) {
-        return engine.template(
+        return syntax.template(
                 "CASE WHEN _0 > 0 THEN _1 END", SiteAggregate.count(test).node(), value);
     }
 
@@ -180,7 +183,7 @@ final class AggregateFormulas {
         // Dividing by a count of 0 gives null, so the sum need not be null itself.
         return sum(split)
                 .map(sum -> is(sum, "CASE_EXPR") ? sum.at("/case_checks/0/then_expr") : sum)
-                .map(sum -> engine.template(
+                .map(sum -> syntax.template(
                         "_0 / _1",
                         sum,
                         SiteAggregate.count(split.whereDefined()).node()));
@@ -189,7 +192,7 @@ final class AggregateFormulas {
     private Optional<JsonNode> extreme(String name, Split split) {
         String pick = name.equals("min") ? "least(_0, _1)" : "greatest(_0, _1)";
         return Lists.eachOrNone(split.pieces(), piece -> extreme(name, piece))
-                .flatMap(extremes -> extremes.stream().reduce((left, right) -> engine.template(pick, left, right)));
+                .flatMap(extremes -> extremes.stream().reduce((left, right) -> syntax.template(pick, left, right)));
     }
 
     private Optional<JsonNode> extreme(String name, Piece piece) {
@@ -211,7 +214,7 @@ final class AggregateFormulas {
                         .flatMap(piece -> Lists.eachOrNone(
                                         percentile.fractions(), fraction -> percentile(percentile, fraction, piece))
                                 .map(values -> percentile.isList()
-                                        ? ifAny(piece.when(), with(engine.template("list_value()"), "children", values))
+                                        ? ifAny(piece.when(), with(syntax.template("list_value()"), "children", values))
                                         : values.getFirst())));
     }
 

@@ -35,15 +35,15 @@ final class AggregationPartPlanner {
     record Share(PartKeys keys, List<JsonNode> groups, List<JsonNode> calls) {}
 
     private final RecordsRead read;
-    private final RecordPredicateTranslator tests;
+    private final RecordPredicateTranslator predicates;
     private final Selection written;
     private final Selection selection;
     private final List<Share> shares = new ArrayList<>();
 
     /** @param maxParts how many it may take */
-    AggregationPartPlanner(RecordsRead read, RecordPredicateTranslator tests, Selection written, int maxParts) {
+    AggregationPartPlanner(RecordsRead read, RecordPredicateTranslator predicates, Selection written, int maxParts) {
         this.read = read;
-        this.tests = tests;
+        this.predicates = predicates;
         this.written = written;
         Selection ifAligned = withFormulas(false);
         Share whole = shareOf(written.groups(), ifAligned.calls());
@@ -104,9 +104,9 @@ final class AggregationPartPlanner {
                 : share.keys()
                         .computed(value)
                         .map(key -> key.isNull().not())
-                        .or(() -> tests.pieces().of(value).map(PiecewiseSplitter.Split::whereDefined));
+                        .or(() -> predicates.pieces().of(value).map(PiecewiseSplitter.Split::whereDefined));
         return hasValue.flatMap(test -> member(call, "filter")
-                        .map(tests::passing)
+                        .map(predicates::passing)
                         .orElse(Optional.of(RecordPredicate.TRUE))
                         .map(test::and))
                 .map(SiteAggregate::groupsWith);
@@ -115,7 +115,7 @@ final class AggregationPartPlanner {
     private Selection withFormulas(boolean mustMerge) {
         boolean hasRecords =
                 !read.records().areOptional() && written.groupingSets().stream().noneMatch(List::isEmpty);
-        var formulas = new AggregateFormulas(read, tests, mustMerge, hasRecords);
+        var formulas = new AggregateFormulas(read, predicates, mustMerge, hasRecords);
         return written.rewritten(tree -> rewrite(
                 tree,
                 node -> isQuery(node)
@@ -178,10 +178,10 @@ final class AggregationPartPlanner {
         read.records().filters().forEach(keys::require);
         if (read.records().areOptional()) {
             // A part without keys would have a row even without records.
-            keys.require(read.records().isPresent(read.engine()));
+            keys.require(read.records().isPresent(read.syntax()));
         }
         read.records().joins().forEach(join -> member(join.node(), "condition").ifPresent(keys::require));
-        calls.forEach(call -> WeightedAggregates.inputsOf(call, tests).forEach(keys::require));
+        calls.forEach(call -> WeightedAggregates.inputsOf(call, predicates).forEach(keys::require));
         return new Share(keys, groups, calls);
     }
 

@@ -29,7 +29,7 @@ import skycube.outer.tree.DuckDbSyntaxService;
  *
  * @param withheld the most that withheld records can add to a count or sum
  */
-record BoundsSqlWriter(DuckDbSyntaxService engine, Function<JsonNode, Optional<JsonNode>> withheld) {
+record BoundsSqlWriter(DuckDbSyntaxService syntax, Function<JsonNode, Optional<JsonNode>> withheld) {
     /** An end that is null is no limit. */
     record Ends(JsonNode low, JsonNode high, boolean isNeverNegative) {
         Ends map(UnaryOperator<JsonNode> rising) {
@@ -58,9 +58,9 @@ record BoundsSqlWriter(DuckDbSyntaxService engine, Function<JsonNode, Optional<J
     }
 
     private Ends ofSum(JsonNode value) {
-        JsonNode low = engine.template("coalesce(_0, 0)", aliased(value, ""));
+        JsonNode low = syntax.template("coalesce(_0, 0)", aliased(value, ""));
         return new Ends(
-                low, engine.template("_0 + _1", low, withheld.apply(value).orElseGet(this::noLimit)), true);
+                low, syntax.template("_0 + _1", low, withheld.apply(value).orElseGet(this::noLimit)), true);
     }
 
     private Optional<Ends> ofNumber(JsonNode value) {
@@ -69,7 +69,7 @@ record BoundsSqlWriter(DuckDbSyntaxService engine, Function<JsonNode, Optional<J
             return Constant.isNumberType(total.type()) ? ofTotal(value, total) : Optional.empty();
         }
         if (Constant.isConstant(value)) {
-            return engine.evaluate(value)
+            return syntax.evaluate(value)
                     .flatMap(Constant::number)
                     .map(number -> new Ends(value, value, number.signum() >= 0));
         }
@@ -129,6 +129,6 @@ record BoundsSqlWriter(DuckDbSyntaxService engine, Function<JsonNode, Optional<J
     }
 
     private JsonNode noLimit() {
-        return engine.template("CAST(NULL AS BIGINT)");
+        return syntax.template("CAST(NULL AS BIGINT)");
     }
 }

@@ -46,9 +46,9 @@ record ClausePushdown(SiteQueryDraft part, List<JsonNode> having, boolean isOrde
         boolean decidesRows = order.isPresent()
                 && left.isEmpty()
                 && !dropsGroups
-                && new RankingWindowFunctions(printer.engine(), selection).needsOnlyFirstGroups();
+                && new RankingWindowFunctions(printer.syntax(), selection).needsOnlyFirstGroups();
         OptionalLong limit = decidesRows && selection.limit().isPresent()
-                ? rowsNeeded(selection.limit().get(), printer.engine())
+                ? rowsNeeded(selection.limit().get(), printer.syntax())
                 : OptionalLong.empty();
         return new ClausePushdown(
                 new SiteQueryDraft(part.schema(), part.where(), part.keys(), folded, order.orElse(List.of()), limit),
@@ -57,7 +57,7 @@ record ClausePushdown(SiteQueryDraft part, List<JsonNode> having, boolean isOrde
     }
 
     /** The LIMIT and the OFFSET together. It is empty unless they are plain numbers. */
-    static OptionalLong rowsNeeded(JsonNode modifier, DuckDbSyntaxService engine) {
+    static OptionalLong rowsNeeded(JsonNode modifier, DuckDbSyntaxService syntax) {
         if (!is(modifier, "LIMIT_MODIFIER") || !modifier.hasNonNull("limit")) {
             return OptionalLong.empty();
         }
@@ -65,7 +65,7 @@ record ClausePushdown(SiteQueryDraft part, List<JsonNode> having, boolean isOrde
                         List.of(
                                 modifier.get("limit"),
                                 member(modifier, "offset").orElse(integer(0))),
-                        count -> engine.evaluate(engine.cast(count, "BIGINT"))
+                        count -> syntax.evaluate(syntax.cast(count, "BIGINT"))
                                 .flatMap(Constant::number)
                                 .filter(number -> number.signum() >= 0))
                 .stream()

@@ -20,7 +20,7 @@ import skycube.outer.tree.DuckDbSyntaxService;
 
 /** Prints an expression over a part's groups in the sites' dialect, so that the part itself can compute, test and sort by it. */
 record GroupExpressionPrinter(
-        DuckDbSyntaxService engine, PartKeys keys, Predicate<String> isValue, Predicate<String> isCondition) {
+        DuckDbSyntaxService syntax, PartKeys keys, Predicate<String> isValue, Predicate<String> isCondition) {
     private static final Set<String> FUNCTIONS = Set.of("round", "floor", "ceil", "abs", "greatest", "least");
 
     /** It is empty unless the dialect has the expression, whose aggregates must have become {@link SiteAggregate}s. */
@@ -34,7 +34,7 @@ record GroupExpressionPrinter(
 
     private Optional<String> print(JsonNode node) {
         if (Constant.isConstant(node)) {
-            return engine.evaluate(node).flatMap(constant -> literal(constant, node));
+            return syntax.evaluate(node).flatMap(constant -> literal(constant, node));
         }
         return SiteAggregate.of(node)
                 .map(SiteAggregate::sql)
@@ -92,7 +92,7 @@ record GroupExpressionPrinter(
     private JsonNode withoutNullIfZero(JsonNode divisor) {
         JsonNode bare = divisor.path("else_expr");
         return is(divisor, "CASE_EXPR")
-                        && same(engine.template("CASE WHEN _0 = 0 THEN NULL ELSE _0 END", bare), divisor)
+                        && same(syntax.template("CASE WHEN _0 = 0 THEN NULL ELSE _0 END", bare), divisor)
                 ? bare
                 : divisor;
     }
@@ -121,7 +121,7 @@ record GroupExpressionPrinter(
             return Optional.of("nullif(0, 0)").filter(_ -> constant.type().equals("\"NULL\""));
         }
         if (Constant.isTimeType(constant.type())) {
-            return engine.evaluate(engine.template("CAST(_0 AS TIMESTAMP)", node))
+            return syntax.evaluate(syntax.template("CAST(_0 AS TIMESTAMP)", node))
                     .map(time -> "TIMESTAMP '" + time.text() + "'");
         }
         return switch (constant.type()) {

@@ -35,7 +35,7 @@ import skycube.outer.tree.DuckDbSyntaxService;
  */
 final class GroupTable {
     private final RecordsRead read;
-    private final DuckDbSyntaxService engine;
+    private final DuckDbSyntaxService syntax;
     private final PartKeys keys;
     private final String name;
     private final UnaryOperator<JsonNode> cutSubqueries;
@@ -55,7 +55,7 @@ final class GroupTable {
         this.read = read;
         this.keys = keys;
         this.cutSubqueries = cutSubqueries;
-        engine = read.engine();
+        syntax = read.syntax();
         name = read.records().alias() + "_"
                 + number; // A subquery may refer to its columns, so no other table has their names.
     }
@@ -85,7 +85,7 @@ final class GroupTable {
 
     /** How many rows the query itself has in a row's place: its records, or one if a join has given it none. */
     JsonNode weight() {
-        return column(engine.template("coalesce(_0, 1)", ofPart(SiteAggregate.count(RecordPredicate.TRUE))));
+        return column(syntax.template("coalesce(_0, 1)", ofPart(SiteAggregate.count(RecordPredicate.TRUE))));
     }
 
     /** The column with the place of the part's row. */
@@ -110,16 +110,16 @@ final class GroupTable {
 
     /** The sum of a column over the part's rows, each taken once. */
     JsonNode sumOnce(JsonNode value) {
-        return engine.template(repeatsRows ? "sum(_0) FILTER (WHERE _1 = 0)" : "sum(_0)", value, copy());
+        return syntax.template(repeatsRows ? "sum(_0) FILTER (WHERE _1 = 0)" : "sum(_0)", value, copy());
     }
 
     /** The total of a group's rows. One that cannot be merged belongs to an aligned part, where each group has one row. */
     JsonNode merged(SiteAggregate total) {
         JsonNode column = total(total);
         if (!total.merge().addsUp()) {
-            return engine.template(total.merge() == OutputMergeRule.MAX ? "max(_0)" : "min(_0)", column);
+            return syntax.template(total.merge() == OutputMergeRule.MAX ? "max(_0)" : "min(_0)", column);
         }
-        return total.isCount() ? engine.template("CAST(coalesce(_0, 0) AS BIGINT)", sumOnce(column)) : sumOnce(column);
+        return total.isCount() ? syntax.template("CAST(coalesce(_0, 0) AS BIGINT)", sumOnce(column)) : sumOnce(column);
     }
 
     /**
@@ -129,11 +129,11 @@ final class GroupTable {
      */
     JsonNode finish(SiteQueryDraft part, boolean dropsEmptyGroup, SiteQueryCollector parts) {
         JsonNode copies = aliased(
-                engine.template("unnest(range(_0))", weight()), namesOf(copy()).getFirst());
+                syntax.template("unnest(range(_0))", weight()), namesOf(copy()).getFirst());
         var conditions = new ArrayList<>(
                 read.records().filters().stream().map(this::overKeys).toList());
         if (dropsEmptyGroup) {
-            conditions.add(engine.template("_0 > 0", ofPart(SiteAggregate.count(RecordPredicate.TRUE))));
+            conditions.add(syntax.template("_0 > 0", ofPart(SiteAggregate.count(RecordPredicate.TRUE))));
         }
         ObjectNode rows = namedTable("", read.records().alias());
         JsonNode joined = read.records().joinedTo(rows, this::overKeys, cutSubqueries);
@@ -141,7 +141,6 @@ final class GroupTable {
                 part,
                 SiteQueryDraft.numbered(outputs.stream().map(PartOutput::sql).toList()),
                 merges(),
-                SemiJoinKeyFilter.of(read, cutSubqueries),
                 read.records().place());
         rows.put(
                 "table_name",
@@ -159,8 +158,8 @@ final class GroupTable {
     /** What the sites withhold of a total that the finished table has, over all groups. It is null if that is not known. */
     JsonNode withheld(SiteAggregate total) {
         String column = SiteQueryDraft.nameOf(outputs.indexOf(new PartOutput(total.sql(), total.merge())));
-        return engine.cast(
-                engine.template("(SELECT " + column + " FROM " + CutQuery.tableOfWithheld(partNumber) + ")"),
+        return syntax.cast(
+                syntax.template("(SELECT " + column + " FROM " + CutQuery.tableOfWithheld(partNumber) + ")"),
                 total.type());
     }
 
@@ -173,7 +172,7 @@ final class GroupTable {
     }
 
     private JsonNode ofPart(SiteAggregate total) {
-        return engine.cast(
+        return syntax.cast(
                 columnRef(read.records().alias(), SiteQueryDraft.nameOf(output(total.sql(), total.merge()))),
                 total.type());
     }
@@ -182,7 +181,7 @@ final class GroupTable {
         return columns.isEmpty()
                 ? select
                 : selectFrom(
-                        Lists.concat(List.of(engine.template("*")), columns),
+                        Lists.concat(List.of(syntax.template("*")), columns),
                         subqueryTable(select, "_groups", List.of()));
     }
 
@@ -191,7 +190,7 @@ final class GroupTable {
         JsonNode decoded = rewrite(
                 expression,
                 node -> keys.computed(node)
-                        .map(value -> value.decoded(key(value.column()), engine))
+                        .map(value -> value.decoded(key(value.column()), syntax))
                         .or(() -> SiteAggregate.of(node).map(this::ofPart))
                         .orElse(null));
         return withKeys(cutSubqueries.apply(guarded(decoded, read)));
@@ -209,7 +208,7 @@ final class GroupTable {
                     && !contains(
                             node, part -> isSubquery(part) || functionOf(part).equals("error"));
             return canBeTried && !isJoinOnColumns(node) && !isCorrelated(node, read)
-                    ? read.engine().template("try(_0)", aliased(guardedWithin(node, read), ""))
+                    ? read.syntax().template("try(_0)", aliased(guardedWithin(node, read), ""))
                     : null;
         });
     }
@@ -258,7 +257,7 @@ final class GroupTable {
                 read.records().alias(),
                 SiteQueryDraft.nameOf(
                         output(keys.all().get(keys.placeOf(column)).sql(), OutputMergeRule.KEY)));
-        return RecordColumns.typeOf(column).equals("BIGINT") ? engine.cast(key, "BIGINT") : key;
+        return RecordColumns.typeOf(column).equals("BIGINT") ? syntax.cast(key, "BIGINT") : key;
     }
 
     private JsonNode column(JsonNode value) {

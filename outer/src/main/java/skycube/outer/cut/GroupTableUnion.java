@@ -20,23 +20,23 @@ import skycube.outer.tree.NodeFactory;
  */
 final class GroupTableUnion {
     private final RecordsRead read;
-    private final DuckDbSyntaxService engine;
-    private final RecordPredicateTranslator tests;
-    private final AggregationPartPlanner layout;
+    private final DuckDbSyntaxService syntax;
+    private final RecordPredicateTranslator predicates;
+    private final AggregationPartPlanner partPlanner;
     private final Selection selection;
     private final List<GroupTable> tables = new ArrayList<>();
 
     GroupTableUnion(
             RecordsRead read,
-            RecordPredicateTranslator tests,
-            AggregationPartPlanner layout,
+            RecordPredicateTranslator predicates,
+            AggregationPartPlanner partPlanner,
             UnaryOperator<JsonNode> cutSubqueries) {
         this.read = read;
-        this.tests = tests;
-        this.layout = layout;
-        engine = read.engine();
-        selection = layout.selection();
-        for (AggregationPartPlanner.Share share : layout.shares()) {
+        this.predicates = predicates;
+        this.partPlanner = partPlanner;
+        syntax = read.syntax();
+        selection = partPlanner.selection();
+        for (AggregationPartPlanner.Share share : partPlanner.shares()) {
             var table = new GroupTable(read, share.keys(), tables.size(), cutSubqueries);
             share.groups().stream()
                     .map(this::placeOf)
@@ -100,15 +100,17 @@ final class GroupTableUnion {
      */
     JsonNode isRealGroup() {
         return selection.hasPlainGroups() || selection.groups().isEmpty() || tables.size() == 1
-                ? engine.template("count(*) >= 0")
-                : engine.template("count(_0) > 0 OR _1", mainTable().weight(), isSet(List.of()));
+                ? syntax.template("count(*) >= 0")
+                : syntax.template("count(_0) > 0 OR _1", mainTable().weight(), isSet(List.of()));
     }
 
     /** Adds the parts, once all columns have been asked for, and returns the table of all their rows. */
     JsonNode finish(Function<PartKeys, SiteQueryDraft> partOf, SiteQueryCollector parts) {
         JsonNode all = tables.stream()
                 .map(table -> table.finish(
-                        partOf.apply(table.keys()), table.keys().all().isEmpty() && !layout.isMainPartAligned(), parts))
+                        partOf.apply(table.keys()),
+                        table.keys().all().isEmpty() && !partPlanner.isMainPartAligned(),
+                        parts))
                 .reduce(NodeFactory::unionByName)
                 .orElseThrow();
         return subqueryTable(all, "_groups", List.of());
@@ -116,12 +118,12 @@ final class GroupTableUnion {
 
     /** Each grouping set takes the total from its own part. */
     private JsonNode ofEachSet(SiteAggregate total) {
-        JsonNode choice = engine.template("NULL");
+        JsonNode choice = syntax.template("NULL");
         for (List<JsonNode> set : selection.groupingSets()) {
-            choice = engine.template(
+            choice = syntax.template(
                     "if(_0, _1, _2)",
                     isSet(set),
-                    tables.get(layout.shareOfSet(set)).merged(total),
+                    tables.get(partPlanner.shareOfSet(set)).merged(total),
                     choice);
         }
         return choice;
@@ -129,23 +131,27 @@ final class GroupTableUnion {
 
     private JsonNode isSet(List<JsonNode> set) {
         return selection.groups().stream()
-                .map(group -> engine.template(
+                .map(group -> syntax.template(
                         set.stream().anyMatch(member -> same(member, group)) ? "grouping(_0) = 0" : "grouping(_0) = 1",
                         groupOf(group).orElseThrow()))
-                .reduce(engine.template("true"), (left, right) -> engine.template("_0 AND _1", left, right));
+                .reduce(syntax.template("true"), (left, right) -> syntax.template("_0 AND _1", left, right));
     }
 
     private Optional<SiteAggregate> asTotal(JsonNode call) {
-        return layout.asTotal(call, layout.shares().get(shareOf(call)));
+        return partPlanner.asTotal(call, partPlanner.shares().get(shareOf(call)));
     }
 
     private WeightedAggregates weighted(JsonNode call) {
         return new WeightedAggregates(
-                read, tests, tables.get(shareOf(call)), Optional.of(groups()).filter(_ -> selection.hasPlainGroups()));
+                read,
+                predicates,
+                tables.get(shareOf(call)),
+                Optional.of(groups()).filter(_ -> selection.hasPlainGroups()));
     }
 
     private int shareOf(JsonNode call) {
-        return Lists.placeWhere(layout.shares(), share -> share.calls().stream().anyMatch(own -> same(own, call)));
+        return Lists.placeWhere(
+                partPlanner.shares(), share -> share.calls().stream().anyMatch(own -> same(own, call)));
     }
 
     private int placeOf(JsonNode expression) {

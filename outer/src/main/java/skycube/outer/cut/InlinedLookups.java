@@ -101,14 +101,14 @@ record InlinedLookups(RecordsRead read, JsonNode table, JsonNode own, JsonNode t
                 .map(rows -> "SELECT (%s)[list_position(%s, x)]".formatted(listOf(rows, 1), listOf(rows, 0)))
                 .filter(sql -> sql.length() <= MAX_CHARACTERS)
                 .map(sql -> rewrite(
-                        read.engine().parse(sql).at("/select_list/0"), node -> is(node, "COLUMN_REF") ? own : null));
+                        read.syntax().parse(sql).at("/select_list/0"), node -> is(node, "COLUMN_REF") ? own : null));
     }
 
     /** Each key of the lookup with its value in that column. It is empty if a record could find two partners. */
     private Optional<ResultTable> keysWith(JsonNode column) {
-        JsonNode condition = allOf(Lists.concat(partners, List.of(read.engine().template("_0 IS NOT NULL", theirs))));
-        String pairs = read.engine().print(with(selectFrom(List.of(theirs, column), table), "where_clause", condition));
-        return read.engine()
+        JsonNode condition = allOf(Lists.concat(partners, List.of(read.syntax().template("_0 IS NOT NULL", theirs))));
+        String pairs = read.syntax().print(with(selectFrom(List.of(theirs, column), table), "where_clause", condition));
+        return read.syntax()
                 .query(pairs + " ORDER BY 1 LIMIT " + (MAX_ROWS + 1))
                 .filter(rows -> rows.size() <= MAX_ROWS
                         && rows.stream().map(List::getFirst).distinct().count() == rows.size()

@@ -35,9 +35,9 @@ record LinearSum(List<Term> terms) {
             Pattern.compile("U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|DECIMAL|DOUBLE");
 
     static Optional<LinearSum> of(JsonNode value, RecordsRead read) {
-        DuckDbSyntaxService engine = read.engine();
+        DuckDbSyntaxService syntax = read.syntax();
         if (Constant.isConstant(value)) {
-            return engine.evaluate(value).flatMap(constant -> ofConstant(constant, value, engine));
+            return syntax.evaluate(value).flatMap(constant -> ofConstant(constant, value, syntax));
         }
         if (read.columnOf(value).orElse(null) instanceof Column column) {
             return Optional.of(new LinearSum(List.of(new Term(Optional.of(column), total -> total))))
@@ -62,28 +62,28 @@ record LinearSum(List<Term> terms) {
                 && IntStream.range(0, 1 << columns.size())
                         .mapToObj(corner -> read.replacing(
                                 value, column -> read.valueAt(column, (corner >> columns.indexOf(column) & 1) == 1)))
-                        .allMatch(corner -> read.engine()
+                        .allMatch(corner -> read.syntax()
                                 .evaluate(corner)
                                 .map(Constant::text)
                                 .isPresent());
     }
 
-    private static Optional<LinearSum> ofConstant(Constant constant, JsonNode value, DuckDbSyntaxService engine) {
+    private static Optional<LinearSum> ofConstant(Constant constant, JsonNode value, DuckDbSyntaxService syntax) {
         return constant.number().map(number -> {
             UnaryOperator<JsonNode> scale = number.equals(BigDecimal.ONE)
                     ? count -> count
-                    : count -> engine.template("CAST(_0 AS HUGEINT) * _1", count, value);
+                    : count -> syntax.template("CAST(_0 AS HUGEINT) * _1", count, value);
             return new LinearSum(number.signum() == 0 ? List.of() : List.of(new Term(Optional.empty(), scale)));
         });
     }
 
     private static Optional<LinearSum> ofArithmetic(String operator, List<JsonNode> operands, RecordsRead read) {
-        DuckDbSyntaxService engine = read.engine();
+        DuckDbSyntaxService syntax = read.syntax();
         if (operator.equals("+") || operator.equals("-")) {
             return Lists.eachOrNone(operands, operand -> of(operand, read)).map(sums -> {
                 LinearSum last = operator.equals("+")
                         ? sums.getLast()
-                        : sums.getLast().then(total -> engine.template("-_0", total));
+                        : sums.getLast().then(total -> syntax.template("-_0", total));
                 return sums.size() == 1 ? last : new LinearSum(Lists.concat(sums.getFirst().terms, last.terms));
             });
         }
@@ -92,12 +92,12 @@ record LinearSum(List<Term> terms) {
         }
         List<JsonNode> constantLast =
                 operator.equals("*") && Constant.isConstant(operands.getFirst()) ? operands.reversed() : operands;
-        return engine.evaluate(constantLast.getLast())
+        return syntax.evaluate(constantLast.getLast())
                 .filter(factor -> !factor.type().equals("FLOAT"))
                 .flatMap(Constant::number)
                 .flatMap(_ -> of(constantLast.getFirst(), read)
                         .map(sum -> sum.then(
-                                total -> engine.template("_0 " + operator + " _1", total, constantLast.getLast()))));
+                                total -> syntax.template("_0 " + operator + " _1", total, constantLast.getLast()))));
     }
 
     private LinearSum then(UnaryOperator<JsonNode> next) {

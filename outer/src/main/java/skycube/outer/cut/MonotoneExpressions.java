@@ -50,12 +50,12 @@ record MonotoneExpressions(RecordsRead read) {
         }
         return read.valueAtEnd(expression, false)
                 .filter(least -> least.text() != null)
-                .flatMap(_ -> where(read.engine().template("_0 IS NOT NULL", expression), column));
+                .flatMap(_ -> where(read.syntax().template("_0 IS NOT NULL", expression), column));
     }
 
     boolean rises(JsonNode expression) {
         JsonNode falls = comparison("COMPARE_GREATERTHAN", read.atEnd(expression, false), read.atEnd(expression, true));
-        return read.engine().evaluate(falls).map(Constant::text).equals(Optional.of("false"));
+        return read.syntax().evaluate(falls).map(Constant::text).equals(Optional.of("false"));
     }
 
     /**
@@ -72,13 +72,13 @@ record MonotoneExpressions(RecordsRead read) {
     /** The least value for which the condition is not what it is for 0, or one beyond all. */
     private Optional<Long> firstChange(JsonNode condition, Column column, String first) {
         JsonNode ofValue = read.replacing(
-                condition, _ -> read.engine().template(column instanceof Column.Time ? "epoch_ms(_v)" : "_v"));
-        String sql = read.engine().printExpression(read.engine().template("try(_0)", ofValue));
+                condition, _ -> read.syntax().template(column instanceof Column.Time ? "epoch_ms(_v)" : "_v"));
+        String sql = read.syntax().printExpression(read.syntax().template("try(_0)", ofValue));
         long unchanged = 0;
         long changed = RecordColumns.greatest(column) + 1;
         while (changed - unchanged > 1) {
             long stride = Math.ceilDiv(changed - unchanged, VALUES_PER_SEARCH);
-            Optional<ResultTable> found = read.engine()
+            Optional<ResultTable> found = read.syntax()
                     .constantQuery("SELECT min(_v) FROM range(%d, %d, %d) AS _values(_v) WHERE %s IS DISTINCT FROM %s"
                             .formatted(unchanged + stride, changed, stride, sql, first));
             if (found.isEmpty()) {
@@ -107,6 +107,7 @@ record MonotoneExpressions(RecordsRead read) {
             case "*" -> true;
             case "+", "-" -> arguments.stream().noneMatch(this::hasMonths);
             case "date_trunc", "datetrunc", "time_bucket" -> place == 1;
+            case "date_diff", "datediff" -> place > 0;
             case "timezone" -> place == 1 && textOf(arguments.getFirst()).equals("utc");
             case "date_part", "datepart" ->
                 place == 1 && textOf(arguments.getFirst()).matches("epoch|years?");
@@ -116,7 +117,7 @@ record MonotoneExpressions(RecordsRead read) {
     }
 
     private String textOf(JsonNode constant) {
-        return read.engine()
+        return read.syntax()
                 .evaluate(constant)
                 .flatMap(Constant::varchar)
                 .map(Trees::lower)
@@ -125,11 +126,11 @@ record MonotoneExpressions(RecordsRead read) {
 
     /** Adding a month is not monotone: it takes January 30 at night and January 31 in the morning to the same day. */
     private boolean hasMonths(JsonNode operand) {
-        return read.engine()
+        return read.syntax()
                 .evaluate(operand)
                 .filter(value -> !Constant.isNumberType(value.type()) && !Constant.isTimeType(value.type()))
                 .filter(_ ->
-                        TimeGranularityFinder.millisOf(operand, read.engine()).isEmpty())
+                        TimeGranularityFinder.millisOf(operand, read.syntax()).isEmpty())
                 .isPresent();
     }
 }

@@ -43,18 +43,18 @@ import skycube.outer.tree.Trees;
  *
  * @param aliases the items of SELECT that are known so far
  */
-record NameScope(DuckDbSyntaxService engine, List<Field> columns, List<Field> aliases) {
+record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> aliases) {
     /** In any other function's arguments, an arrow extracts from JSON. */
     private static final Pattern TAKES_LAMBDA = Pattern.compile("((list|array)_)?(transform|apply|filter|reduce)");
 
     /** The items of a SELECT over those columns, with stars expanded. The scope's aliases are those items. */
-    static NameScope ofSelect(DuckDbSyntaxService engine, List<Field> columns, JsonNode select) {
-        var scope = new NameScope(engine, columns, new ArrayList<>());
+    static NameScope ofSelect(DuckDbSyntaxService syntax, List<Field> columns, JsonNode select) {
+        var scope = new NameScope(syntax, columns, new ArrayList<>());
         for (JsonNode item : select.get("select_list")) {
             if (isPlainStar(item)) {
                 scope.expand(item)
                         .forEach(
-                                field -> scope.aliases.add(new Field("", field.name(), engine.counted(field.value()))));
+                                field -> scope.aliases.add(new Field("", field.name(), syntax.counted(field.value()))));
             } else {
                 scope.aliases.add(new Field("", scope.nameOf(item), scope.bind(aliased(item, ""))));
             }
@@ -82,14 +82,14 @@ record NameScope(DuckDbSyntaxService engine, List<Field> columns, List<Field> al
 
     /** A column comes before an alias. */
     JsonNode bind(JsonNode expression) {
-        return engine.counted(resolve(
+        return syntax.counted(resolve(
                 expression,
                 Stream.concat(columns.stream(), aliases.reversed().stream()).toList()));
     }
 
     /** For what is computed from groups: an alias comes before a column that is not grouped by. */
     JsonNode bindAbove(JsonNode expression, List<JsonNode> groups) {
-        var aliasesFirst = new NameScope(engine, aliases.reversed(), columns.reversed());
+        var aliasesFirst = new NameScope(syntax, aliases.reversed(), columns.reversed());
         return ofBoundedSize(rewrite(expression, node -> {
             if (!isExpression(node)) {
                 return null;
@@ -108,7 +108,7 @@ record NameScope(DuckDbSyntaxService engine, List<Field> columns, List<Field> al
     Optional<JsonNode> itemAt(JsonNode term) {
         JsonNode place = term.at("/value/value");
         return is(term, "VALUE_CONSTANT") && place.isInt() && place.asInt() >= 1 && place.asInt() <= aliases.size()
-                ? Optional.of(engine.counted(aliases.get(place.asInt() - 1).value()))
+                ? Optional.of(syntax.counted(aliases.get(place.asInt() - 1).value()))
                 : Optional.empty();
     }
 
@@ -119,7 +119,7 @@ record NameScope(DuckDbSyntaxService engine, List<Field> columns, List<Field> al
         }
         return itemAt(term)
                 .or(() -> namesOf(term).size() == 1
-                        ? lookUp(namesOf(term), aliases.reversed()).map(engine::counted)
+                        ? lookUp(namesOf(term), aliases.reversed()).map(syntax::counted)
                         : Optional.empty())
                 .orElseGet(() -> otherwise.apply(term));
     }
@@ -143,7 +143,7 @@ record NameScope(DuckDbSyntaxService engine, List<Field> columns, List<Field> al
         if (!aliasOf(item).isEmpty()) {
             return aliasOf(item);
         }
-        return is(item, "COLUMN_REF") ? namesOf(item).getLast() : engine.printExpression(item);
+        return is(item, "COLUMN_REF") ? namesOf(item).getLast() : syntax.printExpression(item);
     }
 
     private List<Field> expand(JsonNode star) {
@@ -211,7 +211,7 @@ record NameScope(DuckDbSyntaxService engine, List<Field> columns, List<Field> al
         Set<String> tables = aliasesIn(from).collect(Collectors.toSet());
         Stream<String> own = is(from, "EMPTY")
                 ? Stream.empty()
-                : engine.columnsOf(from)
+                : syntax.columnsOf(from)
                         .map(columns -> columns.stream().map(TypedColumn::name))
                         .orElseGet(() -> visible.stream().map(Field::name));
         Set<String> names = Stream.concat(
@@ -251,7 +251,7 @@ record NameScope(DuckDbSyntaxService engine, List<Field> columns, List<Field> al
                         ? Optional.empty()
                         : lookUp(names.subList(0, names.size() - 1), visible)
                                 .filter(value -> !is(value, "COLUMN_REF"))
-                                .map(struct -> engine.template(
+                                .map(struct -> syntax.template(
                                         "struct_extract(_0, " + Quoting.literal(names.getLast()) + ")", struct)));
     }
 }

@@ -18,7 +18,7 @@ import skycube.outer.tree.DuckDbSyntaxService;
  * Merges an aggregation of an aggregation into one, as a chart over a grouped data set needs. A sum of counts by fewer keys is a count
  * by those keys, so the others need not cross the links.
  */
-record NestedAggregationMerger(DuckDbSyntaxService engine, Selection inner) {
+record NestedAggregationMerger(DuckDbSyntaxService syntax, Selection inner) {
     /** Whether it is an aggregate whose values for some groups add up to its value for all of them. */
     static boolean addsUp(JsonNode call) {
         return functionOf(call).matches("sum|count|count_star|countif")
@@ -60,9 +60,9 @@ record NestedAggregationMerger(DuckDbSyntaxService engine, Selection inner) {
             return Optional.empty();
         }
         if (functionOf(call).equals("sum") && addsUp(own)) {
-            JsonNode sum = functionOf(own).equals("sum") ? own : engine.cast(own, "HUGEINT");
+            JsonNode sum = functionOf(own).equals("sum") ? own : syntax.cast(own, "HUGEINT");
             boolean mayBeOfNoRows = outer.groupingSets().contains(List.of());
-            return Optional.of(mayBeOfNoRows ? engine.template("CASE WHEN count(*) > 0 THEN _0 END", sum) : sum);
+            return Optional.of(mayBeOfNoRows ? syntax.template("CASE WHEN count(*) > 0 THEN _0 END", sum) : sum);
         }
         return Optional.of(own)
                 .filter(_ -> functionOf(call).matches("min|max")

@@ -79,7 +79,7 @@ final class Normalizer {
             "count_if", "countif",
             "mean", "avg");
 
-    private final DuckDbSyntaxService engine;
+    private final DuckDbSyntaxService syntax;
     private final Schema schema;
     private final TableCatalog catalog;
     private final JsonNode now;
@@ -87,8 +87,8 @@ final class Normalizer {
     private final Set<TableName> namesOfRecords = new LinkedHashSet<>();
 
     /** @param now what {@code now()} becomes */
-    Normalizer(DuckDbSyntaxService engine, Schema schema, TableCatalog catalog, JsonNode now) {
-        this.engine = engine;
+    Normalizer(DuckDbSyntaxService syntax, Schema schema, TableCatalog catalog, JsonNode now) {
+        this.syntax = syntax;
         this.schema = schema;
         this.catalog = catalog;
         this.now = now;
@@ -104,7 +104,7 @@ final class Normalizer {
     }
 
     JsonNode normalize(JsonNode query) {
-        return ofBoundedSize(ImpliedClauseWriter.withLimit(normalize(query, Map.of()), engine));
+        return ofBoundedSize(ImpliedClauseWriter.withLimit(normalize(query, Map.of()), syntax));
     }
 
     /** The other tables that the query has named. */
@@ -126,6 +126,9 @@ final class Normalizer {
             }
             return switch (node.path("type").asText()) {
                 case "BASE_TABLE" -> table(node, named);
+                case "JOIN" ->
+                    ImpliedClauseWriter.withDistinctRight(
+                            rewriteChildren(node, child -> normalize(child, named)), new RecordColumns(schema).typed());
                 case "TABLE_FUNCTION" -> tableFunction(node, named);
                 case "FUNCTION" -> call(rewriteChildren(node, child -> normalize(child, named)));
                 case "COLUMN_REF" -> timeKeyword(withoutSchema(node));
@@ -146,7 +149,8 @@ final class Normalizer {
         }
         if (is(node, "SHOW_REF") || node.hasNonNull("at_clause")) {
             throw new UnsupportedQueryException(
-                    node, "DESCRIBE, SHOW, SUMMARIZE and AT are not served. POST /v1/explain gives a query's columns");
+                    node,
+                    "DESCRIBE, SHOW, SUMMARIZE and AT are not served. SELECT * FROM the table with LIMIT 0 gives its columns, and POST /v1/explain those of a query");
         }
         if (is(node, "VALUE_PARAMETER")) {
             throw new UnsupportedQueryException(node, "this parameter has no value; write the value in its place");
@@ -174,7 +178,7 @@ final class Normalizer {
     private JsonNode recursion(JsonNode entry, JsonNode body) {
         JsonNode value = with(entry.get("value"), "query", with(entry.at("/value/query"), "node", body));
         JsonNode select = selectFrom(
-                List.of(engine.template("*")), namedTable(entry.get("key").asText(), ""));
+                List.of(syntax.template("*")), namedTable(entry.get("key").asText(), ""));
         return with(select, "cte_map", with(select.get("cte_map"), "map", List.of(with(entry, "value", value))));
     }
 
@@ -239,7 +243,7 @@ final class Normalizer {
     }
 
     private JsonNode time(String name, JsonNode place) {
-        return engine.template(
+        return syntax.template(
                 requireNonNull(TIMES.get(name)), with(now, "query_location", place.get("query_location")));
     }
 
@@ -251,7 +255,7 @@ final class Normalizer {
             return time(name, call);
         }
         if (name.equals("age") && arguments.size() == 1) {
-            return engine.template("age(CAST(_0 AS TIMESTAMP), _1)", time("today", call), arguments.getFirst());
+            return syntax.template("age(CAST(_0 AS TIMESTAMP), _1)", time("today", call), arguments.getFirst());
         }
         if (SYNONYMS.get(name) instanceof String usual) {
             ObjectNode renamed = with(call, "function_name", usual);
@@ -295,7 +299,7 @@ final class Normalizer {
 
     /** It is empty if the macro hides nothing, and so may stay. */
     private Optional<JsonNode> expand(Builtins.Macro macro, JsonNode call) {
-        JsonNode written = engine.template(macro.body());
+        JsonNode written = syntax.template(macro.body());
         JsonNode body;
         try {
             body = normalize(written, Map.of());

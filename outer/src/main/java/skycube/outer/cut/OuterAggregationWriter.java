@@ -33,7 +33,7 @@ import skycube.outer.tree.NodeFactory;
 
 /** Writes the outer SQL of an aggregation: the same SELECT, but over {@link GroupTableUnion} in the records' place. */
 final class OuterAggregationWriter {
-    private final DuckDbSyntaxService engine;
+    private final DuckDbSyntaxService syntax;
     private final GroupTableUnion tables;
     private final Selection selection;
     private final UnaryOperator<JsonNode> cutSubqueries;
@@ -41,11 +41,11 @@ final class OuterAggregationWriter {
 
     /** @param selection its aggregates are formulas wherever they can be */
     OuterAggregationWriter(
-            DuckDbSyntaxService engine,
+            DuckDbSyntaxService syntax,
             GroupTableUnion tables,
             Selection selection,
             UnaryOperator<JsonNode> cutSubqueries) {
-        this.engine = engine;
+        this.syntax = syntax;
         this.tables = tables;
         this.selection = selection;
         this.cutSubqueries = cutSubqueries;
@@ -57,8 +57,8 @@ final class OuterAggregationWriter {
      *
      * @param dropsLimit whether all the part's rows are shown, which are more than the LIMIT while some are in doubt
      */
-    JsonNode draft(ClausePushdown folding, boolean dropsLimit, boolean hasRowColumn) {
-        JsonNode row = engine.template("min(_0)", tables.mainTable().row());
+    JsonNode draft(ClausePushdown clausePushdown, boolean dropsLimit, boolean hasRowColumn) {
+        JsonNode row = syntax.template("min(_0)", tables.mainTable().row());
         List<JsonNode> items = selection.items().stream()
                 .map(item -> aliased(item(item.value()), item.name()))
                 .toList();
@@ -70,13 +70,14 @@ final class OuterAggregationWriter {
         select.set(
                 "having",
                 allOf(Lists.concat(
-                        folding.having().stream().map(this::overTable).toList(), List.of(tables.isRealGroup()))));
+                        clausePushdown.having().stream().map(this::overTable).toList(),
+                        List.of(tables.isRealGroup()))));
         select.set("qualify", selection.qualify().map(this::overTable).orElse(null));
         return modified(
                 select,
                 selection.distinct().map(this::overTable),
                 order(
-                        folding.isOrdered() && selection.distinct().isEmpty()
+                        clausePushdown.isOrdered() && selection.distinct().isEmpty()
                                 ? List.of(ascending(row))
                                 : selection.order().stream()
                                         .map(this::overTable)
@@ -121,7 +122,7 @@ final class OuterAggregationWriter {
     }
 
     private JsonNode sortedAgain(JsonNode select, List<JsonNode> sorts) {
-        ObjectNode star = (ObjectNode) engine.template("*");
+        ObjectNode star = (ObjectNode) syntax.template("*");
         var order = new ArrayList<JsonNode>();
         for (JsonNode sort : sorts) {
             star.withArray("exclude_list").add("_sort" + order.size());

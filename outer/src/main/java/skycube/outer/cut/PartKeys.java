@@ -177,7 +177,7 @@ final class PartKeys {
                 .filter(operand -> !Constant.isConstant(operand))
                 .toList();
         List<Constant> constants = childrenOf(node).stream()
-                .flatMap(operand -> read.engine().evaluate(operand).stream())
+                .flatMap(operand -> read.syntax().evaluate(operand).stream())
                 .toList();
         boolean isOneToOne = switch (functionOf(node)) {
             case "||" ->

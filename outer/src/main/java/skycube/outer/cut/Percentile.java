@@ -38,9 +38,9 @@ record Percentile(JsonNode value, List<BigDecimal> fractions, boolean isList, bo
             return Optional.empty();
         }
         JsonNode given = arguments.getLast();
-        boolean isList = functionOf(given).equals("list_value");
+        boolean isList = functionOf(given).equals("list_value") || is(given, "ARRAY_CONSTRUCTOR");
         return Lists.eachOrNone(
-                        isList ? childrenOf(given) : List.of(given), fraction -> fractionOf(fraction, read.engine()))
+                        isList ? childrenOf(given) : List.of(given), fraction -> fractionOf(fraction, read.syntax()))
                 .filter(fractions -> !fractions.isEmpty())
                 .map(fractions -> new Percentile(
                         within.isMissingNode() ? arguments.getFirst() : within.get("expression"),
@@ -51,8 +51,8 @@ record Percentile(JsonNode value, List<BigDecimal> fractions, boolean isList, bo
                         name.equals("quantile_cont")));
     }
 
-    private static Optional<BigDecimal> fractionOf(JsonNode constant, DuckDbSyntaxService engine) {
-        return engine.evaluate(constant)
+    private static Optional<BigDecimal> fractionOf(JsonNode constant, DuckDbSyntaxService syntax) {
+        return syntax.evaluate(constant)
                 .flatMap(Constant::number)
                 .map(BigDecimal::stripTrailingZeros)
                 .filter(number -> number.scale() <= MAX_PLACES);

@@ -58,15 +58,15 @@ final class PiecewiseSplitter {
     private static final Set<String> ARITHMETIC = Set.of("+", "-", "*", "/");
 
     private final RecordsRead read;
-    private final DuckDbSyntaxService engine;
-    private final RecordPredicateTranslator tests;
+    private final DuckDbSyntaxService syntax;
+    private final RecordPredicateTranslator predicates;
     private final MonotoneExpressions monotone;
     private final Map<JsonNode, Optional<Split>> known = new HashMap<>();
 
-    PiecewiseSplitter(RecordsRead read, RecordPredicateTranslator tests) {
+    PiecewiseSplitter(RecordsRead read, RecordPredicateTranslator predicates) {
         this.read = read;
-        this.tests = tests;
-        engine = read.engine();
+        this.predicates = predicates;
+        syntax = read.syntax();
         monotone = new MonotoneExpressions(read);
     }
 
@@ -123,21 +123,22 @@ final class PiecewiseSplitter {
             return childrenOf(node).stream()
                             .allMatch(value -> Constant.isConstant(value)
                                     || read.columnOf(value).isPresent())
-                    ? of(engine.template(choice, childrenOf(node).toArray(JsonNode[]::new)))
+                    ? of(syntax.template(choice, childrenOf(node).toArray(JsonNode[]::new)))
                     : Optional.empty();
         }
         if (ARITHMETIC.contains(functionOf(node))) {
             return ofArithmetic(node, childrenOf(node), List.of());
         }
-        return tests.ofOperator(node)
+        return predicates
+                .ofOperator(node)
                 .map(this::ofCondition)
                 .or(() -> simple(node))
-                .or(() -> tests.byDuckDb(node).map(this::ofCondition));
+                .or(() -> predicates.byDuckDb(node).map(this::ofCondition));
     }
 
     private Optional<Split> simple(JsonNode value) {
         if (Constant.isConstant(value)) {
-            return engine.evaluate(value).map(constant -> Split.of(RecordPredicate.of(constant.text() != null), value));
+            return syntax.evaluate(value).map(constant -> Split.of(RecordPredicate.of(constant.text() != null), value));
         }
         RecordPredicate hasValues = RecordPredicate.hasValues(read.columnsIn(value));
         if (read.columnOf(value).isPresent() || digitsOf(value).isPresent()) {
@@ -154,8 +155,8 @@ final class PiecewiseSplitter {
     private Split ofCondition(RecordPredicateTranslator.Outcome outcome) {
         return new Split(
                 List.of(
-                        new Piece(outcome.whenTrue(), engine.template("true")),
-                        new Piece(outcome.whenFalse(), engine.template("false"))),
+                        new Piece(outcome.whenTrue(), syntax.template("true")),
+                        new Piece(outcome.whenFalse(), syntax.template("false"))),
                 outcome.whenNull().equals(RecordPredicate.FALSE));
     }
 
@@ -164,7 +165,7 @@ final class PiecewiseSplitter {
         RecordPredicate left = RecordPredicate.TRUE;
         for (JsonNode check : node.get("case_checks")) {
             if (branches.size() > MAX_PIECES
-                    || !(tests.passing(check.get("when_expr")).orElse(null) instanceof RecordPredicate test)) {
+                    || !(predicates.passing(check.get("when_expr")).orElse(null) instanceof RecordPredicate test)) {
                 return Optional.empty();
             }
             branches.add(new Piece(left.and(test), check.get("then_expr")));
@@ -197,7 +198,7 @@ final class PiecewiseSplitter {
     /** A branch's value in the type of the whole. */
     private JsonNode as(String type, JsonNode value) {
         boolean hasIt = !Constant.isConstant(value) && read.typeOf(value).equals(Optional.of(type));
-        return hasIt ? value : engine.cast(value, type);
+        return hasIt ? value : syntax.cast(value, type);
     }
 
     private Optional<Split> ofArithmetic(JsonNode call, List<JsonNode> operands, List<JsonNode> chosen) {

@@ -10,19 +10,18 @@ import static skycube.outer.tree.Trees.visit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import skycube.cube.Schema;
 import skycube.cube.View;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.outer.cut.OuterSqlFragment.ColumnBounds;
 import skycube.outer.cut.RecordsRelation.Records;
@@ -32,48 +31,58 @@ import skycube.outer.tree.UnsupportedQueryException;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
 
-/** Cuts one query. An instance is used once. */
+/**
+ * Cuts one query into <em>parts</em>, which the sites can total, and <em>outer SQL</em> over their rows. An instance is
+ * used once.
+ */
 public final class QueryCutter {
     /**
      * @param tables those of {@link CutQuery#tables}, as they were when the query was cut
-     * @param keyLists one for each part
+     * @param awaitedParts the question gets a better cut once its first so many parts are answered. It is 0 if there is no better one
+     * @param isUsable whether this cut gives the right rows too. If not, it only tells the columns and the times
      * @param from no record that is booked earlier can matter. Likewise none from {@code to} on
      */
-    public record Result(
-            CutQuery cut, List<TableUse> tables, List<Optional<SemiJoinKeyFilter>> keyLists, long from, long to) {}
+    public record Result(CutQuery cut, List<TableUse> tables, int awaitedParts, boolean isUsable, long from, long to) {}
 
     /** @param from no row with an earlier time is needed. Likewise none from {@code to} on */
     public record TableUse(TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to) {}
 
     private static final int MAX_CHARACTERS = 65_536;
-    private static final Set<String> RESERVED_NAMES = Set.of("_bounds", "_maybe");
-
     private static final String UNSERVED =
             "this form of query is not served. Aggregate the records in a plain subquery, and write the rest above it";
 
     private final DuckDbSession session;
-    private final DuckDbSyntaxService engine;
+    private final DuckDbSyntaxService syntax;
     private final RecordColumns columns;
     private final RecordPredicate.Times span;
     private final boolean isStanding;
     private final Normalizer normalizer;
-    private final RecordQueryFinder analyzer;
+    private final RecordQueryFinder finder;
+    private final List<Table> answered;
     private SiteQueryCollector parts;
+    private PickingSubqueries pickers;
     private boolean sitesCompute;
 
     private QueryCutter(
-            DuckDbSession session, Schema schema, TableCatalog catalog, OptionalLong from, OptionalLong to) {
+            DuckDbSession session,
+            Schema schema,
+            TableCatalog catalog,
+            OptionalLong from,
+            OptionalLong to,
+            List<Table> answered) {
         this.session = session;
-        engine = new DuckDbSyntaxService(session);
+        this.answered = answered;
+        syntax = new DuckDbSyntaxService(session);
         columns = new RecordColumns(schema);
         span = new RecordPredicate.Times(from.orElse(Long.MIN_VALUE), to.orElse(Long.MAX_VALUE));
         isStanding = to.isEmpty();
         JsonNode now = isStanding
-                ? engine.template("(FROM " + CutQuery.NOW_TABLE + ")")
-                : engine.template("epoch_ms(" + to.getAsLong() + ")");
-        normalizer = new Normalizer(engine, schema, catalog, now);
-        analyzer = new RecordQueryFinder(engine, columns, normalizer.tables());
+                ? syntax.template("(FROM " + CutQuery.NOW_TABLE + ")")
+                : syntax.template("epoch_ms(" + to.getAsLong() + ")");
+        normalizer = new Normalizer(syntax, schema, catalog, now);
+        finder = new RecordQueryFinder(syntax, columns, normalizer.tables());
         parts = new SiteQueryCollector(schema);
+        pickers = new PickingSubqueries(session, syntax, parts, answered);
     }
 
     /**
@@ -82,13 +91,23 @@ public final class QueryCutter {
      */
     public static Result standing(
             DuckDbSession session, Schema schema, TableCatalog catalog, String sql, Predicate<List<View>> hasRoom) {
-        return new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty()).cut(sql, hasRoom);
+        return new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty(), List.of())
+                .cut(sql, hasRoom);
     }
 
-    /** @throws SqlException if it is refused */
+    /**
+     * @param answered the tables of the parts that earlier cuts of the question have awaited
+     * @throws SqlException if it is refused
+     */
     public static Result oneTime(
-            DuckDbSession session, Schema schema, TableCatalog catalog, String sql, OptionalLong from, long to) {
-        return new QueryCutter(session, schema, catalog, from, OptionalLong.of(to)).cut(sql, _ -> true);
+            DuckDbSession session,
+            Schema schema,
+            TableCatalog catalog,
+            String sql,
+            OptionalLong from,
+            long to,
+            List<Table> answered) {
+        return new QueryCutter(session, schema, catalog, from, OptionalLong.of(to), answered).cut(sql, _ -> true);
     }
 
     private Result cut(String sql, Predicate<List<View>> hasRoom) {
@@ -97,16 +116,18 @@ public final class QueryCutter {
                 throw new UnsupportedQueryException(
                         0, "a query may have " + MAX_CHARACTERS + " characters at most, and no NUL");
             }
-            JsonNode query = normalizer.normalize(engine.parse(sql));
+            WrittenQuery written = WrittenQuery.parse(sql, syntax);
+            JsonNode query = normalizer.normalize(written.tree());
             createEmptyTables();
-            List<String> names = describe(sql);
+            List<String> names = written.columnNames(session, columns);
             CutQuery cut = cutForSitesToCompute(query, names, hasRoom).orElseGet(() -> cutWhole(query, names, false));
             return new Result(
                     cut,
                     normalizer.tables().entrySet().stream()
                             .map(table -> useOf(table.getKey(), table.getValue(), query))
                             .toList(),
-                    parts.keyLists(),
+                    pickers.awaitedParts(),
+                    pickers.isCutUsable(),
                     parts.times().from(),
                     parts.times().to());
         } catch (UnsupportedQueryException refusal) {
@@ -117,7 +138,7 @@ public final class QueryCutter {
     }
 
     private TableUse useOf(TableName name, TableCatalog.Entry table, JsonNode query) {
-        RecordPredicate.Times times = new TableTimeRangeFinder(engine, name, table.timeColumns()).neededBy(query);
+        RecordPredicate.Times times = new TableTimeRangeFinder(syntax, name, table.timeColumns()).neededBy(query);
         return new TableUse(
                 name,
                 table,
@@ -135,23 +156,6 @@ public final class QueryCutter {
 
     private void createEmpty(TableName name, List<TypedColumn> typed) {
         session.declare(name.schema(), name.name(), typed);
-    }
-
-    /** DuckDB's own binder checks the names and types, and says what the columns are called. */
-    private List<String> describe(String sql) {
-        try {
-            var taken = new HashSet<>(RESERVED_NAMES);
-            return session.describe(sql).stream()
-                    .map(column -> CutQuery.freeName(column.name(), taken))
-                    .toList();
-        } catch (DuckDbException e) {
-            if (e.kind() != DuckDbException.Kind.INVALID) {
-                throw e;
-            }
-            throw new UnsupportedQueryException(
-                    e.position().orElse(0),
-                    ErrorMessageRewriter.on(String.valueOf(e.getMessage()).strip(), columns));
-        }
     }
 
     /** It is empty if that gives the sites more expressions than they take. */
@@ -174,15 +178,16 @@ public final class QueryCutter {
     private CutQuery cutWhole(JsonNode query, List<String> names, boolean withSiteExpressions) {
         sitesCompute = withSiteExpressions;
         parts = new SiteQueryCollector(columns.schema());
+        pickers = new PickingSubqueries(session, syntax, parts, answered);
 
         if (!sitesCompute) {
             parts.warn("the sites have no room for this query's expressions, so their arguments cross as further keys");
         }
-        OuterSqlFragment whole = analyzer.query(query)
+        OuterSqlFragment whole = finder.query(query)
                 .map(relation -> replace(relation, Optional.of(names)))
                 .orElse(null);
         List<TypedColumn> typed =
-                engine.describe(query).orElseThrow(() -> new UnsupportedQueryException(query, UNSERVED));
+                syntax.describe(query).orElseThrow(() -> new UnsupportedQueryException(query, UNSERVED));
         if (whole != null && whole.query().isEmpty()) {
             CutQuery plain =
                     CutQuery.of(Plan.compile(columns.schema(), parts.texts().getFirst()));
@@ -193,7 +198,7 @@ public final class QueryCutter {
         }
         JsonNode outer = whole != null
                 ? whole.query().orElseThrow()
-                : new TieBreaker(engine).broken(query, cutWithin(query), true);
+                : new TieBreaker(syntax).broken(query, cutWithin(query), true);
 
         List<ColumnBounds> bounds = whole != null
                 ? whole.bounds()
@@ -207,7 +212,7 @@ public final class QueryCutter {
                 checked(outer, query),
                 Optional.ofNullable(whole)
                         .flatMap(OuterSqlFragment::bounded)
-                        .map(engine::print)
+                        .map(syntax::print)
                         .orElse(""),
                 parts.merges(),
                 outputs(names, typed, bounds),
@@ -243,7 +248,7 @@ public final class QueryCutter {
                 .forEach(part -> createEmpty(
                         new TableName("", CutQuery.tableOfPart(part)),
                         CutQuery.columnsOfPart(Plan.compile(columns.schema(), texts.get(part)))));
-        String sql = engine.print(outer);
+        String sql = syntax.print(outer);
         try {
             session.describe(sql);
         } catch (DuckDbException e) {
@@ -260,15 +265,15 @@ public final class QueryCutter {
                 tree,
                 node -> !isQuery(node)
                         ? null
-                        : analyzer.query(node)
+                        : finder.query(node)
                                 .map(relation -> replace(relation, Optional.empty())
                                         .query()
                                         .orElseThrow())
-                                .orElseGet(() -> new TieBreaker(engine).broken(node, cutWithin(node), false)));
+                                .orElseGet(() -> new TieBreaker(syntax).broken(node, cutWithin(node), false)));
     }
 
     private JsonNode cutWithin(JsonNode query) {
-        return rewriteChildren(query, child -> isQuery(child) ? cutQueries(child) : null);
+        return rewriteChildren(finder.withWhereInSubquery(query), child -> isQuery(child) ? cutQueries(child) : null);
     }
 
     /** Gives the query's tables their rows, if those can never change. Otherwise it returns false. */
@@ -279,6 +284,7 @@ public final class QueryCutter {
                 names.add(Normalizer.nameOf(node));
             }
         });
+        names.removeIf(pickers::hasLoaded);
         Map<TableName, TableCatalog.Entry> tables = normalizer.tables();
         if (!names.stream()
                 .allMatch(name -> tables.get(name) instanceof TableCatalog.Entry table
@@ -295,16 +301,8 @@ public final class QueryCutter {
             throw new UnsupportedQueryException(((Records) relation).place(), RecordListingCutter.NEEDS_LIMIT);
         }
 
-        Selection selection = new Simplifier(engine).simplify(written);
-        var read = new RecordsRead(
-                engine,
-                columns,
-                new LookupFilters(engine, columns, this::loadLookups).applyTo(selection.records()),
-                span,
-                sitesCompute && selection.aggregates());
-        if (isStanding) {
-            StandingQueryCheck.check(selection);
-        }
+        Selection selection = new Simplifier(syntax).simplify(written);
+        RecordsRead read = readOf(selection);
         Optional<Selection> inlined = InlinedLookups.of(selection, read, this::loadLookups);
         RecordsRead source = inlined.map(Selection::records).map(read::of).orElse(read);
         return selection.aggregates()
@@ -312,5 +310,17 @@ public final class QueryCutter {
                                 PredicatePushdown.of(source), inlined.orElse(selection), parts, this::cutQueries)
                         .cut(names)
                 : new RecordListingCutter(source, inlined.orElse(selection), this::cutQueries).cut(parts);
+    }
+
+    private RecordsRead readOf(Selection selection) {
+        var written =
+                new RecordsRead(syntax, columns, selection.records(), span, sitesCompute && selection.aggregates());
+        new FailingConstantCheck(written).check(selection);
+        if (isStanding) {
+            StandingQueryCheck.check(selection);
+        }
+        Records records =
+                isStanding ? selection.records() : pickers.applyTo(written, !selection.aggregates(), this::cutQueries);
+        return written.of(new LookupFilters(written.of(records), this::loadLookups).apply());
     }
 }

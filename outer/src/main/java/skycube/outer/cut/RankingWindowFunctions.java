@@ -24,7 +24,7 @@ import skycube.outer.tree.NodeFactory;
 import skycube.outer.tree.Trees;
 
 /** Knows the window functions with which top lists are written, so that such a list need not have every group. */
-record RankingWindowFunctions(DuckDbSyntaxService engine, Selection selection) {
+record RankingWindowFunctions(DuckDbSyntaxService syntax, Selection selection) {
     /** The same rows, with an ORDER BY for a sort by a rank, and a LIMIT for a test of {@code row_number()}. */
     Selection asOrderAndLimit() {
         if (selection.distinct().isPresent() || !selection.has(RankingWindowFunctions::isRank)) {
@@ -104,7 +104,7 @@ record RankingWindowFunctions(DuckDbSyntaxService engine, Selection selection) {
         return keepsFirst
                         && count >= 0
                         && test.at("/right/value/type/id").asText().equals("INTEGER")
-                ? limitOf(engine.parse("SELECT 1 LIMIT " + count))
+                ? limitOf(syntax.parse("SELECT 1 LIMIT " + count))
                 : Optional.empty();
     }
 

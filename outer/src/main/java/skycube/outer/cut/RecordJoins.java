@@ -33,13 +33,13 @@ final class RecordJoins {
     static final String UNNEST_AMONG_RECORDS =
             "unnest or a lateral join among records would multiply them. Group by the text in a subquery, and unnest above that";
 
-    private final DuckDbSyntaxService engine;
+    private final DuckDbSyntaxService syntax;
     private final RecordColumns columns;
     private final Map<TableName, TableCatalog.Entry> tables;
     private int joined;
 
-    RecordJoins(DuckDbSyntaxService engine, RecordColumns columns, Map<TableName, TableCatalog.Entry> tables) {
-        this.engine = engine;
+    RecordJoins(DuckDbSyntaxService syntax, RecordColumns columns, Map<TableName, TableCatalog.Entry> tables) {
+        this.syntax = syntax;
         this.columns = columns;
         this.tables = tables;
     }
@@ -72,7 +72,7 @@ final class RecordJoins {
         boolean isAsOf = join.get("ref_type").asText().equals("ASOF");
         List<JsonNode> conditions = conditionsOf(using, records.fields(), theirs, isAsOf);
         member(join, "condition")
-                .map(new NameScope(engine, fields, List.of())::bind)
+                .map(new NameScope(syntax, fields, List.of())::bind)
                 .map(Trees::conjuncts)
                 .ifPresent(conditions::addAll);
 
@@ -84,7 +84,7 @@ final class RecordJoins {
         ObjectNode node = with(
                         join,
                         "right",
-                        subqueryTable(selectFrom(List.of(engine.template("*")), other), alias, List.of()))
+                        subqueryTable(selectFrom(List.of(syntax.template("*")), other), alias, List.of()))
                 .put("join_type", type)
                 .set("using_columns", array(List.of()));
         return withJoin(onlyFilters ? records : records.withFields(fields), node, conditions, matchesOnce);
@@ -115,7 +115,7 @@ final class RecordJoins {
     private JsonNode mergedValue(String type, JsonNode own, JsonNode theirs) {
         return switch (type) {
             case "RIGHT" -> theirs;
-            case "FULL" -> engine.template("coalesce(_0, _1)", own, theirs);
+            case "FULL" -> syntax.template("coalesce(_0, _1)", own, theirs);
             default -> own;
         };
     }
@@ -142,7 +142,7 @@ final class RecordJoins {
                 ? Lists.concat(records.filters(), conditions)
                 : type.equals("RIGHT") ? List.of() : records.filters();
         node.put("ref_type", isAsOf ? "ASOF" : isInner ? "CROSS" : "REGULAR");
-        node.set("condition", isInner ? null : on.isEmpty() ? engine.template("true") : allOf(on));
+        node.set("condition", isInner ? null : on.isEmpty() ? syntax.template("true") : allOf(on));
         List<Join> joins = Lists.concat(records.joins(), List.of(new Join(node, matchesOnce)));
         return new Records(records.alias(), records.fields(), filters, joins, records.order(), records.place());
     }
@@ -176,7 +176,7 @@ final class RecordJoins {
                         : new Field(
                                 field.table(),
                                 field.name(),
-                                engine.template("CASE WHEN _0 THEN _1 END", records.isPresent(engine), field.value()),
+                                syntax.template("CASE WHEN _0 THEN _1 END", records.isPresent(syntax), field.value()),
                                 field.isHidden()))
                 .toList());
     }
@@ -186,7 +186,7 @@ final class RecordJoins {
             throw new UnsupportedQueryException(
                     table, "write the records first, and join the other tables to them one by one");
         }
-        return engine
+        return syntax
                 .columnsOf(table)
                 .orElseThrow(() -> new UnsupportedQueryException(table, UNNEST_AMONG_RECORDS))
                 .stream()

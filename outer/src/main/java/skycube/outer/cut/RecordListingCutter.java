@@ -32,7 +32,7 @@ final class RecordListingCutter {
     static final String NEEDS_LIMIT = "records without a LIMIT would all cross the links" + NEAREST;
 
     private final RecordsRead read;
-    private final DuckDbSyntaxService engine;
+    private final DuckDbSyntaxService syntax;
     private final Selection selection;
     private final UnaryOperator<JsonNode> cutSubqueries;
     private final List<Column> columns = new ArrayList<>();
@@ -41,12 +41,12 @@ final class RecordListingCutter {
         this.read = read;
         this.selection = selection;
         this.cutSubqueries = cutSubqueries;
-        engine = read.engine();
+        syntax = read.syntax();
     }
 
     OuterSqlFragment cut(SiteQueryCollector parts) {
         JsonNode limit = selection.limit().orElseThrow();
-        long count = ClausePushdown.rowsNeeded(limit, engine).orElse(Long.MAX_VALUE);
+        long count = ClausePushdown.rowsNeeded(limit, syntax).orElse(Long.MAX_VALUE);
         if (count > MAX_RECORDS) {
             throw new UnsupportedQueryException(limit, "so many records must not cross the links" + NEAREST);
         }
@@ -92,9 +92,9 @@ final class RecordListingCutter {
                     read.records().place(),
                     "sites cannot tell which records this join keeps, so they cannot stop at the LIMIT. Join on one column with 1,000 values at most, or use LEFT JOIN and test only the records' columns");
         }
-        var tests = new RecordPredicateTranslator(read);
+        var predicates = new RecordPredicateTranslator(read);
         return RecordPredicate.allOf(read.records().filters().stream()
-                .map(term -> tests.passing(term).orElseGet(() -> RecordPredicate.of(atSite(term))))
+                .map(term -> predicates.passing(term).orElseGet(() -> RecordPredicate.of(atSite(term))))
                 .toList());
     }
 
@@ -105,7 +105,7 @@ final class RecordListingCutter {
         if (read.columnOf(value).orElse(null) instanceof Column column && !(areNullsFirst && column.canBeNull())) {
             return RecordColumns.spelled(column) + direction;
         }
-        return (areNullsFirst ? atSite(engine.template("try(_0) IS NOT NULL", value)) + ", " : "")
+        return (areNullsFirst ? atSite(syntax.template("try(_0) IS NOT NULL", value)) + ", " : "")
                 + atSite(value)
                 + direction;
     }
@@ -115,7 +115,7 @@ final class RecordListingCutter {
         if (!read.needsOnlyTheRecord(expression)) {
             throw new UnsupportedQueryException(
                     expression,
-                    "sites must pick the records themselves, and can test only a column against 1,000 values of a lookup at most. Write the values out, as in domain IN ('a', 'b')");
+                    "sites must pick the records themselves, and can test only a column against 1,000 values of a lookup or subquery at most. Write the values out, as in domain IN ('a', 'b')");
         }
         return SiteExpression.spelled(SiteExpression.scalarOf(GroupTable.guarded(expression, read), read));
     }
@@ -123,7 +123,7 @@ final class RecordListingCutter {
     private JsonNode overPart(JsonNode expression) {
         return read.replacing(cutSubqueries.apply(GroupTable.guarded(expression, read)), column -> {
             JsonNode output = columnRef(read.records().alias(), SiteQueryDraft.nameOf(Lists.placeOf(column, columns)));
-            return engine.cast(output, RecordColumns.typeOf(column));
+            return syntax.cast(output, RecordColumns.typeOf(column));
         });
     }
 }

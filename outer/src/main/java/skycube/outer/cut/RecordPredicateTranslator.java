@@ -23,8 +23,8 @@ import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.UnsupportedQueryException;
 
 /**
- * Translates conditions on a record into the sites' dialect. A condition on a CASE, or on anything else that falls into
- * {@link PiecewiseSplitter}, is translated for each piece.
+ * Translates conditions on a record into the sites' dialect. A condition on a CASE, or on anything else that the {@link
+ * PiecewiseSplitter} can split, is translated for each piece.
  */
 final class RecordPredicateTranslator {
     /** The records for which a condition is true, and those for which it is null. */
@@ -60,13 +60,13 @@ final class RecordPredicateTranslator {
     private static final int MAX_SEPARATE_VALUES = 64;
 
     private final RecordsRead read;
-    private final DuckDbSyntaxService engine;
+    private final DuckDbSyntaxService syntax;
     private final MonotoneExpressions monotone;
     private final PiecewiseSplitter pieces;
 
     RecordPredicateTranslator(RecordsRead read) {
         this.read = read;
-        engine = read.engine();
+        syntax = read.syntax();
         monotone = new MonotoneExpressions(read);
         pieces = new PiecewiseSplitter(read, this);
     }
@@ -93,12 +93,12 @@ final class RecordPredicateTranslator {
     /** As {@link #passing}, for a condition after the joins. It is empty also if a row without a record can pass. */
     Optional<RecordPredicate> passingOnlyRecords(JsonNode condition) {
         return passing(condition)
-                .filter(_ -> read.isNullWithoutRecord(engine.template("CASE WHEN _0 THEN 1 END", condition)));
+                .filter(_ -> read.isNullWithoutRecord(syntax.template("CASE WHEN _0 THEN 1 END", condition)));
     }
 
     Optional<Outcome> outcome(JsonNode condition) {
         if (Constant.isConstant(condition)) {
-            return engine.evaluate(engine.cast(condition, "BOOLEAN"))
+            return syntax.evaluate(syntax.cast(condition, "BOOLEAN"))
                     .map(value -> new Outcome(
                             RecordPredicate.of("true".equals(value.text())), RecordPredicate.of(value.text() == null)));
         }
@@ -161,7 +161,7 @@ final class RecordPredicateTranslator {
     }
 
     private Optional<Outcome> isNotDistinct(JsonNode node) {
-        if (engine.evaluate(node.get("right")).orElse(null) instanceof Constant constant) {
+        if (syntax.evaluate(node.get("right")).orElse(null) instanceof Constant constant) {
             return constant.text() == null
                     ? isNotNull(node.get("left")).map(Outcome::not)
                     : passing(with(node, "type", "COMPARE_EQUAL")).map(Outcome::of);
@@ -189,12 +189,12 @@ final class RecordPredicateTranslator {
      * cast likewise can be compared one by one.
      */
     private Optional<List<JsonNode>> inCommonType(JsonNode subject, List<JsonNode> values) {
-        return Lists.eachOrNone(values, engine::evaluate)
+        return Lists.eachOrNone(values, syntax::evaluate)
                 .flatMap(constants ->
                         constants.stream().map(Constant::type).distinct().count() == 1
                                 ? Optional.of(values)
                                 : read.typeOf(with(
-                                                engine.template("coalesce(_0)", subject),
+                                                syntax.template("coalesce(_0)", subject),
                                                 "children",
                                                 Lists.concat(List.of(subject), values)))
                                         .map(type -> values.stream()
@@ -204,11 +204,11 @@ final class RecordPredicateTranslator {
 
     /** A constant that fails is a mistake in the query, and not a null for each record. */
     private JsonNode readAs(String type, JsonNode constant) {
-        JsonNode cast = engine.cast(constant, type);
-        if (engine.query("SELECT " + engine.printExpression(cast)).isEmpty()) {
+        JsonNode cast = syntax.cast(constant, type);
+        if (syntax.query("SELECT " + syntax.printExpression(cast)).isEmpty()) {
             throw new UnsupportedQueryException(
                     constant,
-                    engine.printExpression(constant) + " cannot be read as " + type
+                    syntax.printExpression(constant) + " cannot be read as " + type
                             + "; compare with a value of that type");
         }
         return cast;
@@ -219,7 +219,7 @@ final class RecordPredicateTranslator {
         if (column instanceof Column.Time || contains(constant, node -> is(node, "COLLATE"))) {
             return Optional.empty();
         }
-        return engine.evaluate(constant)
+        return syntax.evaluate(constant)
                 .flatMap(value -> column.type() == Column.Type.TEXT
                         ? value.varchar().map(Quoting::literal)
                         : Optional.ofNullable(value.text()).filter(_ -> Constant.isIntegerType(value.type())));
@@ -231,8 +231,8 @@ final class RecordPredicateTranslator {
         if (!Constant.isConstant(constant)) {
             return Optional.empty();
         }
-        engine.evaluate(constant).ifPresent(value -> requireReadable(constant, value, node.get(side)));
-        if (engine.evaluate(constant).filter(value -> value.text() == null).isPresent()) {
+        syntax.evaluate(constant).ifPresent(value -> requireReadable(constant, value, node.get(side)));
+        if (syntax.evaluate(constant).filter(value -> value.text() == null).isPresent()) {
             return Optional.of(new Outcome(RecordPredicate.FALSE, RecordPredicate.TRUE));
         }
         return forEachPiece(
@@ -259,7 +259,7 @@ final class RecordPredicateTranslator {
                 && read.columnOf(subject.get("child"))
                         .filter(column -> RecordColumns.typeOf(column).equals("BIGINT"))
                         .isPresent()
-                && engine.evaluate(constant)
+                && syntax.evaluate(constant)
                         .filter(value -> Constant.isIntegerType(value.type()))
                         .isPresent();
         return isMoved ? subject.get("child") : subject;
@@ -283,7 +283,7 @@ final class RecordPredicateTranslator {
             return direct.or(() -> monotone.columnOf(value).flatMap(column -> monotone.where(node, column)));
         }
         return direct.or(() -> pieces.digitsOf(value)
-                        .flatMap(column -> engine.evaluate(constant)
+                        .flatMap(column -> syntax.evaluate(constant)
                                 .flatMap(Constant::varchar)
                                 .filter(text -> text.matches("\\d+"))
                                 .flatMap(digits -> LikePatternTranslator.onDigits(column, digits))))
@@ -299,7 +299,7 @@ final class RecordPredicateTranslator {
         if (arguments.size() != 2 || contains(call, node -> is(node, "COLLATE"))) {
             return Optional.empty();
         }
-        return engine.evaluate(arguments.getLast())
+        return syntax.evaluate(arguments.getLast())
                 .flatMap(Constant::varchar)
                 .flatMap(constant -> LikePatternTranslator.patterns(functionOf(call), constant))
                 .flatMap(patterns -> forEachPiece(

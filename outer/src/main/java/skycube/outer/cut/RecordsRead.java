@@ -25,13 +25,13 @@ import skycube.outer.tree.DuckDbSyntaxService;
  * @param sitesCompute whether an aggregation may have {@link SiteExpression}s
  */
 record RecordsRead(
-        DuckDbSyntaxService engine,
+        DuckDbSyntaxService syntax,
         RecordColumns columns,
         Records records,
         RecordPredicate.Times span,
         boolean sitesCompute) {
     RecordsRead of(Records other) {
-        return new RecordsRead(engine, columns, other, span, sitesCompute);
+        return new RecordsRead(syntax, columns, other, span, sitesCompute);
     }
 
     Optional<Column> columnOf(JsonNode node) {
@@ -79,16 +79,19 @@ record RecordsRead(
     /** Whether the expression is null in any row that has no record. */
     boolean isNullWithoutRecord(JsonNode expression) {
         return !records.areOptional()
-                || engine.evaluate(replacing(
-                                expression,
-                                column -> engine.template("CAST(NULL AS " + RecordColumns.typeOf(column) + ")")))
+                || syntax.evaluate(withoutRecord(expression))
                         .filter(value -> value.text() == null)
                         .isPresent();
     }
 
+    /** The expression with null in the place of each of the records' columns. */
+    JsonNode withoutRecord(JsonNode expression) {
+        return replacing(expression, column -> syntax.template("CAST(NULL AS " + RecordColumns.typeOf(column) + ")"));
+    }
+
     /** The expression's value if each of its integers and times is the least, or the greatest, that it can be. */
     Optional<Constant> valueAtEnd(JsonNode expression, boolean isGreatest) {
-        return engine.evaluate(atEnd(expression, isGreatest));
+        return syntax.evaluate(atEnd(expression, isGreatest));
     }
 
     JsonNode atEnd(JsonNode expression, boolean isGreatest) {
@@ -97,7 +100,7 @@ record RecordsRead(
 
     JsonNode valueAt(Column column, boolean isGreatest) {
         String value = RecordColumns.literal(column, isGreatest ? RecordColumns.greatest(column) : 0);
-        return engine.template("CAST(" + value + " AS " + RecordColumns.typeOf(column) + ")");
+        return syntax.template("CAST(" + value + " AS " + RecordColumns.typeOf(column) + ")");
     }
 
     /** A test that all records of the span pass or fail is left out, so that equal questions share their view. */
@@ -109,7 +112,7 @@ record RecordsRead(
     }
 
     private Optional<String> typeOf(JsonNode expression, JsonNode table) {
-        return engine.describe(selectFrom(List.of(expression), table))
+        return syntax.describe(selectFrom(List.of(expression), table))
                 .map(columns -> columns.getFirst().type());
     }
 }

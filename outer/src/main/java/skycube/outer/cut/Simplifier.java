@@ -6,12 +6,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import skycube.cube.Column;
 import skycube.outer.cut.RecordsRelation.Selection;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
 
 /** Rewrites an aggregation into one with the same rows, in which less stands between its groups and its LIMIT. */
-record Simplifier(DuckDbSyntaxService engine) {
+record Simplifier(DuckDbSyntaxService syntax) {
     Selection simplify(Selection written) {
         if (!written.aggregates()
                 || !written.hasPlainGroups()
@@ -19,8 +20,8 @@ record Simplifier(DuckDbSyntaxService engine) {
                 || written.has(Trees::isUnnest)) {
             return written;
         }
-        Selection ranked = new RankingWindowFunctions(engine, withoutNeedlessDistinct(written)).asOrderAndLimit();
-        return ranked.limit().isPresent() ? withKeyTestsInWhere(ranked) : ranked;
+        Selection ranked = new RankingWindowFunctions(syntax, withoutNeedlessDistinct(written)).asOrderAndLimit();
+        return withKeyTestsInWhere(ranked);
     }
 
     /** Rows that show all their group's terms are distinct anyway. */
@@ -36,12 +37,17 @@ record Simplifier(DuckDbSyntaxService engine) {
                                 || !distinct.get("distinct_on_targets").isEmpty()));
     }
 
-    /** A test of a group's terms alone is one of each of its records, which the sites can make. */
+    /** A test of a group's terms alone is one of each of its records, which the sites can make. It gives the query a view of its own, so it is moved only for a top list, or if it limits the time. */
     private static Selection withKeyTestsInWhere(Selection selection) {
-        Map<Boolean, List<JsonNode>> terms =
-                selection.having().stream().collect(Collectors.partitioningBy(BoundsSqlWriter::isOfKeysOnly));
+        Map<Boolean, List<JsonNode>> terms = selection.having().stream()
+                .collect(Collectors.partitioningBy(term -> BoundsSqlWriter.isOfKeysOnly(term)
+                        && (selection.limit().isPresent() || readsBookedTime(term))));
         return selection
                 .withConditions(terms.getOrDefault(false, List.of()), selection.qualify(), selection.distinct())
                 .over(selection.records().filteredBy(terms.getOrDefault(true, List.of())), selection.groups());
+    }
+
+    private static boolean readsBookedTime(JsonNode term) {
+        return Trees.contains(term, node -> Trees.namesOf(node).contains(Column.Time.BOOKED.name()));
     }
 }

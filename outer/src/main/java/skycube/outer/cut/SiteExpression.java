@@ -43,7 +43,7 @@ record SiteExpression(JsonNode expression, String type, Column.Computed column) 
                 ? Optional.empty()
                 : read.typeOf(expression)
                         .flatMap(type -> codingOf(type)
-                                .map(coding -> read.engine()
+                                .map(coding -> read.syntax()
                                         .template(
                                                 "coalesce('=' || " + coding + ", '~')",
                                                 GroupTable.guarded(expression, read)))
@@ -54,7 +54,7 @@ record SiteExpression(JsonNode expression, String type, Column.Computed column) 
     /** @param guarded it needs only the record, and cannot fail */
     static ScalarExpression scalarOf(JsonNode guarded, RecordsRead read) {
         JsonNode plain = read.replacing(aliased(guarded, ""), column -> columnRef(column.name()));
-        return new ScalarExpression(read.engine().printExpression(plain), read.columnsIn(guarded));
+        return new ScalarExpression(read.syntax().printExpression(plain), read.columnsIn(guarded));
     }
 
     /** Its text in the sites' dialect. */
@@ -75,9 +75,9 @@ record SiteExpression(JsonNode expression, String type, Column.Computed column) 
     }
 
     /** The expression's value, from the text that has crossed. */
-    JsonNode decoded(JsonNode text, DuckDbSyntaxService engine) {
+    JsonNode decoded(JsonNode text, DuckDbSyntaxService syntax) {
         String start = sortsAsText(type) ? "2" : "1 + strpos(_0, ':')";
-        return engine.cast(engine.template("substr(nullif(_0, '~'), " + start + ")", text), type);
+        return syntax.cast(syntax.template("substr(nullif(_0, '~'), " + start + ")", text), type);
     }
 
     /** Equal values must have equal texts. That rules out intervals, and is why 0 is added to what could be -0.0. */

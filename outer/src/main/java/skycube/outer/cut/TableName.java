@@ -1,6 +1,10 @@
 package skycube.outer.cut;
 
-/** @param schema empty if the query names none */
+/**
+ * A table's name as a query gives it.
+ *
+ * @param schema empty if the query names none
+ */
 public record TableName(String schema, String name) {
     @Override
     public String toString() {

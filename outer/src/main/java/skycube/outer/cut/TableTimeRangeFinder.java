@@ -22,7 +22,7 @@ import skycube.outer.tree.Trees;
  * Finds the times that a query needs of a table with {@linkplain TableCatalog.Entry#timeColumns time columns}, from the WHERE
  * right above each read of it. A chart of the last hour then loads an hour, and not all that is kept.
  */
-record TableTimeRangeFinder(DuckDbSyntaxService engine, TableName name, Map<String, Long> columns) {
+record TableTimeRangeFinder(DuckDbSyntaxService syntax, TableName name, Map<String, Long> columns) {
     RecordPredicate.Times neededBy(JsonNode query) {
         var reads = new ArrayList<JsonNode>();
         var limited = new ArrayList<RecordPredicate.Times>();
@@ -76,8 +76,8 @@ record TableTimeRangeFinder(DuckDbSyntaxService engine, TableName name, Map<Stri
         String operator = requireNonNull(
                 RecordPredicateTranslator.COMPARISONS.get(comparison.get("type").asText()));
         JsonNode millis =
-                engine.template("epoch_ms(CAST(_0 AS TIMESTAMP))", comparison.get(isColumnLeft ? "right" : "left"));
-        return engine.evaluate(millis)
+                syntax.template("epoch_ms(CAST(_0 AS TIMESTAMP))", comparison.get(isColumnLeft ? "right" : "left"));
+        return syntax.evaluate(millis)
                 .flatMap(Constant::number)
                 .filter(_ -> !operator.equals("<>"))
                 .map(time -> new RecordPredicate.Times(

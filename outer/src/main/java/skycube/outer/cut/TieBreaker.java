@@ -19,7 +19,7 @@ import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
 
 /** Gives the rows of a query above the aggregations one order, so that both hubs show the same: ties go by all columns. */
-record TieBreaker(DuckDbSyntaxService engine) {
+record TieBreaker(DuckDbSyntaxService syntax) {
     static List<JsonNode> byPlace(int columns) {
         return IntStream.rangeClosed(1, columns)
                 .mapToObj(place -> ascending(integer(place)))
@@ -37,7 +37,7 @@ record TieBreaker(DuckDbSyntaxService engine) {
         if (!needsOrder || NameScope.isOrderByAll(sorts) || is(cut, "RECURSIVE_CTE_NODE")) {
             return cut;
         }
-        int columns = engine.describe(written).map(List::size).orElse(0);
+        int columns = syntax.describe(written).map(List::size).orElse(0);
         return modified(cut, modifier(cut, "DISTINCT_MODIFIER"), Lists.concat(sorts, byPlace(columns)), limitOf(cut));
     }
 

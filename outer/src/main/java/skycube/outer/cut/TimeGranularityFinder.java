@@ -56,11 +56,11 @@ record TimeGranularityFinder(RecordsRead read) {
     private static final Pattern WHOLE_TIME = Pattern.compile("%Y[^%]*%m[^%]*%d[^%]*(%H[^%]*(%M[^%]*(%S[^%]*)?)?)?");
 
     /** The length of a constant interval, unless it has months or parts of a millisecond. */
-    static OptionalLong millisOf(JsonNode interval, DuckDbSyntaxService engine) {
-        JsonNode millis = engine.template(
+    static OptionalLong millisOf(JsonNode interval, DuckDbSyntaxService syntax) {
+        JsonNode millis = syntax.template(
                 "if(month(_0) = 0 AND year(_0) = 0 AND epoch_us(_0) % 1000 = 0, epoch_us(_0) // 1000, NULL)",
-                engine.cast(interval, "INTERVAL"));
-        return engine.evaluate(millis).flatMap(Constant::number).stream()
+                syntax.cast(interval, "INTERVAL"));
+        return syntax.evaluate(millis).flatMap(Constant::number).stream()
                 .mapToLong(BigDecimal::longValue)
                 .findFirst();
     }
@@ -112,8 +112,8 @@ record TimeGranularityFinder(RecordsRead read) {
             return movedBy(arguments.get(1), arguments.getLast())
                     .flatMap(time -> ofBucket(List.of(arguments.getFirst(), time)));
         }
-        OptionalLong width = millisOf(arguments.getFirst(), read.engine());
-        boolean isMonths = read.engine()
+        OptionalLong width = millisOf(arguments.getFirst(), read.syntax());
+        boolean isMonths = read.syntax()
                 .evaluate(arguments.getFirst())
                 .map(Constant::text)
                 .filter(text -> text.matches("[\\d ]+(year|month)s?"))
@@ -123,12 +123,12 @@ record TimeGranularityFinder(RecordsRead read) {
 
     /** The time whose plain buckets begin when those with that offset, origin or time zone do. */
     private Optional<JsonNode> movedBy(JsonNode time, JsonNode option) {
-        DuckDbSyntaxService engine = read.engine();
-        return engine.evaluate(option).map(value -> switch (value.type()) {
-            case "INTERVAL" -> engine.template("_0 - _1", time, option);
+        DuckDbSyntaxService syntax = read.syntax();
+        return syntax.evaluate(option).map(value -> switch (value.type()) {
+            case "INTERVAL" -> syntax.template("_0 - _1", time, option);
             case "VARCHAR" ->
-                textOf(option).matches("[A-Za-z_/]+") ? engine.template("timezone(_1, _0)", time, option) : null;
-            default -> engine.template("_0 - (CAST(_1 AS TIMESTAMP) - epoch_ms(" + ORIGIN + "))", time, option);
+                textOf(option).matches("[A-Za-z_/]+") ? syntax.template("timezone(_1, _0)", time, option) : null;
+            default -> syntax.template("_0 - (CAST(_1 AS TIMESTAMP) - epoch_ms(" + ORIGIN + "))", time, option);
         });
     }
 
@@ -161,7 +161,7 @@ record TimeGranularityFinder(RecordsRead read) {
                         && Constant.isConstant(pair.getFirst()))
                 .flatMap(pair -> ofTruncatedPlusSteps(
                         childrenOf(operands.getFirst()),
-                        millisOf(pair.getFirst(), read.engine()).orElse(0),
+                        millisOf(pair.getFirst(), read.syntax()).orElse(0),
                         pair.getLast())
                         .stream())
                 .findFirst();
@@ -177,10 +177,10 @@ record TimeGranularityFinder(RecordsRead read) {
                 && requireNonNull(UNITS.get(cycle)) % width == 0
                 && textOf(truncated.getFirst()).equalsIgnoreCase(cycle);
         JsonNode expected =
-                read.engine().template("floor(extract(%s FROM _0) / %d)".formatted(field, width / unit), time);
+                read.syntax().template("floor(extract(%s FROM _0) / %d)".formatted(field, width / unit), time);
         return fits
-                        && lower(read.engine().printExpression(count))
-                                .equals(lower(read.engine().printExpression(expected)))
+                        && lower(read.syntax().printExpression(count))
+                                .equals(lower(read.syntax().printExpression(expected)))
                 ? steps(time, width, true)
                 : Optional.empty();
     }
@@ -204,7 +204,7 @@ record TimeGranularityFinder(RecordsRead read) {
     private Optional<Steps> ofQuotient(List<JsonNode> operands) {
         return shifted(operands.getFirst())
                 .filter(count -> count.unit > 0)
-                .flatMap(count -> read.engine()
+                .flatMap(count -> read.syntax()
                         .evaluate(operands.getLast())
                         .flatMap(Constant::number)
                         .filter(divisor -> divisor.signum() > 0
@@ -249,11 +249,11 @@ record TimeGranularityFinder(RecordsRead read) {
                         : Optional.empty();
             case "+", "-" ->
                 arguments.size() == 2
-                                && read.engine()
+                                && read.syntax()
                                         .evaluate(arguments.getLast())
                                         .filter(value -> value.type().equals("INTERVAL"))
                                         .isPresent()
-                        ? millisOf(arguments.getLast(), read.engine()).stream()
+                        ? millisOf(arguments.getLast(), read.syntax()).stream()
                                 .boxed()
                                 .findFirst()
                                 .flatMap(shift -> shiftedBy(arguments.getFirst(), shift))
@@ -273,6 +273,6 @@ record TimeGranularityFinder(RecordsRead read) {
     }
 
     private String textOf(JsonNode constant) {
-        return read.engine().evaluate(constant).flatMap(Constant::varchar).orElse("");
+        return read.syntax().evaluate(constant).flatMap(Constant::varchar).orElse("");
     }
 }

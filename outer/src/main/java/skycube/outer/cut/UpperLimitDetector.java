@@ -26,16 +26,16 @@ final class UpperLimitDetector {
         if (!is(query, "SELECT_NODE")) {
             return !query.path("setop_type").asText().startsWith("UNION");
         }
-        var growth = new ValueTrendAnalyzer(query);
+        var monotonicity = new MonotonicityAnalyzer(query);
         return Stream.of("where_clause", "having", "qualify")
                         .anyMatch(clause -> member(query, clause)
-                                .filter(test -> !isLowerLimit(test, growth.in(clause)))
+                                .filter(test -> !isLowerLimit(test, monotonicity.in(clause)))
                                 .isPresent())
-                || joinsOnAbsence(query.get("from_table"), growth.in("where_clause"))
-                || (limitOf(query).isPresent() && growth.prefersSmall(sortsOf(query)));
+                || joinsOnAbsence(query.get("from_table"), monotonicity.in("where_clause"))
+                || (limitOf(query).isPresent() && monotonicity.prefersSmall(sortsOf(query)));
     }
 
-    private static boolean joinsOnAbsence(JsonNode table, ValueTrendAnalyzer growth) {
+    private static boolean joinsOnAbsence(JsonNode table, MonotonicityAnalyzer monotonicity) {
         if (!is(table, "JOIN")) {
             return false;
         }
@@ -43,26 +43,26 @@ final class UpperLimitDetector {
         return (type.matches("LEFT|FULL|ANTI") && readsRecords(table.get("right")))
                 || (type.matches("RIGHT|FULL") && readsRecords(table.get("left")))
                 || member(table, "condition")
-                        .filter(test -> !isLowerLimit(test, growth))
+                        .filter(test -> !isLowerLimit(test, monotonicity))
                         .isPresent()
-                || joinsOnAbsence(table.get("left"), growth)
-                || joinsOnAbsence(table.get("right"), growth);
+                || joinsOnAbsence(table.get("left"), monotonicity)
+                || joinsOnAbsence(table.get("right"), monotonicity);
     }
 
     /** A limit on what does not grow with the records counts as a lower one, whichever way it points. */
-    private static boolean isLowerLimit(JsonNode test, ValueTrendAnalyzer growth) {
+    private static boolean isLowerLimit(JsonNode test, MonotonicityAnalyzer monotonicity) {
         if (is(test, "CONJUNCTION_AND") || is(test, "CONJUNCTION_OR")) {
-            return childrenOf(test).stream().allMatch(term -> isLowerLimit(term, growth));
+            return childrenOf(test).stream().allMatch(term -> isLowerLimit(term, monotonicity));
         }
         String operator = RecordPredicateTranslator.COMPARISONS.getOrDefault(
                 test.get("type").asText(), "");
         if (!operator.matches("[<>]=?")) {
-            return growth.of(test).isSteady();
+            return monotonicity.of(test).isSteady();
         }
-        ValueTrendAnalyzer.Kind greater = growth.of(test.get(operator.startsWith(">") ? "left" : "right"));
-        ValueTrendAnalyzer.Kind lesser = growth.of(test.get(operator.startsWith(">") ? "right" : "left"));
-        return (lesser.isSteady() && greater != ValueTrendAnalyzer.Kind.UNKNOWN)
-                || (lesser == ValueTrendAnalyzer.Kind.RISES_WITH_ALL && greater == ValueTrendAnalyzer.Kind.RISES);
+        MonotonicityAnalyzer.Kind greater = monotonicity.of(test.get(operator.startsWith(">") ? "left" : "right"));
+        MonotonicityAnalyzer.Kind lesser = monotonicity.of(test.get(operator.startsWith(">") ? "right" : "left"));
+        return (lesser.isSteady() && greater != MonotonicityAnalyzer.Kind.UNKNOWN)
+                || (lesser == MonotonicityAnalyzer.Kind.RISES_WITH_ALL && greater == MonotonicityAnalyzer.Kind.RISES);
     }
 
     private static boolean readsRecords(JsonNode tree) {

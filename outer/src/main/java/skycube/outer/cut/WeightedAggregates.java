@@ -41,25 +41,28 @@ final class WeightedAggregates {
             "stddev", "sqrt(_0 / (_1 - 1))");
 
     private final RecordsRead read;
-    private final DuckDbSyntaxService engine;
-    private final RecordPredicateTranslator tests;
+    private final DuckDbSyntaxService syntax;
+    private final RecordPredicateTranslator predicates;
     private final GroupTable table;
     /** The columns that are grouped by. It is empty for grouping sets, over which no window can be partitioned. */
     private final Optional<List<JsonNode>> partition;
 
     WeightedAggregates(
-            RecordsRead read, RecordPredicateTranslator tests, GroupTable table, Optional<List<JsonNode>> partition) {
+            RecordsRead read,
+            RecordPredicateTranslator predicates,
+            GroupTable table,
+            Optional<List<JsonNode>> partition) {
         this.read = read;
-        this.tests = tests;
+        this.predicates = predicates;
         this.table = table;
         this.partition = partition;
-        engine = read.engine();
+        syntax = read.syntax();
     }
 
     /** What the hub needs of each record to compute the aggregate. */
-    static List<JsonNode> inputsOf(JsonNode call, RecordPredicateTranslator tests) {
+    static List<JsonNode> inputsOf(JsonNode call, RecordPredicateTranslator predicates) {
         Optional<JsonNode> filter = member(call, "filter")
-                .filter(condition -> tests.passingOnlyRecords(condition).isEmpty());
+                .filter(condition -> predicates.passingOnlyRecords(condition).isEmpty());
         return Lists.concat(
                 List.of(call.get("children"), call.get("order_bys")),
                 filter.stream().toList());
@@ -73,14 +76,14 @@ final class WeightedAggregates {
     /** The count whose withheld records bound what that call's own count may still gain. */
     SiteAggregate recordsOf(JsonNode call) {
         return SiteAggregate.count(
-                member(call, "filter").flatMap(tests::passingOnlyRecords).orElse(RecordPredicate.TRUE));
+                member(call, "filter").flatMap(predicates::passingOnlyRecords).orElse(RecordPredicate.TRUE));
     }
 
     JsonNode of(JsonNode call) {
         if (ignoresWeights(call)) {
-            return filtered(ordered(call), engine.template("_0 > 0", weightOf(call)));
+            return filtered(ordered(call), syntax.template("_0 > 0", weightOf(call)));
         }
-        return weighted(call).orElseGet(() -> filtered(call, engine.template("_0 < _1", table.copy(), weightOf(call))));
+        return weighted(call).orElseGet(() -> filtered(call, syntax.template("_0 < _1", table.copy(), weightOf(call))));
     }
 
     private static boolean ignoresWeights(JsonNode call) {
@@ -115,9 +118,10 @@ final class WeightedAggregates {
         if (filter == null) {
             return table.weight();
         }
-        return tests.passingOnlyRecords(filter)
-                .map(test -> engine.template("coalesce(_0, 0)", table.total(SiteAggregate.count(test))))
-                .orElseGet(() -> engine.template("if(_0, _1, 0)", table.value(filter), table.weight()));
+        return predicates
+                .passingOnlyRecords(filter)
+                .map(test -> syntax.template("coalesce(_0, 0)", table.total(SiteAggregate.count(test))))
+                .orElseGet(() -> syntax.template("if(_0, _1, 0)", table.value(filter), table.weight()));
     }
 
     private Optional<JsonNode> weighted(JsonNode call) {
@@ -128,8 +132,8 @@ final class WeightedAggregates {
         Optional<Percentile> percentile = Percentile.of(call, read);
         JsonNode argument =
                 percentile.map(Percentile::value).orElse(childrenOf(call).getFirst());
-        JsonNode value = table.value(name.equals("countif") ? engine.cast(argument, "BOOLEAN") : argument);
-        JsonNode weight = engine.template("if(_0 IS NULL, 0, _1)", value, weightOf(call));
+        JsonNode value = table.value(name.equals("countif") ? syntax.cast(argument, "BOOLEAN") : argument);
+        JsonNode weight = syntax.template("if(_0 IS NULL, 0, _1)", value, weightOf(call));
         if (name.equals("count")) {
             return Optional.of(count(weight));
         }
@@ -138,11 +142,11 @@ final class WeightedAggregates {
                         .flatMap(argumentType -> percentile.isPresent()
                                 ? percentiles(percentile.get(), value, weight, argumentType)
                                 : moment(name, value, weight, name.equals("countif") ? "BOOLEAN" : argumentType))
-                        .map(result -> engine.cast(result, type)));
+                        .map(result -> syntax.cast(result, type)));
     }
 
     private JsonNode count(JsonNode weight) {
-        return engine.template("CAST(coalesce(_0, 0) AS BIGINT)", table.sumOnce(weight));
+        return syntax.template("CAST(coalesce(_0, 0) AS BIGINT)", table.sumOnce(weight));
     }
 
     private Optional<JsonNode> moment(String name, JsonNode value, JsonNode weight, String type) {
@@ -151,22 +155,22 @@ final class WeightedAggregates {
         }
         JsonNode number = type.startsWith("DECIMAL")
                 ? value
-                : engine.cast(value, type.matches("FLOAT|DOUBLE") ? "DOUBLE" : "HUGEINT");
-        JsonNode product = engine.template("_0 * CAST(nullif(_1, 0) AS HUGEINT)", number, weight);
+                : syntax.cast(value, type.matches("FLOAT|DOUBLE") ? "DOUBLE" : "HUGEINT");
+        JsonNode product = syntax.template("_0 * CAST(nullif(_1, 0) AS HUGEINT)", number, weight);
         return switch (name) {
             case "sum", "countif", "fsum", "kahan_sum", "sumkahan" -> Optional.of(table.sumOnce(product));
             case "avg", "favg" ->
-                Optional.of(engine.template("_0 / _1", table.sumOnce(product), table.sumOnce(weight)));
+                Optional.of(syntax.template("_0 / _1", table.sumOnce(product), table.sumOnce(weight)));
             default ->
                 Optional.ofNullable(SPREADS.get(name))
                         .flatMap(formula -> partition.map(groups -> {
-                            JsonNode mean = engine.template(
+                            JsonNode mean = syntax.template(
                                     "_0 / _1",
                                     over("sum(_0) OVER ()", product, groups),
                                     over("sum(_0) OVER ()", weight, groups));
                             JsonNode squares = table.sumOnce(
-                                    engine.template("pow(_0 - _1, 2) * nullif(_2, 0)", number, mean, weight));
-                            return engine.template(formula, squares, table.sumOnce(weight));
+                                    syntax.template("pow(_0 - _1, 2) * nullif(_2, 0)", number, mean, weight));
+                            return syntax.template(formula, squares, table.sumOnce(weight));
                         }));
         };
     }
@@ -177,19 +181,19 @@ final class WeightedAggregates {
                 || (percentile.isContinuous() && !Constant.isIntegerType(type) && !type.equals("DOUBLE"))) {
             return Optional.empty();
         }
-        JsonNode running = engine.template("sum(_0) OVER (ORDER BY _1)", weight, value);
+        JsonNode running = syntax.template("sum(_0) OVER (ORDER BY _1)", weight, value);
         JsonNode upTo = table.window(with(running, "partitions", partition.get()));
         JsonNode count = over("sum(_0) OVER ()", weight, partition.get());
         List<JsonNode> values = percentile.fractions().stream()
-                .map(fraction -> engine.template(
+                .map(fraction -> syntax.template(
                         percentileTemplate(fraction, percentile.isContinuous()), value, weight, upTo, count))
                 .toList();
         return Optional.of(
                 percentile.isList()
-                        ? engine.template(
+                        ? syntax.template(
                                 "if(sum(_0) > 0, _1, NULL)",
                                 weight,
-                                with(engine.template("list_value()"), "children", values))
+                                with(syntax.template("list_value()"), "children", values))
                         : values.getFirst());
     }
 
@@ -209,6 +213,6 @@ final class WeightedAggregates {
     }
 
     private JsonNode over(String window, JsonNode value, List<JsonNode> groups) {
-        return table.window(with(engine.template(window, value), "partitions", groups));
+        return table.window(with(syntax.template(window, value), "partitions", groups));
     }
 }

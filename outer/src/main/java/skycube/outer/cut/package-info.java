@@ -5,7 +5,7 @@
  * <ol>
  *   <li>{@code Normalizer} refuses what has no one answer or reaches outside, and spells out WITH and macros.
  *   <li>{@code RecordQueryFinder} finds each {@code Selection} over the records, with all names resolved.
- *   <li>{@code RecordExpressions} says which tests and sums over records the dialect can express.
+ *   <li>{@code RecordPredicateTranslator} and {@code AggregateFormulas} spell conditions and aggregates in the dialect.
  *   <li>{@code AggregationCutter} and {@code RecordListingCutter} write each selection's part, and the SQL that replaces it. As much
  *       as can be is folded into the part. What a site cannot finish becomes further keys.
  * </ol>

@@ -13,6 +13,8 @@ import skycube.cube.Span;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.Table;
+import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
 import skycube.hub.model.QuerySuspension;
 import skycube.outer.LookupTable;
@@ -57,7 +59,7 @@ final class OuterEvaluator {
     private final DuckDbPool pool;
     private final Lookups lookups;
     private final OuterResultCache results;
-    /** Those of deleted queries go unused, and then expire. */
+    /** The states of deleted queries go unused, and then expire. */
     private final Cache<Long, State> states = Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterAccess(Duration.ofDays(1))
@@ -69,8 +71,12 @@ final class OuterEvaluator {
         this.results = results;
     }
 
-    void prestart() {
-        pool.prestart();
+    /** A child's first table loads many classes, and takes as long as a whole chart. */
+    void warmUp() throws InterruptedException {
+        try (DuckDbSession session = pool.open(RUN_MILLIS, () -> false)) {
+            session.load(new Table("", "numbers", List.of(new TypedColumn("n", "HUGEINT")), List.of(List.of(1L))));
+            var _ = session.query("SELECT n, sum(n) FROM numbers GROUP BY n ORDER BY n");
+        }
     }
 
     Answer answer(CompiledQuery query, List<Answer> parts) throws InterruptedException {

@@ -125,8 +125,8 @@ public final class StandingAnswerService {
     }
 
     /** Starts a child for the answers, so that their first reader need not wait for one. */
-    public void prestart() {
-        evaluator.prestart();
+    public void warmUp() throws InterruptedException {
+        evaluator.warmUp();
     }
 
     /** How a query was prepared when it was added. Its lookups may have changed since. */

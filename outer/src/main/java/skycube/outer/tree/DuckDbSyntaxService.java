@@ -78,9 +78,7 @@ public final class DuckDbSyntaxService {
                     bytes, reply.get("error_message").asText());
         }
         if (reply.path("statements").size() != 1) {
-            throw new UnsupportedQueryException(
-                    0,
-                    "a query is one SELECT, and changes nothing. A PIVOT needs its values, as in ON status IN (200, 404)");
+            throw new UnsupportedQueryException(0, "a query is one SELECT, and changes nothing");
         }
         return reply.at("/statements/0/node");
     }
@@ -160,6 +158,19 @@ public final class DuckDbSyntaxService {
     /** As {@link #query}, for a text that reads no table. */
     public Optional<ResultTable> constantQuery(String sql) {
         return unlessInvalid(() -> constantResult(sql));
+    }
+
+    /** What DuckDB has against a text that reads no table, if anything. */
+    public Optional<String> failureOfConstantQuery(String sql) {
+        try {
+            var _ = constantResult(sql);
+            return Optional.empty();
+        } catch (DuckDbException e) {
+            if (e.kind() != DuckDbException.Kind.INVALID) {
+                throw e;
+            }
+            return Optional.of(String.valueOf(e.getMessage()).strip());
+        }
     }
 
     /** No lock is held while DuckDB works, so one slow text delays no other session. */

@@ -2,7 +2,11 @@ package skycube.postgres.text;
 
 import java.util.Locale;
 
-/** @param before the white space between it and the last token, in which spaces stand for comments */
+/**
+ * One token of a client's SQL.
+ *
+ * @param before the white space between it and the last token, in which spaces stand for comments
+ */
 public record Token(Kind kind, String before, String text) {
     public enum Kind {
         WORD,

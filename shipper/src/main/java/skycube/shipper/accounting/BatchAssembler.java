@@ -22,13 +22,13 @@ public final class BatchAssembler {
 
     private final LineFormat format;
     private final OldLinesPolicy oldLines;
-    private final LogAcceptanceStates standings;
+    private final LogAcceptanceStates acceptance;
     private final Set<String> logsWithSkippedLines = new HashSet<>();
 
-    public BatchAssembler(LineFormat format, OldLinesPolicy oldLines, LogAcceptanceStates standings) {
+    public BatchAssembler(LineFormat format, OldLinesPolicy oldLines, LogAcceptanceStates acceptance) {
         this.format = format;
         this.oldLines = oldLines;
-        this.standings = standings;
+        this.acceptance = acceptance;
     }
 
     /** @throws ShipperStopException if the lines are a log's past, and the operator has not said what to do with that */
@@ -48,7 +48,7 @@ public final class BatchAssembler {
     }
 
     private boolean isSkipped(byte[] record, String log) {
-        OptionalLong pastBefore = oldLines == OldLinesPolicy.SEND ? OptionalLong.empty() : standings.pastBefore(log);
+        OptionalLong pastBefore = oldLines == OldLinesPolicy.SEND ? OptionalLong.empty() : acceptance.pastBefore(log);
         Optional<Long> time = pastBefore.isPresent() ? LineFormat.JSON.millisOfLine(record) : Optional.empty();
         if (time.isEmpty() || time.get() >= pastBefore.getAsLong()) {
             return false;

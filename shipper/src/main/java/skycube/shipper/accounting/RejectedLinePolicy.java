@@ -25,7 +25,7 @@ import skycube.shipper.state.RejectedLineStore;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /**
- * The one rule for lines. A line that does not count is always kept, and the lease waits for it if a mended format might
+ * Decides what becomes of rejected lines. Each is always kept, and the lease waits for it if a corrected format might
  * still put it into its window:
  *
  * <ul>
@@ -47,7 +47,7 @@ public final class RejectedLinePolicy {
 
     private final LineFormat format;
     private final ShipperCheckpoint checkpoint;
-    private final LogAcceptanceStates standings;
+    private final LogAcceptanceStates acceptance;
     private final RejectedLineStore rejected;
     private final Map<String, String> lastReasons = new HashMap<>();
 
@@ -59,17 +59,17 @@ public final class RejectedLinePolicy {
     public RejectedLinePolicy(LineFormat format, ShipperCheckpoint checkpoint, RejectedLineStore rejected) {
         this.format = format;
         this.checkpoint = checkpoint;
-        this.standings = checkpoint.standings();
+        this.acceptance = checkpoint.acceptance();
         this.rejected = rejected;
     }
 
     /** Ends the pending batch. */
     public void settle(BatchVerdict.Receipt receipt) throws IOException {
-        List<String> failedBefore = standings.failing();
+        List<String> failedBefore = acceptance.failing();
         long keptBefore = keptLines + keptAgainLines;
-        boolean awaitedBefore = standings.awaitsLines();
+        boolean awaitedBefore = acceptance.awaitsLines();
         List<RejectedLineStore.Entry> bad = judge(checkpoint.pending(), receipt);
-        standings.stopAwaitingBefore(receipt.sealedBeforeMillis());
+        acceptance.stopAwaitingBefore(receipt.sealedBeforeMillis());
         if (bad.isEmpty()) {
             checkpoint.endBatch();
             return;
@@ -81,19 +81,19 @@ public final class RejectedLinePolicy {
         if (hasDoubled) {
             LOG.warn("{}, lately for this: {}", keptSoFar(), bad.getLast().reason());
         }
-        if (standings.awaitsLines() && !awaitedBefore) {
+        if (acceptance.awaitsLines() && !awaitedBefore) {
             LOG.error(
                     "The site's finals wait for lines in another layout. {}, or give them up with `skycube lease end`",
                     remedy());
         }
-        standings.failing().stream()
+        acceptance.failing().stream()
                 .filter(log -> hasDoubled || !failedBefore.contains(log))
                 .forEach(log -> LOG.error("{}", whyFailing(log)));
     }
 
     /** Whether the site's finals must wait for kept lines. */
     public boolean holdsLease() {
-        return standings.awaitsLines() || !standings.failing().isEmpty();
+        return acceptance.awaitsLines() || !acceptance.failing().isEmpty();
     }
 
     public long countedLines() {
@@ -109,11 +109,11 @@ public final class RejectedLinePolicy {
         if (keptLines() > 0) {
             LOG.warn("{}, and {} count", keptSoFar(), countedLines);
         }
-        if (standings.failing().isEmpty() && keptLines >= Math.max(countedLines, FEW_LINES)) {
+        if (acceptance.failing().isEmpty() && keptLines >= Math.max(countedLines, FEW_LINES)) {
             return List.of("most lines do not count: "
                     + lastReasons.values().iterator().next() + ". " + remedy());
         }
-        return standings.failing().stream().map(this::whyFailing).toList();
+        return acceptance.failing().stream().map(this::whyFailing).toList();
     }
 
     private List<RejectedLineStore.Entry> judge(PendingBatch batch, BatchVerdict.Receipt receipt) {
@@ -127,7 +127,7 @@ public final class RejectedLinePolicy {
                 ReceiptLineOutcomes.Fate fate = fates.of(++number);
                 if (fate.kind() == ReceiptLineOutcomes.Kind.COUNTS) {
                     countedLines++;
-                    standings.onGoodLine(part.log());
+                    acceptance.onGoodLine(part.log());
                 } else if (fate.kind() != ReceiptLineOutcomes.Kind.NO_REQUEST) {
                     byte[] line = Arrays.copyOfRange(lines, at, end);
                     noteBad(part, line, fate);
@@ -146,7 +146,7 @@ public final class RejectedLinePolicy {
             OptionalLong time = newestTimeIn(line);
             mayCount = time.isPresent() || !misfit.isOtherLayout();
             if (misfit.isOtherLayout()) {
-                time.ifPresent(standings::await);
+                time.ifPresent(acceptance::await);
             }
         }
         if (part.origin() == RawLineChunk.Origin.REJECTED) {
@@ -155,7 +155,7 @@ public final class RejectedLinePolicy {
         }
         keptLines++;
         if (mayCount) {
-            standings.onBadLine(part.log());
+            acceptance.onBadLine(part.log());
         }
     }
 

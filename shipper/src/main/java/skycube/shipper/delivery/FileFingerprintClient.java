@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Has the site remember how each file begins whose lines it is sent. A shipper with a new state asks for those marks, so
- * it notices lines that were sent before, under whatever path and from whatever machine.
+ * Has the site remember a fingerprint of the start of each file whose lines it is sent. A shipper with a new state asks
+ * for those, and so notices lines that were sent before, under any path and from any machine.
  */
 public final class FileFingerprintClient {
     /** A site takes a producer whose name begins like this for a mark. */
@@ -27,7 +27,7 @@ public final class FileFingerprintClient {
 
     private static final byte[] NO_RECORDS = Zstd.compress(new byte[] {'\n'});
 
-    private final RetryingSender courier;
+    private final RetryingSender sender;
 
     /**
      * It doubles while all are answered, and otherwise halves. On a thin way, too many handshakes at once would all
@@ -35,15 +35,15 @@ public final class FileFingerprintClient {
      */
     private int together = 4;
 
-    public FileFingerprintClient(RetryingSender courier) {
-        this.courier = courier;
+    public FileFingerprintClient(RetryingSender sender) {
+        this.sender = sender;
     }
 
     /** Sets the marks at that site, or returns the other site that answered. */
     public Optional<BatchVerdict> set(List<Long> marks, String site) throws InterruptedException {
         var left = new LinkedHashSet<>(marks);
         while (!left.isEmpty()) {
-            if (courier.deliver(request(left.removeFirst(), 1, site)) instanceof BatchVerdict.OtherSite other) {
+            if (sender.deliver(request(left.removeFirst(), 1, site)) instanceof BatchVerdict.OtherSite other) {
                 return Optional.of(other);
             }
             tryTogether(left, 1, site).forEach((mark, reply) -> {
@@ -63,7 +63,7 @@ public final class FileFingerprintClient {
         for (int round = 0; round < ROUNDS_OF_ASKING && !left.isEmpty(); round++) {
             long first = left.removeFirst();
             try {
-                while (courier.deliver(request(first, 0, site)) instanceof BatchVerdict.OtherSite other) {
+                while (sender.deliver(request(first, 0, site)) instanceof BatchVerdict.OtherSite other) {
                     site = other.name();
                 }
                 isKnown.put(first, false);
@@ -84,7 +84,7 @@ public final class FileFingerprintClient {
     private Map<Long, RetryingSender.Reply> tryTogether(Collection<Long> marks, long sequence, String site)
             throws InterruptedException {
         List<Long> some = marks.stream().limit(together).toList();
-        List<RetryingSender.Reply> replies = courier.tryTogether(
+        List<RetryingSender.Reply> replies = sender.tryTogether(
                 some.stream().map(mark -> request(mark, sequence, site)).toList());
         if (replies.stream().anyMatch(RetryingSender.Reply::mayPass)) {
             together = Math.ceilDiv(together, 2);

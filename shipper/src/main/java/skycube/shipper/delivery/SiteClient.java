@@ -19,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 import skycube.shipper.refusal.ShipperStopException;
 
 /**
- * Posts batches to one node of a site over HTTP. A paused node cannot be told from a slow way. So a call returns in
- * time for the next node to be tried, but leaves one request under way, or a batch that needs longer would be cut off
- * for ever.
+ * Posts batches to one node of a site over HTTP. A paused node cannot be told from a slow network. So a call returns in
+ * time for the next node to be tried, but leaves one request under way. Otherwise a batch that needs longer could never
+ * arrive.
  */
 public final class SiteClient implements RetryingSender.Destination {
-    /** With the courier's longest pause, under the 10 s in which a producer must try another node to stay punctual. */
+    /**
+     * With the sender's longest pause, this stays under the 10 s in which a producer must try another node to stay
+     * punctual.
+     */
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     /** A slower request is taken to be broken. It may share its way with three others. */
@@ -50,7 +53,7 @@ public final class SiteClient implements RetryingSender.Destination {
     private final HttpClient http;
     private final URI url;
     private final IngestToken token;
-    private final BinaryFormatNegotiation offer;
+    private final BinaryFormatNegotiation negotiation;
     private final long usualTimeoutMillis;
     /**
      * Twice what the last request took to end, so that a way that is known to be slow does not carry each batch several
@@ -70,8 +73,9 @@ public final class SiteClient implements RetryingSender.Destination {
                 new BinaryFormatNegotiation(_ -> BinaryFormatNegotiation.NONE));
     }
 
-    private SiteClient(HttpClient http, URI url, IngestToken token, Duration timeout, BinaryFormatNegotiation offer) {
-        this.offer = offer;
+    private SiteClient(
+            HttpClient http, URI url, IngestToken token, Duration timeout, BinaryFormatNegotiation negotiation) {
+        this.negotiation = negotiation;
         this.http = http;
         this.url = url;
         this.token = token;
@@ -186,7 +190,8 @@ public final class SiteClient implements RetryingSender.Destination {
         var request = HttpRequest.newBuilder(URI.create(url + LOOSE_SPELLING))
                 .header("Skycube-Producer", batch.producer())
                 .header("Skycube-Site", batch.site());
-        offer.convert(batch)
+        negotiation
+                .convert(batch)
                 .ifPresentOrElse(
                         binary -> request.header("Content-Type", BINARY)
                                 .POST(HttpRequest.BodyPublishers.ofByteArray(binary)),
@@ -225,10 +230,10 @@ public final class SiteClient implements RetryingSender.Destination {
                     "the site refuses the token, so --token-file is read again at each try (" + detail + ")");
         }
         leadersUrl = reply.headers().firstValue("Skycube-Leader").orElse("");
-        reply.headers().firstValue("Skycube-Schema").ifPresent(offer::onOffered);
+        reply.headers().firstValue("Skycube-Schema").ifPresent(negotiation::onOffered);
         if (reply.statusCode() != 200
                 && reply.request().headers().allValues("Content-Type").contains(BINARY)) {
-            offer.withdraw();
+            negotiation.withdraw();
             if (reply.statusCode() == 415) {
                 return RetryingSender.Reply.none(url + " wants this batch as lines");
             }

@@ -12,7 +12,10 @@ import skycube.shipper.files.LogContent;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.progress.FileProgress;
 
-/** A file's mark is a hash of how it begins. This tells which marks a file may have, and when a site must be given one. */
+/**
+ * A file's fingerprint, or <em>mark</em>, is a hash of how it begins. This class tells which ones a file may have, and
+ * when a site must be given one.
+ */
 final class FileFingerprints {
     /** A site forgets a mark after eight days, so that of a file which is still read is set again. */
     private static final long RENEWAL_NANOS = Duration.ofHours(12).toNanos();

@@ -6,8 +6,9 @@ import skycube.formats.LineFormat;
 import skycube.shipper.refusal.UncertainLinesPolicy;
 
 /**
+ * The settings for following logs.
+ *
  * @param cluster any text that all shippers to one cluster share
- * @param fromEnd whether to skip what the logs hold if there is no state yet
  */
 public record FollowOptions(
         List<Path> logs,

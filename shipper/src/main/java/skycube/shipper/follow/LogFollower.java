@@ -20,8 +20,8 @@ import skycube.shipper.progress.FileProgress;
 import skycube.shipper.progress.ProgressTable;
 
 /**
- * The shipper's reading half. It changes the checkpoint's progress and whereabouts, and leaves saving them to its
- * caller.
+ * The half of the shipper that reads. It updates the checkpoint's progress and locations of files, and leaves saving
+ * them to its caller.
  */
 public final class LogFollower implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
@@ -40,13 +40,13 @@ public final class LogFollower implements Closeable {
      * @param isBehind whether so much was read that more is likely to be waiting
      * @param isDone whether nothing was read, and nothing is left
      */
-    public record Look(BatchLines reading, boolean isBehind, boolean isDone) {}
+    public record Look(BatchLines batchLines, boolean isBehind, boolean isDone) {}
 
     private final FollowOptions options;
     private final List<Path> logs;
     private final Set<Path> earlierLogs;
     private final ProgressTable progress;
-    private final FileFingerprints marks = new FileFingerprints();
+    private final FileFingerprints fingerprints = new FileFingerprints();
     private final LogLocks locks;
     private final OpenFiles files;
     private final MovedFileFinder movedFiles;
@@ -57,27 +57,27 @@ public final class LogFollower implements Closeable {
     private final MissingLinesReporter missingLines;
     private final Set<Path> newLogs;
 
-    public LogFollower(FollowOptions options, ProgressTable progress, LogLocations whereabouts) throws IOException {
+    public LogFollower(FollowOptions options, ProgressTable progress, LogLocations locations) throws IOException {
         this.options = options;
         this.progress = progress;
 
         logs = options.logs().stream().map(LogFinder::checked).distinct().toList();
-        earlierLogs = Set.copyOf(whereabouts.logs().keySet());
-        whereabouts.logs().keySet().retainAll(logs);
-        for (var log : whereabouts.logs().entrySet()) {
+        earlierLogs = Set.copyOf(locations.logs().keySet());
+        locations.logs().keySet().retainAll(logs);
+        for (var log : locations.logs().entrySet()) {
             MissedSymlinkTargetFinder.addTo(log.getValue(), log.getKey(), options.whenUnsure());
         }
         locks = new LogLocks(options.cluster());
-        var finder = new LogFinder(logs, whereabouts.logs(), whereabouts.places(), locks);
+        var finder = new LogFinder(logs, locations.logs(), locations.places(), locks);
         files = new OpenFiles(finder, locks);
         oldestUnread = new OldestUnreadTimeFinder(progress, options.format());
         missingLines = new MissingLinesReporter(progress);
         newLogs = NewLogHistorySkipper.among(logs, earlierLogs, progress);
         unsent = new UnsentLineReader(progress, options.format(), options.whenUnsure());
         var search = new FolderSearch(finder, options.state());
-        var places = new RotatedLocationTracker(search, whereabouts.places(), progress, unsent, options);
+        var places = new RotatedLocationTracker(search, locations.places(), progress, unsent, options);
         movedFiles = new MovedFileFinder(search, places);
-        emptyLogs = new EmptyLogTracker(logs, whereabouts.emptyLogs(), progress, movedFiles, places, search);
+        emptyLogs = new EmptyLogTracker(logs, locations.emptyLogs(), progress, movedFiles, places, search);
         reader = new LogReader(files, progress, unsent, options.format());
     }
 
@@ -196,6 +196,6 @@ public final class LogFollower implements Closeable {
                 part.lines(),
                 RawLineChunk.Origin.LOG,
                 part.text().openingHashes(),
-                marks.takeDue(part.text(), System.nanoTime()));
+                fingerprints.takeDue(part.text(), System.nanoTime()));
     }
 }

@@ -43,14 +43,14 @@ public record LogLocations(
     }
 
     public static LogLocations read(ByteReader in, long version) {
-        var whereabouts = new LogLocations();
+        var locations = new LogLocations();
         for (int logs = in.count(); logs > 0; logs--) {
-            whereabouts.logs.put(Path.of(in.text()), new TreeSet<>(in.list(() -> Path.of(in.text()))));
+            locations.logs.put(Path.of(in.text()), new TreeSet<>(in.list(() -> Path.of(in.text()))));
         }
-        whereabouts.places.addAll(in.list(() -> RotatedFileLocation.read(in, version)));
+        locations.places.addAll(in.list(() -> RotatedFileLocation.read(in, version)));
         for (int logs = version > 3 ? in.count() : 0; logs > 0; logs--) {
-            whereabouts.emptyLogs.put(Path.of(in.text()), EmptyLogTracker.Seen.read(in));
+            locations.emptyLogs.put(Path.of(in.text()), EmptyLogTracker.Seen.read(in));
         }
-        return whereabouts;
+        return locations;
     }
 }

@@ -25,7 +25,7 @@ final class OldestUnreadTimeFinder {
 
     private final ProgressTable table;
     private final LineFormat format;
-    /** Of compressed files that have not been begun. */
+    /** The time of the first line of each compressed file that has not been begun. */
     private final Map<LogContent, Optional<Long>> firstTimes = new WeakHashMap<>();
 
     OldestUnreadTimeFinder(ProgressTable table, LineFormat format) {

@@ -7,7 +7,8 @@ import skycube.cube.ByteWriter;
 import skycube.formats.LineFormat;
 
 /**
- * Lines of one file, as the file had them. They become records only when they are sent, so a mended format still applies to them.
+ * Lines of one file, as the file had them. They become records only when they are sent, so a corrected format still
+ * applies to them.
  *
  * @param log the argument through which the file was found
  * @param marks the hashes of how the file begins, of which the last is its {@linkplain FileFingerprints mark}

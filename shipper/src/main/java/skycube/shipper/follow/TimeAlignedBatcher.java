@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import skycube.cube.BinarySearch;
 import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
 import skycube.shipper.files.CompressedContent;
@@ -100,7 +100,7 @@ final class TimeAlignedBatcher {
     }
 
     private long earliestThatFills(Collection<byte[]> next) {
-        return firstWhere(0, Long.MAX_VALUE, millis -> bytesUntil(millis, next) >= FILL_BYTES);
+        return BinarySearch.first(0, Long.MAX_VALUE, millis -> bytesUntil(millis, next) >= FILL_BYTES);
     }
 
     private long bytesUntil(long millis, Collection<byte[]> next) {
@@ -111,26 +111,11 @@ final class TimeAlignedBatcher {
     private int bytesUntil(long millis, byte[] lines) {
         return millis == Long.MAX_VALUE
                 ? lines.length
-                : (int) firstWhere(0, lines.length, index -> millisAt((int) index, lines) > millis);
+                : (int) BinarySearch.first(0, lines.length, index -> millisAt((int) index, lines) > millis);
     }
 
     private long millisAt(int index, byte[] lines) {
         byte[] line = Arrays.copyOfRange(lines, LineBoundaries.start(lines, index), LineBoundaries.end(lines, index));
         return format.millisOfLine(line).orElse(0L);
-    }
-
-    /** Searches by halving, and gives {@code to} if no smaller number passes. */
-    private static long firstWhere(long from, long to, LongPredicate test) {
-        long low = from;
-        long high = to;
-        while (low < high) {
-            long middle = (low + high) >>> 1;
-            if (test.test(middle)) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        return low;
     }
 }

@@ -49,10 +49,10 @@ final class UnsentLineReader {
     private final ProgressTable table;
     private final LineFormat format;
     private final UncertainLinesPolicy whenUnsure;
-    private final PossibleDuplicateDetector doubts;
+    private final PossibleDuplicateDetector duplicateDetector;
     private final FileMatcher matcher;
     private final CopiedLineDetector copiedLines;
-    private final FileExcerptDetector pieces;
+    private final FileExcerptDetector excerpts;
 
     private final Map<LogFile, Integer> looksInDoubt = new HashMap<>();
     private boolean isLastChance;
@@ -61,10 +61,10 @@ final class UnsentLineReader {
         this.table = table;
         this.format = format;
         this.whenUnsure = whenUnsure;
-        this.doubts = new PossibleDuplicateDetector(table, format);
+        this.duplicateDetector = new PossibleDuplicateDetector(table, format);
         this.matcher = new FileMatcher(table, format);
         this.copiedLines = new CopiedLineDetector(table, format);
-        this.pieces = new FileExcerptDetector(table, format);
+        this.excerpts = new FileExcerptDetector(table, format);
     }
 
     /** From now on, a log's last record is read although it lacks its line feed. */
@@ -154,11 +154,11 @@ final class UnsentLineReader {
         byte[] lines = next.lines();
         Optional<String> doubt = choice.isSettled() || choice.doubt().isPresent()
                 ? choice.doubt()
-                : doubts.about(file, match, lines.length > 0, all);
+                : duplicateDetector.about(file, match, lines.length > 0, all);
         CopiedLineDetector.Result copied = searchUnread(file, match, lines, next.isAll());
         Optional<String> copy = copied.source().isPresent()
                 ? copied.source().map(source -> PossibleDuplicateDetector.holdsLinesOf(source, file))
-                : pieces.doubtAbout(file, match, lines, all);
+                : excerpts.doubtAbout(file, match, lines, all);
         if (!isUnchanged(file, match, lines)) {
             return Pause.LATER;
         }
@@ -170,8 +170,9 @@ final class UnsentLineReader {
         }
         long searchedUntil = copied.searchedUntil();
         if (doubt.isPresent() || copy.isPresent()) {
-            boolean isAnotherLog =
-                    choice.doubt().isEmpty() && copy.isEmpty() && doubts.beginsAlikeByChance(file, match, all);
+            boolean isAnotherLog = choice.doubt().isEmpty()
+                    && copy.isEmpty()
+                    && duplicateDetector.beginsAlikeByChance(file, match, all);
             if (!isAnotherLog && looksInDoubt.merge(file, 1, Integer::sum) < LOOKS_IN_DOUBT) {
                 file.content().close();
                 return Pause.IN_DOUBT;

@@ -22,7 +22,8 @@ import skycube.shipper.files.LogFile;
 import skycube.shipper.progress.FileMatch.Kind;
 
 /**
- * How far one text has been read, with a sample of its lines by which any file that holds the text is recognised.
+ * Tracks how far one <em>text</em> has been read: the content of a log file, which rotation may move or copy to other
+ * files. It keeps a sample of the lines, by which any file that holds the text is recognised.
  *
  * <p>The sample has every line up to the first record, because headers are the same in many files and a record, with
  * its time, seldom is. It has every line of the next {@value #OPENING_BYTES} bytes too, for files that begin in the same

@@ -38,7 +38,7 @@ public final class ReadAheadSpoolFile {
         public static final Range EMPTY = new Range(0, 0);
     }
 
-    private record Entry(BatchLines reading, long end) {}
+    private record Entry(BatchLines batchLines, long end) {}
 
     private final Path folder;
     private final Path file;
@@ -63,9 +63,9 @@ public final class ReadAheadSpoolFile {
         return StateDiskQuota.isUsedUp(range.end(), maxBytes, folder);
     }
 
-    public void append(BatchLines reading) throws IOException {
+    public void append(BatchLines batchLines) throws IOException {
         try (FileChannel channel = FileChannel.open(file, CREATE, WRITE).position(range.end())) {
-            write(reading, channel);
+            write(batchLines, channel);
             channel.force(false);
             if (range.end() == 0) {
                 FileOperations.sync(folder);
@@ -81,12 +81,12 @@ public final class ReadAheadSpoolFile {
         int bytes = 0;
         while (!isEmpty()) {
             Entry entry = entryAt(range.start());
-            bytes += entry.reading().bytes();
+            bytes += entry.batchLines().bytes();
             if (bytes > LineBoundaries.BATCH_BYTES && !parts.isEmpty()) {
                 break;
             }
-            parts.addAll(entry.reading().parts());
-            throughMillis = Math.max(throughMillis, entry.reading().throughMillis());
+            parts.addAll(entry.batchLines().parts());
+            throughMillis = Math.max(throughMillis, entry.batchLines().throughMillis());
             range = entry.end() == range.end() ? Range.EMPTY : new Range(entry.end(), range.end());
         }
         return new BatchLines(parts, throughMillis);
@@ -95,7 +95,7 @@ public final class ReadAheadSpoolFile {
     public boolean holds(Predicate<RawLineChunk> wanted) throws IOException {
         for (long at = range.start(); at < range.end(); ) {
             Entry entry = entryAt(at);
-            if (entry.reading().parts().stream().anyMatch(wanted)) {
+            if (entry.batchLines().parts().stream().anyMatch(wanted)) {
                 return true;
             }
             at = entry.end();
@@ -115,9 +115,9 @@ public final class ReadAheadSpoolFile {
         while (range.start() < until) {
             Entry entry = entryAt(range.start());
             List<RawLineChunk> kept =
-                    entry.reading().parts().stream().filter(wanted).toList();
+                    entry.batchLines().parts().stream().filter(wanted).toList();
             if (!kept.isEmpty()) {
-                append(new BatchLines(kept, entry.reading().throughMillis()));
+                append(new BatchLines(kept, entry.batchLines().throughMillis()));
             }
             range = new Range(entry.end(), range.end());
         }
@@ -131,11 +131,11 @@ public final class ReadAheadSpoolFile {
         }
     }
 
-    private static void write(BatchLines reading, FileChannel channel) throws IOException {
+    private static void write(BatchLines batchLines, FileChannel channel) throws IOException {
         var out = new ByteWriter();
         byte[] bytes = out.varint(0)
-                .fixed(reading.throughMillis())
-                .list(reading.parts(), part -> part.write(out))
+                .fixed(batchLines.throughMillis())
+                .list(batchLines.parts(), part -> part.write(out))
                 .toArray();
         ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + bytes.length)
                 .putInt(bytes.length)

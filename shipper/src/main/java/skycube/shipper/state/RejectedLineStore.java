@@ -85,17 +85,17 @@ public final class RejectedLineStore {
 
     /** Moves the lines to the front of the backlog, and saves the checkpoint. */
     public void sendAgain() throws IOException {
-        ReadAheadSpoolFile backlog = checkpoint.backlog();
-        long laterLinesEnd = backlog.range().end();
+        ReadAheadSpoolFile spoolFile = checkpoint.spoolFile();
+        long laterLinesEnd = spoolFile.range().end();
         for (Path file : files()) {
             if (!file.toString().endsWith(DOUBTFUL_SUFFIX)) {
                 LOG.info("Sending the lines of {} again", file);
-                copyToBacklog(file, backlog);
+                copyToBacklog(file, spoolFile);
                 checkpoint.cuts().put(LogFinder.nameOf(file), 0L);
             }
         }
         if (!checkpoint.cuts().isEmpty()) {
-            backlog.moveToEnd(laterLinesEnd, _ -> true);
+            spoolFile.moveToEnd(laterLinesEnd, _ -> true);
             checkpoint.save();
             applyCuts();
         }
@@ -157,7 +157,7 @@ public final class RejectedLineStore {
         return text.replace('\t', ' ').replace('\n', ' ');
     }
 
-    private static void copyToBacklog(Path file, ReadAheadSpoolFile backlog) throws IOException {
+    private static void copyToBacklog(Path file, ReadAheadSpoolFile spoolFile) throws IOException {
         long size = Files.size(file);
         for (long offset = 0; offset < size; ) {
             byte[] rows = FileOperations.read(file, offset, (int) Math.min(size - offset, LineBoundaries.BATCH_BYTES));
@@ -168,7 +168,7 @@ public final class RejectedLineStore {
                         Math.min(size - offset, LineBoundaries.MAX_LINE_BYTES + LineBoundaries.BATCH_BYTES));
                 rows = Arrays.copyOf(rows, LineBoundaries.end(rows, 0));
             }
-            backlog.append(new BatchLines(partsOf(rows), BatchLines.UNKNOWN));
+            spoolFile.append(new BatchLines(partsOf(rows), BatchLines.UNKNOWN));
             offset += rows.length;
         }
     }

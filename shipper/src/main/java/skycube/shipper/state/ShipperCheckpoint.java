@@ -41,7 +41,7 @@ public final class ShipperCheckpoint {
 
     private final Path folder;
     private final String producer;
-    private final LogAcceptanceStates standings = new LogAcceptanceStates();
+    private final LogAcceptanceStates acceptance = new LogAcceptanceStates();
     private final List<Long> marksToAsk = new ArrayList<>();
     private final Map<String, Long> cuts = new TreeMap<>();
 
@@ -49,8 +49,8 @@ public final class ShipperCheckpoint {
     private String site = Batch.NO_SITE;
     private PendingBatch pending = PendingBatch.NONE;
     private ProgressTable progress = new ProgressTable();
-    private LogLocations whereabouts = new LogLocations();
-    private ReadAheadSpoolFile backlog;
+    private LogLocations locations = new LogLocations();
+    private ReadAheadSpoolFile spoolFile;
     private boolean hasMadeBatch;
     private String route = "";
     private List<URI> leaseNodes = List.of();
@@ -61,7 +61,7 @@ public final class ShipperCheckpoint {
     public ShipperCheckpoint(Path folder, String producer) {
         this.folder = folder;
         this.producer = producer;
-        this.backlog = new ReadAheadSpoolFile(folder, ReadAheadSpoolFile.Range.EMPTY);
+        this.spoolFile = new ReadAheadSpoolFile(folder, ReadAheadSpoolFile.Range.EMPTY);
     }
 
     public static Optional<ShipperCheckpoint> load(Path folder) throws IOException {
@@ -124,7 +124,7 @@ public final class ShipperCheckpoint {
 
     /** Whether every start so far has ended before it took a line out of the logs' past. */
     public boolean isUnused() {
-        return !hasMadeBatch && backlog.isEmpty() && standings.anyHasPast();
+        return !hasMadeBatch && spoolFile.isEmpty() && acceptance.anyHasPast();
     }
 
     /** As it stands after the pending batch and the backlog. */
@@ -132,16 +132,16 @@ public final class ShipperCheckpoint {
         return progress;
     }
 
-    public LogLocations whereabouts() {
-        return whereabouts;
+    public LogLocations locations() {
+        return locations;
     }
 
-    public ReadAheadSpoolFile backlog() {
-        return backlog;
+    public ReadAheadSpoolFile spoolFile() {
+        return spoolFile;
     }
 
-    public LogAcceptanceStates standings() {
-        return standings;
+    public LogAcceptanceStates acceptance() {
+        return acceptance;
     }
 
     /** The marks of files of new logs, for which the site must be asked before anything more is sent. */
@@ -183,7 +183,7 @@ public final class ShipperCheckpoint {
                         .raw(content, 0, content.length)
                         .toArray());
         saved = urgentParts();
-        backlog.deleteIfEmpty();
+        spoolFile.deleteIfEmpty();
     }
 
     /** Saves if a batch has ended, the backlog has changed, or a file has been found elsewhere. */
@@ -194,17 +194,17 @@ public final class ShipperCheckpoint {
     }
 
     private List<Object> urgentParts() {
-        return List.of(hasBatch(), backlog.range(), ByteBuffer.wrap(whereabouts.toBytes()));
+        return List.of(hasBatch(), spoolFile.range(), ByteBuffer.wrap(locations.toBytes()));
     }
 
     private byte[] encode() {
         var out = new ByteWriter().text(producer).varint(sequence).text(site).bytes(pending.body());
         progress.write(out);
-        whereabouts.write(out);
+        locations.write(out);
         out.list(pending.marksToSet(), out::fixed).list(marksToAsk, out::fixed);
-        out.varint(backlog.range().start()).varint(backlog.range().end());
+        out.varint(spoolFile.range().start()).varint(spoolFile.range().end());
         out.list(pending.parts(), part -> part.write(out)).flag(hasMadeBatch);
-        standings.write(out);
+        acceptance.write(out);
         out.text(route).list(leaseNodes, node -> out.text(node.toString()));
         return out.list(cuts.entrySet(), cut -> out.text(cut.getKey()).varint(cut.getValue()))
                 .toArray();
@@ -231,11 +231,11 @@ public final class ShipperCheckpoint {
         site = in.text();
         byte[] body = in.bytes();
         progress = ProgressTable.read(in, version);
-        whereabouts = LogLocations.read(in, version);
+        locations = LogLocations.read(in, version);
         List<Long> marksToSet = in.list(in::fixed);
         marksToAsk.addAll(in.list(in::fixed));
-        backlog = version < 4
-                ? backlog
+        spoolFile = version < 4
+                ? spoolFile
                 : new ReadAheadSpoolFile(folder, new ReadAheadSpoolFile.Range(in.varint(), in.varint()));
         if (version < 5) {
             pending = PendingBatch.ofBody(body, marksToSet);
@@ -244,7 +244,7 @@ public final class ShipperCheckpoint {
         }
         pending = new PendingBatch(body, in.list(() -> RawLineChunk.read(in)), marksToSet);
         hasMadeBatch = in.flag();
-        standings.read(in, version);
+        acceptance.read(in, version);
         route = in.text();
         leaseNodes = in.list(() -> URI.create(in.text()));
         for (int left = in.count(); left > 0; left--) {

@@ -20,7 +20,7 @@ class RetryingSenderTest {
     private final List<Integer> asked = new ArrayList<>();
     private final List<Long> pauses = new ArrayList<>();
     private final List<RetryingSender.Destination> nodes = List.of(node(0), node(1), node(2));
-    private final RetryingSender courier = new RetryingSender(nodes, pauses::add);
+    private final RetryingSender sender = new RetryingSender(nodes, pauses::add);
     private RetryingSender.Destination leader;
 
     @Test
@@ -35,9 +35,9 @@ class RetryingSenderTest {
     @Test
     void itAlsoLeavesANodeThatDidNotAnswerRequestsThatWentTogether() throws InterruptedException {
         replies.addAll(List.of(SAVED, Reply.none("no reply in time")));
-        courier.tryTogether(Collections.nCopies(2, BATCH));
+        sender.tryTogether(Collections.nCopies(2, BATCH));
         replies.addAll(List.of(SAVED, SAVED));
-        courier.tryTogether(Collections.nCopies(2, BATCH));
+        sender.tryTogether(Collections.nCopies(2, BATCH));
         deliver(SAVED);
 
         assertThat(asked).containsExactly(0, 0, 1, 1, 1);
@@ -81,7 +81,7 @@ class RetryingSenderTest {
 
     private void deliver(Reply... script) throws InterruptedException {
         replies.addAll(List.of(script));
-        courier.deliver(BATCH);
+        sender.deliver(BATCH);
     }
 
     private RetryingSender.Destination node(int number) {

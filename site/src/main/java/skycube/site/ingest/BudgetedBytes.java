@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** Bytes that a request holds, in chunks for which its share pays before they are made. */
+/**
+ * Holds a request's bytes in chunks. Each chunk is charged to the {@link RequestMemoryBudget} before it is allocated.
+ */
 final class BudgetedBytes extends OutputStream {
     private static final int CHUNK_BYTES = 16 << 10;
 

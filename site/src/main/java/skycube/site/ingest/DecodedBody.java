@@ -9,8 +9,8 @@ import java.util.zip.CRC32C;
 import skycube.site.ingest.BodyException.Reason;
 
 /**
- * A request's body, decompressed, limited, paid for and hashed as it is read. Every failure is a {@link BodyException}.
- * Closing it leaves the request's own stream open.
+ * Decompresses, limits and hashes a request's body as it is read, and charges it to the {@link RequestMemoryBudget}.
+ * Every failure is a {@link BodyException}. Closing it leaves the request's own stream open.
  */
 final class DecodedBody extends BulkReadInputStream {
     static final int MAX_BYTES = 16 << 20;

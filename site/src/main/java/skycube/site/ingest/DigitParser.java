@@ -2,7 +2,7 @@ package skycube.site.ingest;
 
 import java.util.stream.LongStream;
 
-/** Reads up to eight decimal digits at once, so that a number's length is no branch for the processor to guess. */
+/** Reads up to eight decimal digits at once, so that the processor need not predict a branch on a number's length. */
 final class DigitParser {
     private static final long EACH_BYTE = 0x0101010101010101L;
     private static final long[] POWERS_OF_TEN =

@@ -14,13 +14,13 @@ import skycube.site.SiteTime;
  * takes, but cannot say what is wrong with the others. For one thread at a time.
  */
 final class FastLineParser {
-    /** The line's only flaw is its time, and that may be the fault of the site's clock. */
+    /** The result for a line whose only flaw is its time, which may be the fault of the site's clock. */
     static final int MAY_BE_TIMELY = BAD - 1;
 
-    /** No number that is in range has more, and this many cannot overflow. */
+    /** No valid number has more digits, and this many cannot overflow a long. */
     private static final int MAX_DIGITS = 18;
 
-    /** Members beyond so many share the last lead, and so are read slowly. */
+    /** How many members of a line have a cached prefix. Later members share the last one, and are read slowly. */
     private static final int LEADS = 128;
 
     private static final int END_OF_RECORD = FieldNameMatcher.UNKNOWN - 1;
@@ -31,8 +31,8 @@ final class FastLineParser {
     /** A slot for each field, and then one for the time. */
     private final Slot[] slots;
 
-    /** By a member's place in its line. */
-    private final JsonMemberPrefix[] leads =
+    /** The text before each member's value in earlier lines, by the member's place in its line. */
+    private final JsonMemberPrefix[] prefixes =
             Stream.generate(JsonMemberPrefix::new).limit(LEADS).toArray(JsonMemberPrefix[]::new);
 
     private final Slot time;
@@ -71,17 +71,17 @@ final class FastLineParser {
         lineCount++;
         int at = from;
         for (int member = 0; ; member++) {
-            JsonMemberPrefix lead = leads[Math.min(member, LEADS - 1)];
-            if (!lead.isAt(bytes, at) && !readLead(bytes, at, member == 0, lead)) {
+            JsonMemberPrefix prefix = prefixes[Math.min(member, LEADS - 1)];
+            if (!prefix.isAt(bytes, at) && !readLead(bytes, at, member == 0, prefix)) {
                 return BAD;
             }
-            at = JsonGrammar.skipSpace(bytes, at + lead.length());
-            if (lead.index() == END_OF_RECORD) {
+            at = JsonGrammar.skipSpace(bytes, at + prefix.length());
+            if (prefix.index() == END_OF_RECORD) {
                 break;
             }
-            at = lead.index() == FieldNameMatcher.UNKNOWN
+            at = prefix.index() == FieldNameMatcher.UNKNOWN
                     ? JsonGrammar.skipValue(bytes, at, 1)
-                    : readValue(bytes, at, lead.index());
+                    : readValue(bytes, at, prefix.index());
             if (at == BAD) {
                 return BAD;
             }

@@ -23,7 +23,10 @@ import skycube.site.SiteSchema;
 import skycube.site.SiteTime;
 import skycube.wire.Catalog;
 
-/** Takes bodies at one node, each on its caller's thread, and sees them into the log. Safe for any thread. */
+/**
+ * Parses the bodies that one node receives, each on its caller's thread, and appends them to the log. Safe for any
+ * thread.
+ */
 public final class IngestService {
     private static final int MAX_IDLE_READERS = 8;
     /** A reader keeps the arrays of its largest batch, so one that has read more than this is not kept. */
@@ -58,7 +61,7 @@ public final class IngestService {
         }
     }
 
-    /** Since the node started. A batch that is sent again counts again. */
+    /** Counts since the node started. A batch that is sent again counts again. */
     public record Stats(
             long decodedBytes, long savedRecords, long lateRecords, long uncountedRecords, long heldBytes) {}
 
@@ -71,7 +74,7 @@ public final class IngestService {
     private final SiteSchema siteSchema;
     private final Supplier<SiteTime> clock;
     private final Function<Submission, CompletableFuture<Outcome>> log;
-    private final RequestMemoryBudget allowance;
+    private final RequestMemoryBudget memoryBudget;
     private final Queue<IdleReader> idleReaders = new ArrayBlockingQueue<>(MAX_IDLE_READERS);
     private final RejectedLines rejectedLines = new RejectedLines();
     private final LongAdder decodedBytes = new LongAdder();
@@ -91,7 +94,7 @@ public final class IngestService {
         this.siteSchema = schema;
         this.clock = clock;
         this.log = log;
-        this.allowance = new RequestMemoryBudget(memoryBytes);
+        this.memoryBudget = new RequestMemoryBudget(memoryBytes);
     }
 
     /** For a schema that does not grow. */
@@ -105,7 +108,7 @@ public final class IngestService {
 
     /** Blocks until the outcome is known. A receipt that saved nothing means that no line was good. */
     public Outcome take(Request request) throws BodyException {
-        try (var share = allowance.new Share()) {
+        try (var share = memoryBudget.new Share()) {
             share.growFor(0);
             ReadBody body = read(request, share);
             Submission submission = body.submission();
@@ -144,7 +147,7 @@ public final class IngestService {
                 savedRecords.sum(),
                 lateRecords.sum(),
                 uncountedRecords.sum(),
-                allowance.heldBytes());
+                memoryBudget.heldBytes());
     }
 
     private ReadBody read(Request request, RequestMemoryBudget.Share share) throws BodyException {

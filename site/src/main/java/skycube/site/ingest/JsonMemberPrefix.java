@@ -1,8 +1,8 @@
 package skycube.site.ingest;
 
 /**
- * The bytes that lead from one value of a line to the next, or to the line's end, as an earlier line had them in the same place. A
- * producer writes every line alike, so a comparison or two usually stand in for reading a comma, a name and a colon.
+ * Remembers the bytes that stood between one value and the next in an earlier line, or between a value and the line's
+ * end. A producer writes every line alike, so a comparison or two usually replace parsing a comma, a name and a colon.
  */
 final class JsonMemberPrefix {
     private static final int MAX_BYTES = 4 * Long.BYTES;
@@ -16,7 +16,10 @@ final class JsonMemberPrefix {
     private int length;
     private int index;
 
-    /** The bytes must end as {@link JsonGrammar} asks. A lead holds no line feed, so after each of its whole words another follows. */
+    /**
+     * The bytes must end as {@link JsonGrammar} asks. A prefix holds no line feed, so after each of its whole words
+     * another follows.
+     */
     boolean isAt(byte[] bytes, int at) {
         for (int word = 0; word < wholeWordCount; word++) {
             if (JsonGrammar.word(bytes, at + Long.BYTES * word) != wholeWords[word]) {

@@ -15,8 +15,8 @@ import skycube.cube.Schema;
 import skycube.formats.LogValueParser;
 
 /**
- * What a loose line may have that a strict one may not. Log agents pass values on as the log spelled them: numbers between
- * quotes, a dash for no value, and times in any usual form, under the agent's own name for the time.
+ * Parses the spellings that log agents may use and strict lines may not. Agents pass values on as the log had them:
+ * numbers between quotes, a dash for no value, and times in any usual form, under the agent's own name for the time.
  */
 final class LenientValueParser {
     /** {@link OtlpLogsConverter} adds it to a line that a log record carries. */

@@ -14,12 +14,16 @@ import skycube.site.SiteLog.LineRange;
 import skycube.site.SiteTime;
 
 /**
- * Reads lines of JSON into a batch as they arrive, through a buffer that fits the processor's cache, so a body is never
- * in memory whole. Blank lines are numbered, but neither good nor bad. For one thread at a time; worth using again.
+ * Reads lines of JSON into a batch as they arrive. Its buffer fits the processor's cache, so a body is never in memory
+ * whole. Blank lines are numbered, but are neither good nor bad. One thread at a time may use it, and should reuse it
+ * for later bodies.
  */
 public final class NdjsonReader {
     private static final int BUFFER_BYTES = 128 << 10;
-    /** After what was read: a line feed to end the last line, and what {@link JsonGrammar} asks. */
+    /**
+     * The buffer keeps room after the data for a line feed that ends the last line, and for the padding that {@link
+     * JsonGrammar} needs.
+     */
     private static final int SPARE_BYTES = 1 + JsonGrammar.PADDING;
 
     /** No line that is shorter than the seconds since the epoch has a record. */

@@ -32,8 +32,9 @@ import skycube.formats.LogValueParser;
 import skycube.site.SiteTime;
 
 /**
- * What a good line is, said plainly, and for any other line what is wrong with it. A retry's receipt may be worked out
- * again from its body, so a text must follow from the line, the schema and the given time alone, in every release.
+ * The slow, plain parser that defines which lines are good, and says what is wrong with any other. A retry's receipt
+ * may be worked out again from its body, so each message must follow from the line, the schema and the given time
+ * alone, in every release.
  */
 final class ReferenceLineParser implements LineSyntax.CarefulReader {
     private static final int MAX_QUOTED_CHARACTERS = 60;

@@ -3,9 +3,9 @@ package skycube.site.ingest;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The memory that all requests together may hold, from their first byte to their receipt. A request pays as its body is
- * decoded, since nothing it claims about its length can be trusted. At the limit it is refused, and never waits.
- * A request that is alone is never refused, or one that expands could never be taken.
+ * Limits the memory that all requests together hold, from their first byte to their receipt. A request is charged as
+ * its body is decoded, since the length that it declares cannot be trusted. At the limit it is refused, and never
+ * waits. A request that is alone is never refused, or a large one could never be taken.
  */
 final class RequestMemoryBudget {
     /** For the buffers of a reader and a decompressor. */

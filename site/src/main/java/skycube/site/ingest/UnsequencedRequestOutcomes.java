@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 import skycube.site.SiteLog.Attempt;
 
 /**
- * How the requests of producers without a name have ended. Only the node that took a request knows whether it sent a 200, so
- * an attempt's id names that node, and the others ask it. A node that restarts forgets, and whatever is not known to have
- * failed counts as answered. Safe for any thread.
+ * Remembers how the requests of producers without a name have ended. Only the node that took a request knows whether it
+ * sent a 200, so an attempt's id names that node, and the others ask it. A node that restarts forgets, and a request
+ * that is not known to have failed counts as answered. Safe for any thread.
  */
 public final class UnsequencedRequestOutcomes {
-    /** A little longer than a node waits for the log, so that a request which is still in hand ends first. */
+    /** A little longer than a node waits for the log, so that a request which is still under way ends first. */
     public static final Duration PATIENCE = Duration.ofSeconds(6);
 
     /** At 40 bytes each. Beyond this many, the oldest is forgotten early. */
@@ -51,7 +51,7 @@ public final class UnsequencedRequestOutcomes {
         nodes = Stream.concat(Stream.of(node), peers.keySet().stream()).sorted().toList();
     }
 
-    /** Completes once the request has ended, or at once if this node does not have it in hand. */
+    /** Completes once the request has ended, or at once if it is not under way at this node. */
     public synchronized CompletableFuture<Boolean> hasFailedHere(long id) {
         return inHand.get(id) instanceof CompletableFuture<Boolean> end
                 ? end.copy()

@@ -5,7 +5,8 @@ import skycube.cube.ByteWriter;
 import skycube.wire.LogHistory;
 
 /**
- * The end of what a node has applied, which names all that came before it. All is zero before the first epoch.
+ * Identifies the last entry that a node has applied, and thereby all before it. All its fields are zero before the
+ * first epoch.
  *
  * @param createdMillis when the log began
  * @param epochMillis when the epoch began

@@ -11,7 +11,7 @@ import skycube.site.log.state.OutcomeCodec;
 /** Bounds the memory of the batches that are on their way into the log, and the time that their senders wait. */
 final class BatchAdmissionControl {
 
-    /** Futures, a call to the leader and the like. */
+    /** What a batch takes besides its bytes: futures, a call to the leader and the like. */
     private static final int OVERHEAD_BYTES = 2_048;
 
     static final Refusal UNCONFIRMED =
@@ -27,8 +27,8 @@ final class BatchAdmissionControl {
     }
 
     /**
-     * Completes with the encoded outcome. A batch counts until its route has let go of it, even if its sender has long
-     * been told to try again.
+     * Completes with the encoded outcome. A batch counts against the limit until {@code route} completes, even if its
+     * sender has long been told to try again.
      */
     CompletableFuture<byte[]> admit(byte[] command, Function<byte[], CompletableFuture<byte[]>> route) {
         long weight = command.length + OVERHEAD_BYTES;
@@ -40,7 +40,10 @@ final class BatchAdmissionControl {
         return deadlines.limit(outcome.copy(), patience(command)).exceptionally(_ -> OutcomeCodec.encode(UNCONFIRMED));
     }
 
-    /** Five seconds, and two for each megabyte: a slow site would otherwise be sent a large batch again and again. */
+    /**
+     * How long a sender waits: five seconds, and two more for each megabyte. With less, a slow site would be sent a
+     * large batch again and again.
+     */
     static Duration patience(byte[] command) {
         return Duration.ofSeconds(5).plusMillis(command.length / 500);
     }
@@ -53,7 +56,7 @@ final class BatchAdmissionControl {
         return CompletableFuture.completedFuture(OutcomeCodec.encode(new Refusal(trouble, detail)));
     }
 
-    /** However large a batch is, it may go alone. */
+    /** A batch of any size fits if no other is on its way. */
     private boolean fits(long held, long weight) {
         return held == 0 || held + weight <= maxBytes;
     }

@@ -16,7 +16,7 @@ import skycube.site.SiteLog.Trouble;
 import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.CommandCodec;
-import skycube.site.log.state.FactsFromHubs;
+import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.OutcomeCodec;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Catalog;
@@ -29,21 +29,22 @@ import skycube.wire.VoteRequest;
 /** Takes each kind of command to the leader's {@link Proposer}, past the checks that it must pass. Safe for any thread. */
 final class CommandRouter {
     private final LogComponents parts;
-    private final DiskHealthTracker condition;
+    private final DiskHealthTracker diskHealth;
     private final BatchAdmissionControl admission;
     private final EpochStarter epochs;
     private final ReceiptPacer pacer;
     private volatile CompletableFuture<?> noting = CompletableFuture.completedFuture(null);
     private volatile CompletableFuture<?> remembering = CompletableFuture.completedFuture(null);
+    private volatile boolean refusesForwarded;
 
-    CommandRouter(LogComponents parts, DiskHealthTracker condition) {
+    CommandRouter(LogComponents parts, DiskHealthTracker diskHealth) {
         this.parts = parts;
-        this.condition = condition;
-        admission = new BatchAdmissionControl(parts.surroundings.maxWaitingBytes(), parts.deadlines);
+        this.diskHealth = diskHealth;
+        admission = new BatchAdmissionControl(parts.environment.maxWaitingBytes(), parts.deadlines);
         epochs = new EpochStarter(parts.proposer);
         pacer = new ReceiptPacer(
                 parts.config.listener()::backlogMillis,
-                () -> parts.surroundings.now().elapsed());
+                () -> parts.environment.now().elapsed());
     }
 
     long waitingBytes() {
@@ -52,9 +53,11 @@ final class CommandRouter {
 
     CompletableFuture<Outcome> submit(Supplier<Command> command) {
         Health health = parts.recovery.health();
-        if (health.role() == Role.NOT_SERVING) {
+        if (health.isElecting()) {
+            return CompletableFuture.completedFuture(LeaderChangeRetrier.NO_LEADER);
+        } else if (health.role() == Role.NOT_SERVING) {
             return CompletableFuture.completedFuture(
-                    new Refusal(condition.isDiskFull() ? Trouble.DISK_FULL : Trouble.UNAVAILABLE, health.detail()));
+                    new Refusal(diskHealth.isDiskFull() ? Trouble.DISK_FULL : Trouble.UNAVAILABLE, health.detail()));
         }
         return admit(CommandCodec.encode(command.get()), this::route).thenApply(OutcomeCodec::decode);
     }
@@ -82,14 +85,16 @@ final class CommandRouter {
         }
     }
 
-    void note(FactsFromHubs news) {
-        if (!fleetNews().with(news).equals(fleetNews()) && parts.leadingTerm().isPresent() && noting.isDone()) {
-            noting = propose(CommandCodec.encode(new Command.NoteFleetNews(news)));
+    void note(HubCheckResults hubChecks) {
+        if (!hubCheckResults().with(hubChecks).equals(hubCheckResults())
+                && parts.leadingTerm().isPresent()
+                && noting.isDone()) {
+            noting = propose(CommandCodec.encode(new Command.NoteFleetNews(hubChecks)));
         }
     }
 
     CompletableFuture<byte[]> configure(SiteSettings changes) {
-        return parts.engine
+        return parts.supervisor
                 .raft()
                 .flatMap(parts.recovery::leader)
                 .map(leader -> leader.configure(changes))
@@ -100,7 +105,15 @@ final class CommandRouter {
         return parts.proposer.propose(CommandCodec.encode(new Command.Configure(changes)));
     }
 
+    /** The other nodes then keep their batches for the next leader. */
+    void refuseForwarded() {
+        refusesForwarded = true;
+    }
+
     CompletableFuture<byte[]> proposeForwarded(byte[] command) {
+        if (refusesForwarded) {
+            return CompletableFuture.completedFuture(OutcomeCodec.encode(LeaderChangeRetrier.NO_LEADER));
+        }
         return ForwardedCommands.refusal(parts.config.schema(), command)
                 .map(reason -> BatchAdmissionControl.refuse(Trouble.UNAVAILABLE, reason))
                 .orElseGet(() -> admit(command, this::proposePaced));
@@ -109,7 +122,7 @@ final class CommandRouter {
     /** Returns the term, if this node leads. */
     OptionalLong beginEpochIfLeading() {
         OptionalLong term =
-                parts.engine.raft().map(RunningRatisServer::leadingTerm).orElse(OptionalLong.empty());
+                parts.supervisor.raft().map(RunningRatisServer::leadingTerm).orElse(OptionalLong.empty());
         if (term.isPresent() && term.getAsLong() != parts.replica.summary().epochTerm()) {
             epochs.onLeading(term.getAsLong(), parts.siteNow().wall(), folders());
         }
@@ -132,7 +145,7 @@ final class CommandRouter {
     }
 
     private CompletableFuture<byte[]> admit(byte[] command, Function<byte[], CompletableFuture<byte[]>> route) {
-        return condition
+        return diskHealth
                 .fullDisks()
                 .refusal()
                 .map(reason -> BatchAdmissionControl.refuse(Trouble.DISK_FULL, reason))
@@ -142,11 +155,11 @@ final class CommandRouter {
 
     /** Once the log holds a fleet, the records are known to fit it. */
     private Optional<String> schemaConflict() {
-        return fleetNews().schemaConflict().filter(_ -> catalog().fleet().isEmpty());
+        return hubCheckResults().schemaConflict().filter(_ -> catalog().fleet().isEmpty());
     }
 
     private CompletableFuture<byte[]> route(byte[] command) {
-        return parts.engine
+        return parts.supervisor
                 .raft()
                 .flatMap(parts.recovery::leader)
                 .map(leader -> leader.forward(command))
@@ -166,7 +179,7 @@ final class CommandRouter {
         return parts.replica.summary().catalog();
     }
 
-    private FactsFromHubs fleetNews() {
-        return parts.replica.summary().fleetNews();
+    private HubCheckResults hubCheckResults() {
+        return parts.replica.summary().hubCheckResults();
     }
 }

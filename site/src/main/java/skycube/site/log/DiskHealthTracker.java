@@ -14,7 +14,7 @@ final class DiskHealthTracker {
     }
 
     void checkRoom() {
-        isDiskFull = parts.surroundings.isDiskFull().getAsBoolean();
+        isDiskFull = parts.environment.isDiskFull().getAsBoolean();
     }
 
     boolean isDiskFull() {
@@ -34,7 +34,7 @@ final class DiskHealthTracker {
     }
 
     void watchDisk() {
-        boolean canHandOver = parts.engine
+        boolean canHandOver = parts.supervisor
                         .raft()
                         .filter(raft -> raft.leadingTerm().isPresent())
                         .isPresent()
@@ -42,8 +42,8 @@ final class DiskHealthTracker {
                         .allMatch(peer ->
                                 peer.status().filter(NodeStatus::couldLead).isPresent());
         if (canHandOver) {
-            parts.engine.raft().ifPresent(RunningRatisServer::onFollowersSound);
+            parts.supervisor.raft().ifPresent(RunningRatisServer::onFollowersSound);
         }
-        parts.gate.setStalled(diskWatch.poll(parts.engine.progress(), canHandOver));
+        parts.rollbackGuard.setStalled(diskWatch.poll(parts.supervisor.progress(), canHandOver));
     }
 }

@@ -5,6 +5,7 @@ package skycube.site.log;
  * it must never hold up a producer that has more to send. See {@code journal/site-near-its-limit.md}. Not safe for several threads.
  */
 final class EntryBatchingPolicy {
+    /** The property exists to repeat the measurement in {@code journal/site-log.md}. */
     private static final long SHORTEST_MILLIS = Long.getLong("skycube.log.paceMillis", 40);
     /** It still leaves slack to a producer that sends ten batches a second. */
     private static final long LONGEST_MILLIS = SHORTEST_MILLIS * 9 / 4;

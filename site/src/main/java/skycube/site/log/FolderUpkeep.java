@@ -23,15 +23,15 @@ final class FolderUpkeep {
     private static final Logger LOG = LoggerFactory.getLogger(FolderUpkeep.class);
 
     private final LogComponents parts;
-    private final DiskHealthTracker condition;
+    private final DiskHealthTracker diskHealth;
     private final MemberNamesFile names;
     private final SettingsChangeRequester settingsRequest;
     private final SegmentSorter sorter;
     private final SegmentSortPolicy sortSchedule = new SegmentSortPolicy();
 
-    FolderUpkeep(LogComponents parts, DiskHealthTracker condition, CommandRouter commands) {
+    FolderUpkeep(LogComponents parts, DiskHealthTracker diskHealth, CommandRouter commands) {
         this.parts = parts;
-        this.condition = condition;
+        this.diskHealth = diskHealth;
         LogConfig config = parts.config;
         names = new MemberNamesFile(config.folder(), config.members());
         settingsRequest = new SettingsChangeRequester(
@@ -46,11 +46,11 @@ final class FolderUpkeep {
 
     void recover() throws IOException, InterruptedException {
         parts.port.open(parts.config.self().host(), parts.config.self().port());
-        parts.engine.tend();
-        parts.recovery.poll(condition.fullDisks(), parts.surroundings.now());
+        parts.supervisor.tend();
+        parts.recovery.poll(diskHealth.fullDisks(), parts.environment.now());
         pollSettings();
         noteIfCurrent();
-        if (!condition.refuses() && !condition.isDiskFull()) {
+        if (!diskHealth.refuses() && !diskHealth.isDiskFull()) {
             Thread.sleep(SERVING_PAUSE_MILLIS);
         }
     }
@@ -58,18 +58,18 @@ final class FolderUpkeep {
     /** A node that has stepped aside writes nothing, and deletes the records that have expired without it. */
     void tendFiles() throws IOException, InterruptedException {
         var _ = parts.epochsBegun.tryAcquire(CHECKPOINT_POLL_MILLIS, MILLISECONDS);
-        if (!parts.gate.isAside()) {
-            parts.engine.checkpointIfDue();
-            if (!condition.isDiskFull() && parts.membership.haveAllJoined()) {
+        if (!parts.rollbackGuard.isAside()) {
+            parts.supervisor.checkpointIfDue();
+            if (!diskHealth.isDiskFull() && parts.incarnationCheck.haveAllJoined()) {
                 names.note();
             }
-        } else if (condition.isDiskFull()) {
+        } else if (diskHealth.isDiskFull()) {
             parts.store.deleteExpired(parts.peers.keptFrom());
         }
     }
 
     void mend() throws IOException, InterruptedException {
-        if (parts.gate.isAside()) {
+        if (parts.rollbackGuard.isAside()) {
             Thread.sleep(LogComponents.TICK);
         } else {
             parts.segmentRepairer.turn();
@@ -79,7 +79,7 @@ final class FolderUpkeep {
     /** A failure here harms nothing, so it only puts the work off. */
     void sortSegments() throws InterruptedException {
         try {
-            if (condition.refuses() || condition.isDiskFull() || !sortNext(parts.surroundings.now())) {
+            if (diskHealth.refuses() || diskHealth.isDiskFull() || !sortNext(parts.environment.now())) {
                 Thread.sleep(SORT_PAUSE_MILLIS);
             }
         } catch (IOException e) {
@@ -100,7 +100,7 @@ final class FolderUpkeep {
 
     /** A follower has cores to spare, since it totals nothing. */
     private boolean isFirstFollower() {
-        Optional<String> leader = parts.engine.raft().flatMap(RunningRatisServer::leader);
+        Optional<String> leader = parts.supervisor.raft().flatMap(RunningRatisServer::leader);
         return parts.config.members().stream()
                 .map(LogConfig.Member::name)
                 .filter(name -> !leader.equals(Optional.of(name)))
@@ -111,7 +111,7 @@ final class FolderUpkeep {
     private void pollSettings() {
         if (parts.recovery.caughtUp().isPresent()) {
             Replica.Summary summary = parts.replica.summary();
-            settingsRequest.poll(summary.settings(), summary.settingHistory(), parts.surroundings.now());
+            settingsRequest.poll(summary.settings(), summary.settingHistory(), parts.environment.now());
         }
     }
 

@@ -5,8 +5,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * What follows from the disks that are down to their reserve. One such node steps aside, since two suffice. With two or
- * three, all stay in the log and the site refuses records, so that the reserve is left for the entries that free room.
+ * Decides what a site does when disks are down to their reserve. One such node steps aside, since two suffice. With two
+ * or three, all stay in the log and the site refuses records, so that the reserve is left for the entries that free
+ * room.
  *
  * @param fullPeers by their last status, however old
  */

@@ -22,7 +22,7 @@ final class IncarnationCheck {
 
     private final String self;
     private final NodeIncarnationTable incarnations;
-    private final RollbackGuard gate;
+    private final RollbackGuard rollbackGuard;
     private final List<PeerNode> peers;
     private final Supplier<Now> time;
     private final Map<String, Long> calledAt = new ConcurrentHashMap<>();
@@ -30,12 +30,12 @@ final class IncarnationCheck {
     IncarnationCheck(
             String self,
             NodeIncarnationTable incarnations,
-            RollbackGuard gate,
+            RollbackGuard rollbackGuard,
             List<PeerNode> peers,
             Supplier<Now> time) {
         this.self = self;
         this.incarnations = incarnations;
-        this.gate = gate;
+        this.rollbackGuard = rollbackGuard;
         this.peers = peers;
         this.time = time;
     }
@@ -47,11 +47,14 @@ final class IncarnationCheck {
     /** Whether all three nodes have taken part in the log since this process began. */
     boolean haveAllJoined() {
         return hasJoined()
-                && heard().stream().filter(peer -> peer.standing().hasJoined()).count() == peers.size();
+                && heard().stream()
+                                .filter(peer -> peer.identityStatus().hasJoined())
+                                .count()
+                        == peers.size();
     }
 
     StatusRequest introduce(Replica.Summary own) {
-        return new StatusRequest(self, incarnations.claimed(), own.tip());
+        return new StatusRequest(self, incarnations.claimed(), own.logEnd());
     }
 
     /** Records the caller's incarnation. Call it before reading the mark that goes into the same reply. */
@@ -59,7 +62,7 @@ final class IncarnationCheck {
         Now now = time.get();
         if (caller.incarnation() != NodeIncarnationTable.NONE
                 && isPeer(caller.node())
-                && !caller.tip().isOfAnotherLogThan(own.tip())) {
+                && !caller.logEnd().isOfAnotherLogThan(own.logEnd())) {
             incarnations.record(caller.node(), caller.incarnation());
             if (incarnations.of(caller.node()) == caller.incarnation()) {
                 calledAt.put(caller.node(), now.elapsed());
@@ -70,20 +73,20 @@ final class IncarnationCheck {
                 incarnations.hasJoined(),
                 incarnations.ofPeers(),
                 now.since(calledAt.getOrDefault(caller.node(), Now.LONG_AGO)) < SILENCE_MILLIS,
-                own.tip(),
-                caller.tip().liesOn(own.history()));
+                own.logEnd(),
+                caller.logEnd().liesOn(own.history()));
     }
 
     /** Takes over what the peers know of incarnations. Returns true if that ends this node's own. */
     boolean resignIfReplaced() {
         boolean isReplaced = false;
         for (PeerNode peer : peers) {
-            NodeIdentityStatus standing =
-                    peer.lastStatus().map(NodeStatus::standing).orElse(null);
-            if (standing != null && standing.hasJoined()) {
-                incarnations.record(peer.name(), standing.incarnation());
-                standing.recorded().forEach(incarnations::record);
-                isReplaced |= hasJoined() && standing.recordOf(self) > incarnations.claimed();
+            NodeIdentityStatus identityStatus =
+                    peer.lastStatus().map(NodeStatus::identityStatus).orElse(null);
+            if (identityStatus != null && identityStatus.hasJoined()) {
+                incarnations.record(peer.name(), identityStatus.incarnation());
+                identityStatus.recorded().forEach(incarnations::record);
+                isReplaced |= hasJoined() && identityStatus.recordOf(self) > incarnations.claimed();
             }
         }
         if (isReplaced) {
@@ -94,7 +97,7 @@ final class IncarnationCheck {
 
     /** Takes the next step towards joining, and says what it waits for until it has joined. */
     Optional<String> tryToJoin(ProgressMark own) throws IOException {
-        if (heard().stream().map(NodeStatus::standing).anyMatch(this::confirmsHint)) {
+        if (heard().stream().map(NodeStatus::identityStatus).anyMatch(this::confirmsHint)) {
             incarnations.resumeRecalled();
             return Optional.empty();
         }
@@ -102,13 +105,13 @@ final class IncarnationCheck {
         if (heard.size() < peers.size()) {
             return Optional.of(waitForPeers(incarnations.recalled() == NodeIncarnationTable.NONE ? " and " : " or "));
         } else if (heard.getFirst()
-                .standing()
-                .tip()
-                .isOfAnotherLogThan(heard.getLast().standing().tip())) {
+                .identityStatus()
+                .logEnd()
+                .isOfAnotherLogThan(heard.getLast().identityStatus().logEnd())) {
             return Optional.of("waiting for the other two nodes to agree: their folders hold different logs");
         }
         List<NodeIdentityStatus> standings =
-                heard.stream().map(NodeStatus::standing).toList();
+                heard.stream().map(NodeStatus::identityStatus).toList();
         long claimed = incarnations.claimed();
         if (claimed == NodeIncarnationTable.NONE || newestRecord() > claimed) {
             if (standings.stream().anyMatch(peer -> peer.hearsRecordedCaller() && peer.recordOf(self) > claimed)) {
@@ -118,7 +121,7 @@ final class IncarnationCheck {
             }
             incarnations.claimAfter(newestRecord(), time.get().wall());
         } else if (standings.stream().allMatch(peer -> peer.recordOf(self) == claimed)) {
-            gate.raiseFloor(heard.stream().map(NodeStatus::mark).reduce(own, ProgressMark::max));
+            rollbackGuard.raiseFloor(heard.stream().map(NodeStatus::mark).reduce(own, ProgressMark::max));
             incarnations.join();
             return Optional.empty();
         }
@@ -131,21 +134,21 @@ final class IncarnationCheck {
     void force(ProgressMark floor) throws IOException {
         incarnations.claimAfter(
                 Math.max(newestRecord(), incarnations.claimed()), time.get().wall());
-        gate.setFloor(floor);
+        rollbackGuard.setFloor(floor);
         incarnations.join();
     }
 
     /** From now on the node is like one on an empty folder. */
     void forgetPromises() throws IOException {
         incarnations.resign();
-        gate.setFloor(ProgressMark.NONE);
+        rollbackGuard.setFloor(ProgressMark.NONE);
     }
 
     /** A peer that joined without a record of this node has a floor that covers whatever this node has forgotten. */
     private boolean confirmsHint(NodeIdentityStatus peer) {
         long recorded = peer.recordOf(self);
         return incarnations.recalled() != NodeIncarnationTable.NONE
-                && gate.floor().isPresent()
+                && rollbackGuard.floor().isPresent()
                 && (recorded == incarnations.recalled() || (recorded == NodeIncarnationTable.NONE && peer.hasJoined()));
     }
 
@@ -159,7 +162,7 @@ final class IncarnationCheck {
 
     private long newestRecord() {
         return heard().stream()
-                .mapToLong(status -> status.standing().recordOf(self))
+                .mapToLong(status -> status.identityStatus().recordOf(self))
                 .max()
                 .orElse(NodeIncarnationTable.NONE);
     }

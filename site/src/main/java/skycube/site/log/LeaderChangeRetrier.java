@@ -2,48 +2,41 @@ package skycube.site.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import skycube.site.SiteLog.Health;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Trouble;
 
 /** Carries requests over a change of leader, so that the other two nodes refuse nothing when a leader is restarted. */
-record LeaderChangeRetrier(BooleanSupplier isElecting, LongSupplier elapsedMillis, Executor afterPause) {
-    /** An election takes up to 2 s. A producer that gives a node 5 s must still hear why it should try another. */
+record LeaderChangeRetrier(LongSupplier elapsedMillis, Executor afterPause) {
+    /** A stopped leader is replaced in about 1.5 s. A producer that gives a node 4 s must still hear why it should try another. */
     static final long LIMIT_MILLIS = 3_500;
 
+    /** A command that gets this refusal was not proposed. */
     static final Refusal NO_LEADER = new Refusal(Trouble.UNAVAILABLE, "waiting for a leader to be elected");
 
-    LeaderChangeRetrier(BooleanSupplier isElecting, LongSupplier elapsedMillis) {
-        this(
-                isElecting,
-                elapsedMillis,
-                CompletableFuture.delayedExecutor(100, MILLISECONDS, Thread::startVirtualThread));
+    LeaderChangeRetrier(LongSupplier elapsedMillis) {
+        this(elapsedMillis, CompletableFuture.delayedExecutor(100, MILLISECONDS, Thread::startVirtualThread));
     }
 
-    /** Returns at once unless an election is under way. */
-    void awaitLeader() {
-        repeat(() -> CompletableFuture.completedFuture(isElecting.getAsBoolean()), electing -> electing)
+    /** Returns the node's health, at once unless an election is under way. */
+    Health awaitLeader(Supplier<Health> health) {
+        return repeat(() -> CompletableFuture.completedFuture(health.get()), Health::isElecting)
                 .join();
     }
 
-    /** Only for a command that the log applies once however often it comes, since a try that has failed may yet take effect. */
-    CompletableFuture<Outcome> submitUntilLed(Supplier<CompletableFuture<Outcome>> submit) {
+    /** @param isRepeatable whether the log applies the command once however often it comes. Only then is a try in doubt repeated. */
+    CompletableFuture<Outcome> submitUntilLed(Supplier<CompletableFuture<Outcome>> submit, boolean isRepeatable) {
         return repeat(
-                () -> isElecting.getAsBoolean() ? CompletableFuture.completedFuture(NO_LEADER) : submit.get(),
-                LeaderChangeRetrier::isDueToElection);
-    }
-
-    private static boolean isDueToElection(Outcome outcome) {
-        return outcome instanceof Refusal
-                && List.of(NO_LEADER, BatchAdmissionControl.UNCONFIRMED, Replica.NO_EPOCH)
-                        .contains(outcome);
+                submit,
+                outcome -> outcome.equals(NO_LEADER)
+                        || outcome.equals(Replica.NO_EPOCH)
+                        || isRepeatable && outcome.equals(BatchAdmissionControl.UNCONFIRMED));
     }
 
     private <T> CompletableFuture<T> repeat(Supplier<CompletableFuture<T>> attempt, Predicate<T> hasFailed) {

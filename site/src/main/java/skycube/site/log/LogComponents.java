@@ -31,7 +31,7 @@ final class LogComponents {
     private static final Duration PROPOSAL_LIFE = Duration.ofMinutes(2);
 
     final LogConfig config;
-    final LogEnvironment surroundings;
+    final LogEnvironment environment;
     final PendingRequests arrivals = new PendingRequests();
     final PolledTimeouts deadlines = new PolledTimeouts();
     final SiteClock clock = new SiteClock();
@@ -47,27 +47,27 @@ final class LogComponents {
     final SegmentRepairer segmentRepairer;
     final Sealer sealer;
     final Replica replica;
-    final SharedMemoryMark hint;
+    final SharedMemoryMark memoryMark;
     final RestoredFolderDetector copies;
-    final RollbackGuard gate;
-    final IncarnationCheck membership;
-    final RaftSupervisor engine;
+    final RollbackGuard rollbackGuard;
+    final IncarnationCheck incarnationCheck;
+    final RaftSupervisor supervisor;
     final Recovery recovery;
 
-    LogComponents(LogConfig config, LogEnvironment surroundings, PeerCall.Handler calls, Consumer<Tunnel> tunnels) {
+    LogComponents(LogConfig config, LogEnvironment environment, PeerCall.Handler calls, Consumer<Tunnel> tunnels) {
         this.config = config;
-        this.surroundings = surroundings;
+        this.environment = environment;
         long fieldsDigest = SchemaFieldsCheck.digest(config.schema());
         var tls = new NodeTls(config.keys(), config.trust());
         port = new LogPort(tls, config.node());
         port.offer(ConnectionPurpose.TUNNEL, Tunnel.service(tunnels));
         peers = new Peers(config.others().stream()
-                .map(member -> new PeerNode(member.dialer(tls), fieldsDigest, deadlines, clock, surroundings::now))
+                .map(member -> new PeerNode(member.dialer(tls), fieldsDigest, deadlines, clock, environment::now))
                 .toList());
         attempts = new UnsequencedRequestOutcomes(
                 config.node(),
                 peers.all().stream().collect(Collectors.toMap(PeerNode::name, peer -> peer::hasAttemptFailed)),
-                () -> surroundings.now().elapsed());
+                () -> environment.now().elapsed());
 
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
@@ -79,35 +79,37 @@ final class LogComponents {
                     epochsBegun.release();
                 });
 
-        hint = new SharedMemoryMark(surroundings.hints(), config.folder());
+        memoryMark = new SharedMemoryMark(environment.hints(), config.folder());
         copies = new RestoredFolderDetector(config.folder());
         if (copies.isCopy()) {
             segments.suspectAllAtNextLoad();
         }
-        gate = new RollbackGuard(hint, () -> segments.suspectCount() == 0);
-        var incarnations = new NodeIncarnationTable(config.node(), hint);
+        rollbackGuard = new RollbackGuard(memoryMark, () -> segments.suspectCount() == 0);
+        var incarnations = new NodeIncarnationTable(config.node(), memoryMark);
         if (incarnations.recalled() == NodeIncarnationTable.NONE) {
             copies.onStartWithoutHint();
         }
-        membership = new IncarnationCheck(config.node(), incarnations, gate, peers.all(), surroundings::now);
+        incarnationCheck =
+                new IncarnationCheck(config.node(), incarnations, rollbackGuard, peers.all(), environment::now);
 
-        engine = new RaftSupervisor(
+        supervisor = new RaftSupervisor(
                 replica,
                 new CheckpointFile(config.checkpointFile(), store, segments),
-                surroundings,
+                environment,
                 user -> new RunningRatisServer.Parts(
                         config.self(),
                         config.members(),
                         config.raftFolder(),
                         tls,
-                        gate,
+                        rollbackGuard,
                         incarnations,
                         port,
                         PeerCall.service(calls),
                         user),
                 new ReservedDiskSpace(config.folder()),
                 config.onFatal());
-        recovery = new Recovery(config, engine, replica, gate, membership, segments, segmentRepairer, peers.all());
+        recovery = new Recovery(
+                config, supervisor, replica, rollbackGuard, incarnationCheck, segments, segmentRepairer, peers.all());
     }
 
     /** The term, while this node leads, has caught up and has begun its epoch. */
@@ -118,12 +120,13 @@ final class LogComponents {
     }
 
     Now siteNow() {
-        Now now = surroundings.now();
+        Now now = environment.now();
         return new Now(now.elapsed(), clock.millis(now));
     }
 
     private CompletableFuture<byte[]> proposeEntry(byte[] entry) {
-        return engine.raft()
+        return supervisor
+                .raft()
                 .map(raft -> deadlines.limit(raft.propose(entry), PROPOSAL_LIFE))
                 .orElseGet(() -> CompletableFuture.failedFuture(new IOException("the log is not running")));
     }

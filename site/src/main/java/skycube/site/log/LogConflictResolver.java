@@ -30,11 +30,13 @@ final class LogConflictResolver {
     void refuseIfForeign(AppliedLogEnd own) {
         List<NodeIdentityStatus> others = peers.stream()
                 .flatMap(peer -> peer.conflictingStatus().stream())
-                .map(NodeStatus::standing)
-                .filter(peer -> peer.tip().isOfAnotherLogThan(own))
+                .map(NodeStatus::identityStatus)
+                .filter(peer -> peer.logEnd().isOfAnotherLogThan(own))
                 .toList();
         boolean bothAgree = others.size() == peers.size()
-                && !others.getFirst().tip().isOfAnotherLogThan(others.getLast().tip());
+                && !others.getFirst()
+                        .logEnd()
+                        .isOfAnotherLogThan(others.getLast().logEnd());
         Optional<NodeIdentityStatus> witness =
                 others.stream().filter(peer -> bothAgree || peer.hasJoined()).findFirst();
         if (witness.isPresent()) {
@@ -45,7 +47,7 @@ final class LogConflictResolver {
                             .formatted(
                                     folder,
                                     describe(own),
-                                    describe(witness.get().tip())));
+                                    describe(witness.get().logEnd())));
         }
     }
 
@@ -53,7 +55,7 @@ final class LogConflictResolver {
     Optional<PeerNode> winningFork(AppliedLogEnd own, boolean leads) {
         List<PeerNode> forked = peers.stream()
                 .filter(peer -> peer.conflictingStatus()
-                        .filter(status -> !status.standing().tip().isOfAnotherLogThan(own))
+                        .filter(status -> !status.identityStatus().logEnd().isOfAnotherLogThan(own))
                         .isPresent())
                 .toList();
         if (leads
@@ -64,15 +66,16 @@ final class LogConflictResolver {
         }
         return forked.stream()
                 .filter(peer -> peer.conflictingStatus()
-                        .filter(status -> status.standing().tip().hasLaterEpochThan(own)
+                        .filter(status -> status.identityStatus().logEnd().hasLaterEpochThan(own)
                                 || (status.leads() && forked.size() == peers.size()))
                         .isPresent())
                 .findFirst();
     }
 
     /**
-     * Whether an operator has given up what only this node's fork holds: at the site, or at a hub, which notes it in the
-     * fleet. Without that, the other fork may have begun by a slip, and this one may be the only copy of the right log.
+     * Whether an operator has given up what only this node's fork holds: at the site, or at a hub, which notes it in
+     * the fleet. Without that, the other fork may have begun by mistake, and this one may be the only copy of the right
+     * log.
      */
     static boolean isLossAccepted(LogHistory own, LogState other) {
         Set<Long> acceptedAtHubs = other.catalog().entries().stream()
@@ -105,7 +108,7 @@ final class LogConflictResolver {
                 : ifNewest;
     }
 
-    private static String describe(AppliedLogEnd tip) {
-        return "log %016x, begun at %s".formatted(tip.logId(), Instant.ofEpochMilli(tip.createdMillis()));
+    private static String describe(AppliedLogEnd logEnd) {
+        return "log %016x, begun at %s".formatted(logEnd.logId(), Instant.ofEpochMilli(logEnd.createdMillis()));
     }
 }

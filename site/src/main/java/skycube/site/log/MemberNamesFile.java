@@ -10,12 +10,12 @@ import java.util.stream.Collectors;
  * thread at a time makes the calls.
  */
 final class MemberNamesFile {
-    private final FixedSettingFile label;
+    private final FixedSettingFile settingFile;
     private final String names;
     private boolean isNoted;
 
     MemberNamesFile(Path folder, List<LogConfig.Member> members) {
-        label = new FixedSettingFile(folder, "members");
+        settingFile = new FixedSettingFile(folder, "members");
         names = members.stream().map(LogConfig.Member::name).sorted().collect(Collectors.joining(", "));
     }
 
@@ -25,15 +25,15 @@ final class MemberNamesFile {
      * @throws skycube.wire.TopologyRefusedException if the folder holds a log of other nodes
      */
     void claim() throws IOException {
-        if (!label.check(names, this::refusal) && !FixedSettingFile.holdsLog(label.folder())) {
+        if (!settingFile.check(names, this::refusal) && !FixedSettingFile.holdsLog(settingFile.folder())) {
             note();
         }
     }
 
-    /** For a log without the file, call it once all three have joined: until then a name may be a slip. */
+    /** For a log without the file, call it once all three have joined. Until then a name may be mistyped. */
     void note() throws IOException {
         if (!isNoted) {
-            label.write(names);
+            settingFile.write(names);
             isNoted = true;
         }
     }
@@ -41,6 +41,6 @@ final class MemberNamesFile {
     private String refusal(String found) {
         return ("the topology gives this site the nodes %s, but %s holds a log of %s. Nothing in it was changed. A node's"
                         + " name cannot change: give a new machine the name of the one that it replaces, with its own addresses")
-                .formatted(names, label.folder(), found);
+                .formatted(names, settingFile.folder(), found);
     }
 }

@@ -18,7 +18,7 @@ record NodeIdentityStatus(
         boolean hasJoined,
         Map<String, Long> recorded,
         boolean hearsRecordedCaller,
-        AppliedLogEnd tip,
+        AppliedLogEnd logEnd,
         boolean holdsCallersTip) {
     long recordOf(String node) {
         return recorded.getOrDefault(node, NodeIncarnationTable.NONE);
@@ -26,7 +26,7 @@ record NodeIdentityStatus(
 
     void write(ByteWriter out) {
         NodeIncarnationTable.write(recorded, out.fixed(incarnation).flag(hasJoined));
-        tip.write(out.flag(hearsRecordedCaller));
+        logEnd.write(out.flag(hearsRecordedCaller));
         out.flag(holdsCallersTip);
     }
 

@@ -32,7 +32,7 @@ record NodeStatus(
         boolean isDiskFull,
         boolean isOnCopy,
         long keptFrom,
-        NodeIdentityStatus standing,
+        NodeIdentityStatus identityStatus,
         boolean refuses,
         boolean isDiskSlow,
         FolderOrigin copyOrigin) {
@@ -57,7 +57,7 @@ record NodeStatus(
                 .signed(retainedBefore);
         mark.write(out);
         applied.write(out);
-        standing.write(out.flag(leads).flag(isDiskFull).flag(isOnCopy).varint(keptFrom));
+        identityStatus.write(out.flag(leads).flag(isDiskFull).flag(isOnCopy).varint(keptFrom));
         return out.flag(refuses).flag(isDiskSlow).varint(copyOrigin.ordinal()).toArray();
     }
 

@@ -105,7 +105,8 @@ final class PeerNode implements SegmentRepairer.Source, PaneCopySource, RollUpCo
     }
 
     boolean hasJoinedWithOtherFields() {
-        return withOtherFields instanceof NodeStatus status && status.standing().hasJoined();
+        return withOtherFields instanceof NodeStatus status
+                && status.identityStatus().hasJoined();
     }
 
     /** Whether the last call was answered, but showed a wrong schema, folder, address or version at one end or the other. */
@@ -154,7 +155,7 @@ final class PeerNode implements SegmentRepairer.Source, PaneCopySource, RollUpCo
             askedAt = now.elapsed();
             asking = make(PeerCall.STATUS, request.encode())
                     .thenApply(NodeStatus::decode)
-                    .thenAccept(status -> onStatus(status, now, request.tip(), history))
+                    .thenAccept(status -> onStatus(status, now, request.logEnd(), history))
                     .exceptionally(this::onSilence);
         }
         if (isAway != wasAway && heard != null) {
@@ -263,7 +264,7 @@ final class PeerNode implements SegmentRepairer.Source, PaneCopySource, RollUpCo
         return null;
     }
 
-    private void onStatus(NodeStatus status, Now asked, AppliedLogEnd ownTip, LogHistory ownHistory) {
+    private void onStatus(NodeStatus status, Now asked, AppliedLogEnd ownLogEnd, LogHistory ownHistory) {
         isWrongNodeOrVersion = false;
         if (status.fieldsDigest() != fieldsDigest) {
             trouble = "its schema has other fields; give all three nodes the same";
@@ -272,10 +273,10 @@ final class PeerNode implements SegmentRepairer.Source, PaneCopySource, RollUpCo
             return;
         }
         withOtherFields = null;
-        NodeIdentityStatus standing = status.standing();
-        if (!standing.holdsCallersTip() && !standing.tip().liesOn(ownHistory)) {
+        NodeIdentityStatus identityStatus = status.identityStatus();
+        if (!identityStatus.holdsCallersTip() && !identityStatus.logEnd().liesOn(ownHistory)) {
             trouble = "its folder holds another "
-                    + (standing.tip().isOfAnotherLogThan(ownTip) ? "log" : "fork of the log");
+                    + (identityStatus.logEnd().isOfAnotherLogThan(ownLogEnd) ? "log" : "fork of the log");
             heard = null;
             conflicting = status;
             return;

@@ -15,7 +15,7 @@ import skycube.site.log.store.SegmentRepairer;
 import skycube.wire.SchemaFormat;
 
 /** Answers the other nodes' {@link PeerCall}s. Safe for any thread. */
-record PeerService(LogComponents parts, DiskHealthTracker condition, CommandRouter commands, long fieldsDigest) {
+record PeerService(LogComponents parts, DiskHealthTracker diskHealth, CommandRouter commands, long fieldsDigest) {
     CompletableFuture<byte[]> serve(PeerCall call, byte[] request) throws IOException {
         var in = new ByteReader(request);
         return switch (call) {
@@ -50,7 +50,8 @@ record PeerService(LogComponents parts, DiskHealthTracker condition, CommandRout
 
     /** A node that has not joined may be on an old disk, and so may have forgotten a vote. */
     CompletableFuture<ReadIndex.Report> readIndexReport() {
-        if (!(parts.engine.raft().orElse(null) instanceof RunningRatisServer raft) || !parts.membership.hasJoined()) {
+        if (!(parts.supervisor.raft().orElse(null) instanceof RunningRatisServer raft)
+                || !parts.incarnationCheck.hasJoined()) {
             return CompletableFuture.failedFuture(new IOException("this node takes no part in the log"));
         }
         OptionalLong leading = raft.leadingTerm();
@@ -61,10 +62,10 @@ record PeerService(LogComponents parts, DiskHealthTracker condition, CommandRout
     }
 
     private NodeStatus status(StatusRequest caller) throws IOException {
-        RunningRatisServer raft = parts.engine.raft().orElseThrow(() -> new IOException("the log is not running"));
-        NodeIdentityStatus standing = parts.membership.answer(caller, parts.replica.summary());
+        RunningRatisServer raft = parts.supervisor.raft().orElseThrow(() -> new IOException("the log is not running"));
+        NodeIdentityStatus identityStatus = parts.incarnationCheck.answer(caller, parts.replica.summary());
         boolean leads = raft.leadingTerm().isPresent();
-        Now now = parts.surroundings.now();
+        Now now = parts.environment.now();
         return new NodeStatus(
                 fieldsDigest,
                 now.wall(),
@@ -74,12 +75,12 @@ record PeerService(LogComponents parts, DiskHealthTracker condition, CommandRout
                 raft.mark(),
                 parts.replica.summary().applied(),
                 leads,
-                condition.isDiskFull(),
+                diskHealth.isDiskFull(),
                 parts.copies.isCopy(),
                 parts.store.keptFrom(),
-                standing,
-                condition.refuses(),
-                condition.isDiskSlow(),
+                identityStatus,
+                diskHealth.refuses(),
+                diskHealth.isDiskSlow(),
                 parts.copies.origin());
     }
 }

@@ -8,7 +8,7 @@ import skycube.site.log.store.SegmentRepairer;
 
 /** The other two nodes of the site, and what follows from their statuses together. Safe for any thread. */
 record Peers(List<PeerNode> all) {
-    /** Those of the nodes that are reachable. */
+    /** The statuses of the nodes that are reachable. */
     Stream<NodeStatus> statuses() {
         return all.stream().flatMap(peer -> peer.status().stream());
     }

@@ -17,6 +17,10 @@ final class PendingRequests {
         return () -> settle(request);
     }
 
+    synchronized boolean isEmpty() {
+        return inHand.isEmpty();
+    }
+
     /** How long the oldest has been here. One that is too old to hold a seal must not hide the next. */
     synchronized long unsettledMillis(Now now) {
         return inHand.values().stream()

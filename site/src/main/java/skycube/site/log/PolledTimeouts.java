@@ -7,8 +7,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeoutException;
 
 /**
- * Time limits that are looked at now and then. {@link CompletableFuture#orTimeout} would wake a thread to set each, and
- * again to cancel it. Safe for any thread.
+ * Times futures out by polling. {@link CompletableFuture#orTimeout} would wake a thread to set each limit, and again to
+ * cancel it. Safe for any thread.
  */
 final class PolledTimeouts {
     private record Deadline(CompletableFuture<?> future, long dueNanos) {}

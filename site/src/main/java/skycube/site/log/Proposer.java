@@ -10,7 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** The leader's queue of commands, merged into few entries. Its users bound what they put in. */
+/**
+ * Queues the leader's commands, and merges those that wait into one <em>parcel</em>, so that Raft has few entries to
+ * replicate. The callers must bound what they queue.
+ */
 final class Proposer {
 
     /** What a command adds to a parcel besides its bytes, at most. */
@@ -25,7 +28,7 @@ final class Proposer {
     private final Deque<Proposal> queue = new ArrayDeque<>();
     private final Function<byte[], CompletableFuture<byte[]>> raft;
     private long parcelId = new SecureRandom().nextLong();
-    private final EntryBatchingPolicy pace = new EntryBatchingPolicy();
+    private final EntryBatchingPolicy batching = new EntryBatchingPolicy();
     private long proposedAtNanos = System.nanoTime();
     private long queuedBytes;
 
@@ -38,9 +41,9 @@ final class Proposer {
         var proposal = new Proposal(command, new CompletableFuture<>());
         queue.add(proposal);
         queuedBytes += proposal.bytes();
-        long paceBefore = pace.millis();
-        pace.onQueued(queue.size(), millisSince(proposedAtNanos));
-        if (queue.size() == 1 || pace.millis() < paceBefore || queuedBytes > RaftEntries.PIECE_BYTES) {
+        long paceBefore = batching.millis();
+        batching.onQueued(queue.size(), millisSince(proposedAtNanos));
+        if (queue.size() == 1 || batching.millis() < paceBefore || queuedBytes > RaftEntries.PIECE_BYTES) {
             notifyAll();
         }
         return proposal.outcome();
@@ -72,8 +75,8 @@ final class Proposer {
         while (queue.isEmpty()) {
             wait();
         }
-        while (queuedBytes <= RaftEntries.PIECE_BYTES && millisSince(proposedAtNanos) < pace.millis()) {
-            wait(Math.max(1, pace.millis() - millisSince(proposedAtNanos)));
+        while (queuedBytes <= RaftEntries.PIECE_BYTES && millisSince(proposedAtNanos) < batching.millis()) {
+            wait(Math.max(1, batching.millis() - millisSince(proposedAtNanos)));
         }
         var parcel = new ArrayList<Proposal>();
         int bytes = 0;
@@ -83,13 +86,13 @@ final class Proposer {
         } while (!queue.isEmpty() && bytes + queue.element().bytes() <= RaftEntries.PIECE_BYTES);
         queuedBytes -= bytes;
         proposedAtNanos = System.nanoTime();
-        pace.onProposed(parcel.size());
+        batching.onProposed(parcel.size());
         return parcel;
     }
 
     private synchronized void onCommitted(long tookMillis) {
-        pace.onCommitted(tookMillis);
-        if (!queue.isEmpty() && millisSince(proposedAtNanos) >= pace.millis()) {
+        batching.onCommitted(tookMillis);
+        if (!queue.isEmpty() && millisSince(proposedAtNanos) >= batching.millis()) {
             notifyAll();
         }
     }

@@ -14,9 +14,9 @@ import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.store.CheckpointFile;
 
 /**
- * Runs Ratis over the replica, and starts it anew whenever the ground under it must change: for a peer's checkpoint,
- * for the operator's override, after the disk was full, and if it is stuck in an election. Any other failure to write or apply stops the node, since a
- * failed fsync cannot be tried again.
+ * Runs Ratis over the replica. It restarts Ratis to install a peer's checkpoint, to obey the operator's override, after
+ * the disk was full, and when an election is stuck. Any other failure to write or apply stops the node, since a failed
+ * fsync cannot be retried.
  */
 final class RaftSupervisor implements RunningRatisServer.User {
     /** Checkpoints also come by time: many small entries are slow to replay, and expired records go only at one. */
@@ -26,7 +26,7 @@ final class RaftSupervisor implements RunningRatisServer.User {
 
     private final Replica replica;
     private final CheckpointFile checkpoints;
-    private final LogEnvironment surroundings;
+    private final LogEnvironment environment;
     private final Function<RunningRatisServer.User, RunningRatisServer.Parts> parts;
 
     private final ReservedDiskSpace spareRoom;
@@ -40,7 +40,7 @@ final class RaftSupervisor implements RunningRatisServer.User {
     RaftSupervisor(
             Replica replica,
             CheckpointFile checkpoints,
-            LogEnvironment surroundings,
+            LogEnvironment environment,
             Function<RunningRatisServer.User, RunningRatisServer.Parts> parts,
             ReservedDiskSpace spareRoom,
             Consumer<Throwable> onFatal) {
@@ -48,7 +48,7 @@ final class RaftSupervisor implements RunningRatisServer.User {
 
         this.replica = replica;
         this.checkpoints = checkpoints;
-        this.surroundings = surroundings;
+        this.environment = environment;
         this.parts = parts;
         this.onFatal = onFatal;
         this.checkpointed = replica.summary();
@@ -75,7 +75,7 @@ final class RaftSupervisor implements RunningRatisServer.User {
         if (raft != null || isDead.get()) {
             return;
         }
-        if (!ranOutOfRoom || !surroundings.isDiskFull().getAsBoolean() || spareRoom.release()) {
+        if (!ranOutOfRoom || !environment.isDiskFull().getAsBoolean() || spareRoom.release()) {
             start();
         }
     }
@@ -105,7 +105,7 @@ final class RaftSupervisor implements RunningRatisServer.User {
             markCheckpointed();
             checkpoints.save(capture.get().draft());
             running.onCheckpoint(capture.get().entry());
-            if (!surroundings.isDiskFull().getAsBoolean()) {
+            if (!environment.isDiskFull().getAsBoolean()) {
                 spareRoom.hold();
             }
         }
@@ -123,7 +123,7 @@ final class RaftSupervisor implements RunningRatisServer.User {
 
     @Override
     public void onFailure(Throwable cause) {
-        if (isAboutFiles(cause) && (ranOutOfRoom || surroundings.isDiskFull().getAsBoolean())) {
+        if (isAboutFiles(cause) && (ranOutOfRoom || environment.isDiskFull().getAsBoolean())) {
             LOG.warn("The disk is full, so this node leaves the log until there is room: {}", cause.toString());
             ranOutOfRoom = true;
         } else if (!isDead.getAndSet(true)) {
@@ -155,14 +155,14 @@ final class RaftSupervisor implements RunningRatisServer.User {
         Replica.Summary now = replica.summaryAfterEntry();
         // A node that starts is judged by the epochs in its checkpoint, so a new one is saved at once.
         return now.history() != checkpointed.history()
-                || now.appliedBytes() - checkpointed.appliedBytes() >= surroundings.checkpointBytes()
+                || now.appliedBytes() - checkpointed.appliedBytes() >= environment.checkpointBytes()
                 || !now.applied().equals(checkpointed.applied())
-                        && surroundings.now().since(checkpointedAt) >= CHECKPOINT_INTERVAL.toMillis();
+                        && environment.now().since(checkpointedAt) >= CHECKPOINT_INTERVAL.toMillis();
     }
 
     private void markCheckpointed() {
         checkpointed = replica.summary();
-        checkpointedAt = surroundings.now().elapsed();
+        checkpointedAt = environment.now().elapsed();
     }
 
     private static boolean isAboutFiles(@Nullable Throwable failure) {

@@ -17,7 +17,7 @@ final class ReceiptPacer {
     /** A cube that is this far behind has missed the 15 s already, so holding producers up would only delay the finals too. */
     private static final long MAX_BACKLOG_MILLIS = 15_000;
 
-    /** It counts from a batch's arrival, and is well within {@link BatchAdmissionControl#patience}. */
+    /** The longest delay, counted from a batch's arrival. It is well within {@link BatchAdmissionControl#patience}. */
     private static final long MAX_DELAY_MILLIS = 3_000;
 
     private record Delayed(long arrivedAt, CompletableFuture<Void> release) {}
@@ -55,7 +55,7 @@ final class ReceiptPacer {
         news.drainPermits();
     }
 
-    /** Lets the receipts go that are due, and returns whether any has waited since the last poll. */
+    /** Releases the receipts that are due, and returns whether any has waited since the last poll. */
     boolean poll() {
         boolean hasAnyWaited = !delayed.isEmpty();
         delayed.removeIf(

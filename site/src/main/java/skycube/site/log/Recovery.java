@@ -5,8 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,19 +43,17 @@ final class Recovery {
     /** A node that has just started hears from each running peer well within this time. */
     private static final long HEARING_MILLIS = 10_000;
 
-    private static final String STALLED =
-            "this node has stepped aside because its disk does not answer in time; it catches up by itself once it does";
-
     private final LogConfig config;
-    private final RaftSupervisor engine;
+    private final RaftSupervisor supervisor;
     private final Replica replica;
-    private final RollbackGuard gate;
-    private final IncarnationCheck membership;
+    private final RollbackGuard rollbackGuard;
+    private final IncarnationCheck incarnationCheck;
     private final LogConflictResolver conflicts;
     private final UnappliedEntriesCheck unapplied;
     private final SegmentFolder segments;
     private final SegmentRepairer segmentRepairer;
     private final List<PeerNode> peers;
+    private final RecoveryMessages messages;
     private @Nullable EntryId target;
     private @Nullable RunningRatisServer lastRun;
     private long runningSince = Long.MAX_VALUE;
@@ -68,28 +64,29 @@ final class Recovery {
 
     Recovery(
             LogConfig config,
-            RaftSupervisor engine,
+            RaftSupervisor supervisor,
             Replica replica,
-            RollbackGuard gate,
-            IncarnationCheck membership,
+            RollbackGuard rollbackGuard,
+            IncarnationCheck incarnationCheck,
             SegmentFolder segments,
             SegmentRepairer segmentRepairer,
             List<PeerNode> peers) {
         this.config = config;
-        this.engine = engine;
+        this.supervisor = supervisor;
         this.replica = replica;
-        this.gate = gate;
-        this.membership = membership;
+        this.rollbackGuard = rollbackGuard;
+        this.incarnationCheck = incarnationCheck;
         this.conflicts = new LogConflictResolver(peers, config.folder());
         this.unapplied = new UnappliedEntriesCheck(config.schema(), peers);
         this.segments = segments;
         this.segmentRepairer = segmentRepairer;
         this.peers = peers;
+        this.messages = new RecoveryMessages(peers, overrideFile());
     }
 
     /** The running Raft server, once the node has caught up and its listener has been reset. */
     Optional<RunningRatisServer> caughtUp() {
-        return engine.raft().filter(raft -> raft == caughtUpRun);
+        return supervisor.raft().filter(raft -> raft == caughtUpRun);
     }
 
     Optional<PeerNode> leader(RunningRatisServer raft) {
@@ -98,69 +95,68 @@ final class Recovery {
                         peers.stream().filter(peer -> peer.name().equals(name)).findFirst());
     }
 
-    /** Whether this node lacks only a leader, and hears another with which it can elect one. */
-    boolean isElecting() {
-        return caughtUp()
-                        .filter(raft ->
-                                raft.leadingTerm().isEmpty() && leader(raft).isEmpty())
-                        .isPresent()
-                && peers.stream().anyMatch(PeerNode::isReachable);
-    }
-
     Health health() {
         RunningRatisServer raft = caughtUp().orElse(null);
-        if (gate.isStalled()) {
-            return new Health(Role.NOT_SERVING, STALLED); // The thread that polls may hang on that disk too.
+        if (rollbackGuard.isStalled()) {
+            return new Health(
+                    Role.NOT_SERVING, RecoveryMessages.STALLED); // The thread that polls may hang on that disk too.
         } else if (raft == null) {
             return new Health(Role.NOT_SERVING, wait);
         } else if (segments.suspectCount() > 0) {
-            return new Health(Role.NOT_SERVING, waitForRecords());
+            return new Health(Role.NOT_SERVING, messages.waitForRecords(segments.suspectCount()));
         } else if (RaftTermEncoding.isLossAcceptedBetween(replica.summary().epochTerm(), raft.term())) {
             return new Health(Role.NOT_SERVING, "catching up with the log that goes on after an accepted loss");
         } else if (raft.leadingTerm().isPresent()) {
             return new Health(Role.LEADER, "");
         }
-        return leader(raft).isPresent() ? new Health(Role.FOLLOWER, "") : new Health(Role.NOT_SERVING, waitForLeader());
+        boolean canElect = peers.stream().anyMatch(PeerNode::isReachable);
+        return leader(raft).isPresent()
+                ? new Health(Role.FOLLOWER, "", canElect && raft.hasLeaderHungUp())
+                : new Health(Role.NOT_SERVING, messages.waitForLeader(), canElect);
     }
 
     void poll(FullDiskPolicy disks, Now now) throws IOException {
         remindWhileWaiting(now);
-        gate.setAside(disks.mustStepAside());
-        if (membership.resignIfReplaced() || gate.isAside()) {
+        rollbackGuard.setAside(disks.mustStepAside());
+        if (incarnationCheck.resignIfReplaced() || rollbackGuard.isAside()) {
             caughtUpRun = null;
             target = null;
         }
-        RunningRatisServer raft = engine.raft().orElse(null);
+        RunningRatisServer raft = supervisor.raft().orElse(null);
         if (raft == null) {
             say("the log is not running on this node: it is starting, or its disk is full");
             return;
         }
         runningSince = Math.min(runningSince, now.elapsed());
-        AppliedLogEnd tip = replica.summary().tip();
-        if (!membership.hasJoined()) {
+        AppliedLogEnd logEnd = replica.summary().logEnd();
+        if (!incarnationCheck.hasJoined()) {
             SchemaFieldsCheck.refuseIfSiteHasOthers(peers, config.schema());
-            conflicts.refuseIfForeign(tip);
+            conflicts.refuseIfForeign(logEnd);
         }
-        Optional<PeerNode> fork = conflicts.winningFork(tip, raft.leadingTerm().isPresent());
-        if (gate.isStalled()) {
-            say(STALLED);
-        } else if (gate.isAside() && raft.leadingTerm().isPresent()) {
+        takeNextStep(raft, conflicts.winningFork(logEnd, raft.leadingTerm().isPresent()), now);
+    }
+
+    /** @param fork a peer whose fork of the log wins over this node's */
+    private void takeNextStep(RunningRatisServer raft, Optional<PeerNode> fork, Now now) throws IOException {
+        if (rollbackGuard.isStalled()) {
+            say(RecoveryMessages.STALLED);
+        } else if (rollbackGuard.isAside() && raft.leadingTerm().isPresent()) {
             // Until it has lost the lead, it still commits and applies what it had sent before.
             say("this node is giving up the lead because its disk is full");
-        } else if (gate.isAside()) {
+        } else if (rollbackGuard.isAside()) {
             say("this node has stepped aside because its disk is full; it catches up by itself once there is room");
         } else if (fork.isPresent()) {
             adoptFork(fork.get(), now);
-        } else if (!membership.hasJoined() && unapplied.mayBeOfAnotherHistory(raft, replica.summary())) {
+        } else if (!incarnationCheck.hasJoined() && unapplied.mayBeOfAnotherHistory(raft, replica.summary())) {
             LOG.warn(
                     "The entries after this folder's checkpoint may be of another history, so they will come from the peers");
-            engine.stop();
+            supervisor.stop();
             RunningRatisServer.dropEntries(config.raftFolder());
         } else if (Files.exists(overrideFile()) && hasHadTimeToHearPeers(now)) {
             override(raft);
-        } else if (membership.hasJoined() && mustTakeUpPeersTerm(raft)) {
-            engine.stop();
-            gate.raiseFloor(new ProgressMark(peersTerm(), EntryId.NONE));
+        } else if (incarnationCheck.hasJoined() && mustTakeUpPeersTerm(raft)) {
+            supervisor.stop();
+            rollbackGuard.raiseFloor(new ProgressMark(peersTerm(), EntryId.NONE));
         } else if (raft.wantsCheckpoint()) {
             pullCheckpoint(raft);
         } else if (raft != caughtUpRun) {
@@ -180,9 +176,10 @@ final class Recovery {
             lastRun = raft;
             target = null;
         }
-        Optional<String> notJoined = membership.hasJoined() ? Optional.empty() : membership.tryToJoin(raft.mark());
+        Optional<String> notJoined =
+                incarnationCheck.hasJoined() ? Optional.empty() : incarnationCheck.tryToJoin(raft.mark());
         if (notJoined.isPresent()) {
-            return Optional.of(notJoined.get() + adviceOnUnheardPeers());
+            return Optional.of(notJoined.get() + messages.adviceOnUnheardPeers());
         }
         Replica.Summary summary = replica.summary();
         if (target == null) {
@@ -195,10 +192,15 @@ final class Recovery {
                             .orElse(null);
         }
         if (segments.suspectCount() > 0) {
-            return Optional.of(waitForRecords());
+            return Optional.of(messages.waitForRecords(segments.suspectCount()));
         } else if (target == null && raft.leader().isEmpty()) {
             return Optional.of(
-                    raft.mark().last().reaches(gate.floor().orElseThrow().last()) ? waitForLeader() : waitForEntries());
+                    raft.mark()
+                                    .last()
+                                    .reaches(rollbackGuard.floor().orElseThrow().last())
+                            ? messages.waitForLeader()
+                            : messages.waitForEntries(
+                                    rollbackGuard.floor().orElseThrow().last()));
         }
         return target != null && summary.applied().reaches(target) && summary.position() > 0
                 ? Optional.empty()
@@ -229,7 +231,7 @@ final class Recovery {
     /** If the node is killed half way, it still has its own checkpoint, and so comes here again. */
     private void adoptFork(PeerNode winner, Now now) throws IOException {
         caughtUpRun = null;
-        say(waitForAcceptedLoss(winner));
+        say(messages.waitForAcceptedLoss(winner));
         if (now.since(comparedAt) < COMPARE_MILLIS) {
             return;
         }
@@ -245,7 +247,7 @@ final class Recovery {
         }
         Replica.Summary own = replica.summary();
         LogState adopted = checkpoint.state();
-        if (own.tip().liesOn(adopted.history())
+        if (own.logEnd().liesOn(adopted.history())
                 || AppliedLogEnd.of(adopted.history(), adopted.position()).liesOn(own.history())) {
             return; // The checkpoint is from before the fork, or the conflict is over.
         }
@@ -256,18 +258,18 @@ final class Recovery {
         LOG.warn(
                 "This folder had reached position {} in a fork of the log that the site has given up. What only that fork held is lost",
                 own.position());
-        engine.stop();
-        membership.forgetPromises();
+        supervisor.stop();
+        incarnationCheck.forgetPromises();
         RunningRatisServer.dropEntries(config.raftFolder());
         install(bytes, adopted);
     }
 
     private void install(byte[] checkpoint, LogState adopted) throws IOException {
-        engine.stop();
+        supervisor.stop();
         config.listener()
                 .discardFrom(LogConflictResolver.agreeBefore(
                         replica.summary().history(), adopted.history(), adopted.sealedBefore()));
-        engine.install(checkpoint);
+        supervisor.install(checkpoint);
     }
 
     private void pullCheckpoint(RunningRatisServer raft) throws IOException {
@@ -300,7 +302,7 @@ final class Recovery {
         FileOperations.sync(config.folder());
         if (health().role() != Role.NOT_SERVING) {
             LOG.warn("Ignoring {}: this node waits for nothing", overrideFile());
-        } else if (membership.hasJoined() && segments.suspectCount() > 0) {
+        } else if (incarnationCheck.hasJoined() && segments.suspectCount() > 0) {
             LOG.warn("The operator accepts the loss of the segments that no other node has");
             segmentRepairer.acceptLoss();
         } else {
@@ -309,64 +311,9 @@ final class Recovery {
                     .map(NodeStatus::mark)
                     .reduce(raft.mark(), ProgressMark::max);
             LOG.warn("On the operator's word, going on from {}; whatever came after it is lost", best.last());
-            engine.stop();
-            membership.force(new ProgressMark(RaftTermEncoding.afterAcceptedLoss(best.term()), best.last()));
+            supervisor.stop();
+            incarnationCheck.force(new ProgressMark(RaftTermEncoding.afterAcceptedLoss(best.term()), best.last()));
         }
-    }
-
-    private String waitForAcceptedLoss(PeerNode other) {
-        return ("this folder has entries that the log of %s lacks, and keeps them until their loss is accepted. If the other"
-                        + " nodes were started on old folders by mistake, stop all three nodes, and then start each on its right"
-                        + " folder. If the site was taken back on purpose, run `skycube accept-loss`, or create %s")
-                .formatted(other.name(), overrideFile());
-    }
-
-    private String waitForLeader() {
-        String away = names(peer -> !peer.isReachable());
-        return away.isEmpty() ? "waiting for a leader to be elected" : "waiting for a leader; cannot reach " + away;
-    }
-
-    private String waitForEntries() {
-        return ("%s. If this node's address has changed, restart the other two in turn with the new topology. This"
-                        + " node's disk lacks %s, so only a node that has it may lead%s")
-                .formatted(waitForLeader(), gate.floor().orElseThrow().last(), howToOverride());
-    }
-
-    private String waitForRecords() {
-        return "checking " + segments.suspectCount()
-                + " segments of records, and copying them from the other nodes if need be";
-    }
-
-    /** Gives the safe remedy first. Why nothing can spare the operator this choice is in {@code journal/witness.md}. */
-    private String adviceOnUnheardPeers() {
-        List<String> unheard = peers.stream()
-                .filter(peer -> peer.lastStatus().isEmpty())
-                .map(PeerNode::name)
-                .toList();
-        if (unheard.isEmpty() || peers.stream().anyMatch(PeerNode::isMismatched)) {
-            return "";
-        }
-        String safe = ". To lose nothing, bring back %s, on any machine but with the same data"
-                .formatted(String.join(" and ", unheard));
-        if (unheard.size() > 1) {
-            return safe + howToOverride();
-        }
-        return ("%1$s. If that disk is gone for good, start %2$s on an empty folder or, failing that, create %3$s. Either"
-                        + " loses the saved records that only %2$s still had, and there can be some only if a second disk"
-                        + " of this site was lost, damaged or rolled back")
-                .formatted(safe, unheard.getFirst(), overrideFile());
-    }
-
-    /** A peer that answers is not lost, and what it holds may be all that is missing. */
-    private String howToOverride() {
-        return peers.stream().anyMatch(PeerNode::isMismatched)
-                ? ""
-                : "; if a node is lost for good, creating " + overrideFile()
-                        + " goes on without it, which may lose saved records";
-    }
-
-    private String names(Predicate<PeerNode> test) {
-        return peers.stream().filter(test).map(PeerNode::describeTrouble).collect(Collectors.joining(" and "));
     }
 
     private Path overrideFile() {

@@ -20,7 +20,7 @@ import skycube.site.SiteLog;
 import skycube.site.log.raft.EntryId;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.CommandCodec;
-import skycube.site.log.state.FactsFromHubs;
+import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.OutcomeCodec;
@@ -41,13 +41,13 @@ final class Replica {
             long position,
             long sealedBefore,
             Catalog catalog,
-            FactsFromHubs fleetNews,
+            HubCheckResults hubCheckResults,
             LogHistory history,
             long epochTerm,
             SiteSettings settings,
             SettingHistory settingHistory,
             long appliedBytes) {
-        AppliedLogEnd tip() {
+        AppliedLogEnd logEnd() {
             return AppliedLogEnd.of(history, position);
         }
     }
@@ -70,7 +70,7 @@ final class Replica {
             0,
             0,
             Catalog.EMPTY,
-            FactsFromHubs.NONE,
+            HubCheckResults.NONE,
             LogHistory.EMPTY,
             0,
             SiteSettings.INITIAL,
@@ -207,14 +207,14 @@ final class Replica {
                 from.position(),
                 from.sealedBefore(),
                 from.catalog(),
-                from.fleetNews(),
+                from.hubCheckResults(),
                 from.history(),
                 from.epochTerm(),
                 from.settings(),
                 from.settingHistory(),
                 summary.appliedBytes() + bytes);
         if (summary.catalog() != before.catalog()
-                || summary.fleetNews() != before.fleetNews()
+                || summary.hubCheckResults() != before.hubCheckResults()
                 || summary.epochTerm() != before.epochTerm()
                 || summary.sealedBefore() != before.sealedBefore()) {
             changes.release();

@@ -29,7 +29,7 @@ import skycube.site.log.port.NodeInfoExchange;
 import skycube.site.log.port.Tunnel;
 import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.FactsFromHubs;
+import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Catalog;
@@ -57,21 +57,22 @@ public final class ReplicatedLog implements SiteLog {
             long mendedSegments) {}
 
     private final LogComponents parts;
-    private final DiskHealthTracker condition;
+    private final DiskHealthTracker diskHealth;
     private final CommandRouter commands;
-    private final LeaderChangeRetrier elections;
+    private final LeaderChangeRetrier retrier;
+    private final RequestDrainer drainer;
     private final PeerService service;
     private final BackgroundLoops loops;
     private volatile Consumer<Tunnel> tunnelServer = tunnel -> tunnel.close("that node is starting");
 
-    private ReplicatedLog(LogConfig config, LogEnvironment surroundings) {
-        parts = new LogComponents(config, surroundings, this::serve, tunnel -> tunnelServer.accept(tunnel));
-        condition = new DiskHealthTracker(parts);
-        commands = new CommandRouter(parts, condition);
-        elections = new LeaderChangeRetrier(
-                parts.recovery::isElecting, () -> surroundings.now().elapsed());
-        service = new PeerService(parts, condition, commands, SchemaFieldsCheck.digest(config.schema()));
-        loops = new BackgroundLoops(parts.engine::onFailure);
+    private ReplicatedLog(LogConfig config, LogEnvironment environment) {
+        parts = new LogComponents(config, environment, this::serve, tunnel -> tunnelServer.accept(tunnel));
+        diskHealth = new DiskHealthTracker(parts);
+        commands = new CommandRouter(parts, diskHealth);
+        retrier = new LeaderChangeRetrier(() -> environment.now().elapsed());
+        drainer = new RequestDrainer(parts.arrivals, commands);
+        service = new PeerService(parts, diskHealth, commands, SchemaFieldsCheck.digest(config.schema()));
+        loops = new BackgroundLoops(parts.supervisor::onFailure);
     }
 
     /**
@@ -90,10 +91,10 @@ public final class ReplicatedLog implements SiteLog {
         return open(config, LogEnvironment.real(config.folder()));
     }
 
-    static ReplicatedLog open(LogConfig config, LogEnvironment surroundings) {
+    static ReplicatedLog open(LogConfig config, LogEnvironment environment) {
         // The codec unpacks a native library on first use, which a disk that has filled up since would fail for good.
         BatchCodec.encode(new BatchBuilder(config.schema()).build());
-        var log = new ReplicatedLog(config, surroundings);
+        var log = new ReplicatedLog(config, environment);
         log.startLoops();
         return log;
     }
@@ -105,19 +106,24 @@ public final class ReplicatedLog implements SiteLog {
 
     @Override
     public Expected expect() {
-        return parts.arrivals.expect(parts.surroundings.now());
+        return parts.arrivals.expect(parts.environment.now());
     }
 
     @Override
     public CompletableFuture<Outcome> append(Submission submission) {
-        Supplier<CompletableFuture<Outcome>> submit =
-                () -> commands.submit(() -> new Command.Save(submission, BatchCodec.encode(submission.batch())));
-        return submission.sender() == null ? submit.get() : elections.submitUntilLed(submit);
+        return retrier.submitUntilLed(
+                () -> commands.submit(() -> new Command.Save(submission, BatchCodec.encode(submission.batch()))),
+                submission.sender() != null);
     }
 
-    /** Waits for a few seconds at most, and only during an election. */
-    public void awaitLeader() {
-        elections.awaitLeader();
+    /** As {@link #health}, but during an election it first waits a few seconds for its end. */
+    public Health awaitLeader() {
+        return retrier.awaitLeader(this::health);
+    }
+
+    /** Stops serving, and returns once the batches in hand have their replies, or after a few seconds. End the process then. */
+    public void drain() {
+        drainer.drain();
     }
 
     /** As {@link #append}, but a request that succeeds gets a {@link LeaseReceipt}. */
@@ -125,12 +131,12 @@ public final class ReplicatedLog implements SiteLog {
         return commands.submit(() -> new Command.ChangeLease(request));
     }
 
-    /** As far as this node has applied the log. */
+    /** The producers' leases, as far as this node has applied the log. */
     public List<Lease> leases() {
         return parts.replica.leases();
     }
 
-    /** Cheap. */
+    /** Sums up the leases without copying them. */
     public LeaseSummary leaseSummary() {
         return parts.replica.leaseSummary();
     }
@@ -155,9 +161,9 @@ public final class ReplicatedLog implements SiteLog {
         commands.forget(digests);
     }
 
-    /** Like {@link #remember}, but only a leader is heard. Success shows in {@link #fleetNews}. */
-    public void note(FactsFromHubs news) {
-        commands.note(news);
+    /** Like {@link #remember}, but only a leader is heard. Success shows in {@link #hubCheckResults}. */
+    public void note(HubCheckResults hubChecks) {
+        commands.note(hubChecks);
     }
 
     @Override
@@ -166,8 +172,8 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     /** Read it before {@link #catalog}, which then has all that it speaks of. */
-    public FactsFromHubs fleetNews() {
-        return parts.replica.summary().fleetNews();
+    public HubCheckResults hubCheckResults() {
+        return parts.replica.summary().hubCheckResults();
     }
 
     @Override
@@ -177,7 +183,7 @@ public final class ReplicatedLog implements SiteLog {
 
     @Override
     public Health health() {
-        return parts.recovery.health();
+        return drainer.isDraining() ? RequestDrainer.STOPPING : parts.recovery.health();
     }
 
     @Override
@@ -187,7 +193,7 @@ public final class ReplicatedLog implements SiteLog {
 
     @Override
     public long leadDoubtMillis() {
-        return parts.engine.raft().map(RunningRatisServer::leadDoubtMillis).orElse((long) Integer.MAX_VALUE);
+        return parts.supervisor.raft().map(RunningRatisServer::leadDoubtMillis).orElse((long) Integer.MAX_VALUE);
     }
 
     @Override
@@ -195,7 +201,7 @@ public final class ReplicatedLog implements SiteLog {
         return parts.replica.summary().history();
     }
 
-    /** As far as this node has applied the log. Cheap. */
+    /** The time before which all is sealed, as far as this node has applied the log. It is cheap to call. */
     public long sealedBefore() {
         return parts.replica.summary().sealedBefore();
     }
@@ -218,8 +224,8 @@ public final class ReplicatedLog implements SiteLog {
     /** {@link #clockMillis}, with how wrong it may be. Cheap. */
     public SiteTime time() {
         return parts.clock
-                .time(parts.surroundings.now())
-                .rejectingBefore(fleetNews().copyCheck().rejectsBefore());
+                .time(parts.environment.now())
+                .rejectingBefore(hubCheckResults().copyCheck().rejectsBefore());
     }
 
     @Override
@@ -229,10 +235,10 @@ public final class ReplicatedLog implements SiteLog {
 
     /** The node that leads, as far as this one knows. Cheap. */
     public Optional<String> leader() {
-        return parts.engine.raft().flatMap(RunningRatisServer::leader);
+        return parts.supervisor.raft().flatMap(RunningRatisServer::leader);
     }
 
-    /** Those of the leader, while that is another node and this one has caught up with it. */
+    /** The leader's pane files. Present while another node leads and this one has caught up with it. */
     public Optional<PaneCopySource> leadersPanes() {
         return parts.recovery.caughtUp().flatMap(parts.recovery::leader).map(PaneCopySource.class::cast);
     }
@@ -268,7 +274,7 @@ public final class ReplicatedLog implements SiteLog {
         tunnelServer = server;
     }
 
-    /** Call it once. */
+    /** Call it only once. */
     public NodeInfoExchange exchangeNodeInfo(Supplier<NodeInfo> own) {
         return new NodeInfoExchange(
                 parts.port, parts.peers.all().stream().map(PeerNode::dialer).toList(), own);
@@ -293,11 +299,11 @@ public final class ReplicatedLog implements SiteLog {
 
     @Override
     public void close() {
-        try (parts.hint;
+        try (parts.memoryMark;
                 parts.port) {
             loops.stop();
             parts.peers.all().forEach(PeerNode::close);
-            parts.engine.close();
+            parts.supervisor.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (InterruptedException _) {
@@ -306,15 +312,15 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     private void startLoops() {
-        var upkeep = new FolderUpkeep(parts, condition, commands);
+        var upkeep = new FolderUpkeep(parts, diskHealth, commands);
         Duration tick = LogComponents.TICK;
         loops.start("log-recovery", tick, upkeep::recover);
-        loops.start("log-ticker", tick, new SealTicker(parts, condition, commands)::tick);
+        loops.start("log-ticker", tick, new SealTicker(parts, diskHealth, commands)::tick);
         loops.start("log-proposer", Duration.ZERO, parts.proposer::turn);
         loops.start("log-checkpoints", Duration.ZERO, upkeep::tendFiles);
         loops.start("log-deadlines", tick.multipliedBy(2), parts.deadlines::enforce);
         loops.start("log-receipts", tick.dividedBy(2), commands::releaseReceipts);
-        loops.start("log-disk-watch", SlowDiskDetector.INTERVAL, condition::watchDisk);
+        loops.start("log-disk-watch", SlowDiskDetector.INTERVAL, diskHealth::watchDisk);
         loops.start("log-mender", Duration.ZERO, upkeep::mend);
         loops.start("log-sorter", Duration.ZERO, upkeep::sortSegments);
     }

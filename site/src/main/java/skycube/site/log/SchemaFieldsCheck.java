@@ -22,9 +22,9 @@ final class SchemaFieldsCheck {
     /** @throws TopologyRefusedException if the folder holds a log with other fields */
     static void claim(Path folder, Schema schema) throws IOException {
         String fields = describe(schema);
-        var label = new FixedSettingFile(folder, "fields");
-        if (!label.check(fields, found -> refusal(fields, folder, found))) {
-            label.write(fields);
+        var settingFile = new FixedSettingFile(folder, "fields");
+        if (!settingFile.check(fields, found -> refusal(fields, folder, found))) {
+            settingFile.write(fields);
         }
     }
 

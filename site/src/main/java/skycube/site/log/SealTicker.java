@@ -11,27 +11,27 @@ import skycube.site.log.state.SealPolicy;
 /** Polls the other nodes, and tells the {@link Sealer} all that may hold a seal back. One thread calls it, once a tick. */
 final class SealTicker {
     private final LogComponents parts;
-    private final DiskHealthTracker condition;
+    private final DiskHealthTracker diskHealth;
     private final CommandRouter commands;
     private final StallDetector commits = new StallDetector(Duration.ofSeconds(2), LogComponents.TICK);
 
-    SealTicker(LogComponents parts, DiskHealthTracker condition, CommandRouter commands) {
+    SealTicker(LogComponents parts, DiskHealthTracker diskHealth, CommandRouter commands) {
         this.parts = parts;
-        this.condition = condition;
+        this.diskHealth = diskHealth;
         this.commands = commands;
     }
 
     void tick() {
-        condition.checkRoom();
+        diskHealth.checkRoom();
         OptionalLong term = commands.beginEpochIfLeading();
         Now now = parts.siteNow();
         Replica.Summary own = parts.replica.summary();
         long unsettledMillis =
                 Math.max(parts.arrivals.unsettledMillis(now), pollPeers(own, attention(term.isPresent(), now), now));
-        RunningRatisServer.Progress progress = parts.engine.progress();
+        RunningRatisServer.Progress progress = parts.supervisor.progress();
         boolean isStuck = commits.poll(progress.committed(), progress.appended());
         Sealer sealer = parts.sealer;
-        if (condition.refuses() || parts.peers.statuses().anyMatch(NodeStatus::refuses)) {
+        if (diskHealth.refuses() || parts.peers.statuses().anyMatch(NodeStatus::refuses)) {
             sealer.onNodeRefusing(now);
         }
         sealer.onApplied(own.applied().index(), progress.committed(), now);
@@ -44,7 +44,7 @@ final class SealTicker {
                 unsettledMillis,
                 now);
         if (term.isPresent()
-                && condition.fullDisks().refusal().isPresent()
+                && diskHealth.fullDisks().refusal().isPresent()
                 && !parts.peers.reachable().isEmpty()) {
             sealer.expire(holdings(), now);
         }
@@ -52,11 +52,11 @@ final class SealTicker {
 
     /** Returns the greatest age that a request at one of them may have. */
     private long pollPeers(Replica.Summary own, Attention attention, Now now) {
-        StatusRequest request = parts.membership.introduce(own);
+        StatusRequest request = parts.incarnationCheck.introduce(own);
         long unsettledMillis = 0;
         for (PeerNode peer : parts.peers.all()) {
             if (peer.poll(now, attention, request, own.history())) {
-                parts.engine
+                parts.supervisor
                         .raft()
                         .ifPresent(running -> Thread.startVirtualThread(() -> running.reconnect(peer.name())));
             }
@@ -86,7 +86,7 @@ final class SealTicker {
 
     /** To the seals, a full disk is a failed node, and a site that refuses records or commits them too slowly has no quorum. */
     private int savingPeers(boolean areCommitsStuck) {
-        return areCommitsStuck || condition.fullDisks().refusal().isPresent()
+        return areCommitsStuck || diskHealth.fullDisks().refusal().isPresent()
                 ? 0
                 : (int) parts.peers
                         .statuses()

@@ -9,10 +9,10 @@ import skycube.site.log.raft.NodeIncarnationTable;
  *
  * @param incarnation see {@link NodeIncarnationTable#claimed}
  */
-record StatusRequest(String node, long incarnation, AppliedLogEnd tip) {
+record StatusRequest(String node, long incarnation, AppliedLogEnd logEnd) {
     byte[] encode() {
         var out = new ByteWriter().text(node).fixed(incarnation);
-        tip.write(out);
+        logEnd.write(out);
         return out.toArray();
     }
 

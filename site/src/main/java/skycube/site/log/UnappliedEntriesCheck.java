@@ -11,9 +11,9 @@ import skycube.site.log.state.Command;
 import skycube.site.log.state.CommandCodec;
 
 /**
- * Judges the Raft entries that a starting node holds beyond the last epoch of its checkpoint. There are some if the folder
- * was copied just as an epoch began, or if its checkpoint is damaged. {@link LogConflictResolver} sees only the checkpoint,
- * and Raft would take another history's entries for the site's if their terms and indexes were the same.
+ * Checks the Raft entries that a starting node holds beyond the last epoch of its checkpoint. There are some if the
+ * folder was copied just as an epoch began, or if its checkpoint is damaged. {@link LogConflictResolver} sees only the
+ * checkpoint, and Raft would mistake another history's entries for the site's if their terms and indexes were the same.
  *
  * <p>If a peer has applied an epoch that this node has nowhere, then that peer holds every one of these entries that the
  * site ever committed. So they can be dropped, whichever history they are of.
@@ -41,8 +41,8 @@ final class UnappliedEntriesCheck {
         }
         return peers.stream()
                 .flatMap(peer -> peer.lastStatus().stream())
-                .map(status -> status.standing().tip())
-                .anyMatch(tip -> !tip.liesOn(own.history()) && !ids.contains(tip.epochId()));
+                .map(status -> status.identityStatus().logEnd())
+                .anyMatch(logEnd -> !logEnd.liesOn(own.history()) && !ids.contains(logEnd.epochId()));
     }
 
     private void readIds(RunningRatisServer raft, long afterTerm) throws IOException {

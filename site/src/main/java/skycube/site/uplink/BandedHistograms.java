@@ -59,7 +59,7 @@ final class BandedHistograms {
     }
 
     private final ViewShape shape;
-    private final SendPolicy wish;
+    private final SendPolicy policy;
     private final Map<GroupKey, Group> groups = new LinkedHashMap<>();
 
     /** False once a group has crossed without being kept, since it must not be kept from halfway. */
@@ -68,9 +68,9 @@ final class BandedHistograms {
     private final Set<GroupKey> asked = new HashSet<>();
     private long memoryBytes;
 
-    BandedHistograms(ViewShape shape, SendPolicy wish) {
+    BandedHistograms(ViewShape shape, SendPolicy policy) {
         this.shape = shape;
-        this.wish = wish;
+        this.policy = policy;
     }
 
     /** From now on all the buckets of those groups cross by themselves. */
@@ -90,7 +90,7 @@ final class BandedHistograms {
     /** Takes note of a block that is about to cross, and returns whether it must then go through {@link #cellsOf}. */
     boolean admits(PartialTotals block) {
         NumberedKeySet keys = block.groups().keys();
-        int most = keepsMore && shape.distributions() > 0 ? wish.mostBandedGroups(shape) : 0;
+        int most = keepsMore && shape.distributions() > 0 ? policy.mostBandedGroups(shape) : 0;
         keepsMore &= keys.size() <= most && keys.keyBytes() <= (long) Detail.MAX_NAME_BYTES * keys.size();
         for (int row = 0; keepsMore && row < keys.size(); row++) {
             groups.computeIfAbsent(new GroupKey(keys.get(row)), name -> {
@@ -147,7 +147,7 @@ final class BandedHistograms {
 
     private Function<GroupKey, PercentileBands> bands() {
         Function<GroupKey, PercentileBands> wished =
-                groups.isEmpty() ? _ -> PercentileBands.ALL : wish.bandsByGroup(shape);
+                groups.isEmpty() ? _ -> PercentileBands.ALL : policy.bandsByGroup(shape);
         return group -> asked.contains(group) ? PercentileBands.ALL : wished.apply(group);
     }
 

@@ -14,7 +14,7 @@ final class ColdGroupRows {
     /** They may be those of rows that have left. */
     private long[] caps;
 
-    /** Those of additive measures are exact. */
+    /** The totals of additive measures are exact. */
     private long[] totals;
 
     /** @param rows their sums must not saturate */

@@ -13,17 +13,21 @@ import skycube.cube.GroupKey;
 import skycube.cube.HashOrderedKeys;
 import skycube.cube.KeyIndex;
 import skycube.cube.NumberedKeySet;
+import skycube.cube.PartialTotals;
 import skycube.cube.ViewShape;
 
 /**
- * The small groups of a window that only one increment has had, as a flood's are. They stay in that increment, which many
- * windows and views share, so a window pays only for an entry in its index.
+ * Holds a window's small groups that have occurred in only one increment, as a flood's do. They stay in that increment,
+ * which many windows and views share, so each costs a window only an entry in its index. The cold groups of one
+ * increment are a <em>lot</em>.
  *
  * <p>A group is <em>released</em> into the window's own table when it comes again, is named, or is to be sent. So no group
  * is in two places, and the caps are as tight as if all were merged.
  */
 final class ColdGroups {
-    /** An increment is kept whole, so that is done only for so many groups, and for a quarter of those that it has. */
+    /**
+     * A lot keeps its whole increment alive. So it needs at least this many groups, and a quarter of the increment's.
+     */
     private static final int LEAST_LOT_GROUPS = 500;
 
     /** A refresh brings an increment for each of two slices, and other windows have yet to read those. */
@@ -53,6 +57,11 @@ final class ColdGroups {
     /** It counts the increments as if no other window shared them. */
     long memoryBytes() {
         return index.memoryBytes() + lotBytes + coarse.memoryBytes();
+    }
+
+    /** The increments that it keeps alive. */
+    Stream<PartialTotals> increments() {
+        return lots.stream().map(coldRows -> coldRows.table().partial());
     }
 
     /**
@@ -86,31 +95,31 @@ final class ColdGroups {
     /** Releases the rows that are chosen from each lot in which a group may withhold more than that amount. */
     void releaseAbove(int measure, long amount, Function<ColdGroupRows, IntStream> choice) {
         for (int number = 0; number < lots.size(); number++) {
-            ColdGroupRows lot = lots.get(number);
-            if (lot.mayExceed(measure, amount)) {
-                for (int row : choice.apply(lot).toArray()) {
+            ColdGroupRows coldRows = lots.get(number);
+            if (coldRows.mayExceed(measure, amount)) {
+                for (int row : choice.apply(coldRows).toArray()) {
                     release(number, row);
                 }
-                lot.survey();
+                coldRows.survey();
             }
         }
     }
 
     /** The lots in which a group may withhold more than that amount. */
     Stream<ColdGroupRows> lotsAbove(int measure, long amount) {
-        return lots.stream().filter(lot -> lot.mayExceed(measure, amount));
+        return lots.stream().filter(coldRows -> coldRows.mayExceed(measure, amount));
     }
 
     /** Widens the bounds of the window's table, so that they hold for these groups too. */
     void addBoundsTo(long[] caps, long[] totals) {
-        lots.forEach(lot -> lot.addBoundsTo(caps, totals));
+        lots.forEach(coldRows -> coldRows.addBoundsTo(caps, totals));
     }
 
     /** For reading. Each group's key is coarsened once, and only if this is called. */
     CoarseTotals coarse() {
         for (; coarsenedLots < lots.size(); coarsenedLots++) {
-            ColdGroupRows lot = lots.get(coarsenedLots);
-            lot.rows().stream().forEach(row -> coarse.add(lot.table().groups(), row));
+            ColdGroupRows coldRows = lots.get(coarsenedLots);
+            coldRows.rows().stream().forEach(row -> coarse.add(coldRows.table().groups(), row));
         }
         return coarse;
     }
@@ -132,12 +141,12 @@ final class ColdGroups {
     }
 
     private void release(int number, int row) {
-        ColdGroupRows lot = lots.get(number);
-        releaser.accept(lot.table(), row);
-        lot.remove(row);
+        ColdGroupRows coldRows = lots.get(number);
+        releaser.accept(coldRows.table(), row);
+        coldRows.remove(row);
         size--;
         if (number < coarsenedLots) {
-            coarse.subtract(lot.table().groups(), row);
+            coarse.subtract(coldRows.table().groups(), row);
         }
     }
 }

@@ -7,10 +7,10 @@ import skycube.site.Cube;
 
 /** Builds frames as an {@link Uplink} does, and drops them. It uses no connection, and nothing of the site's log. */
 public final class DryRunFrameScheduler {
-    /** That of the thinnest usual link. */
+    /** The rate of the thinnest usual link. */
     private static final long BYTES_PER_SECOND = 2_000_000;
 
-    private final FrameScheduler feed;
+    private final FrameScheduler scheduler;
     private long frames;
 
     /** @param real those of the node's uplink. Their cube is left alone, and the outboxes keep within their {@code memoryBytes}. */
@@ -31,14 +31,15 @@ public final class DryRunFrameScheduler {
                 real.memoryBytes(),
                 new OutboxBudget(2 * real.memoryBytes(), real::memoryBytes),
                 real.clock());
-        feed = new FrameScheduler(parts, now);
-        feed.demand(Uplink.byView(demands), now);
+        scheduler = new FrameScheduler(parts, now);
+        scheduler.demand(ChainSender.byView(demands), now);
     }
 
     /** Builds the next frame, if there is anything to say, and returns how many bytes it has. */
     public int buildFrame(Now now) {
-        feed.poll(_ -> {}, now);
-        int bytes = feed.build(frames, BYTES_PER_SECOND, Long.MAX_VALUE, now)
+        scheduler.poll(_ -> {}, now);
+        int bytes = scheduler
+                .build(frames, BYTES_PER_SECOND, Long.MAX_VALUE, now)
                 .map(built -> built.frame().length)
                 .orElse(0);
         frames += bytes > 0 ? 1 : 0;

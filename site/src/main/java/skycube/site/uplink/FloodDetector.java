@@ -10,8 +10,8 @@ import skycube.cube.KeyedTotals;
 import skycube.cube.ViewShape;
 
 /**
- * Tells whether a window is <em>flooded</em>: it has many groups of a single record, and they are most of its groups. It goes by a
- * fixed sample of the keys. Strangers who avoid that sample only leave it to the hubs to say that the window is full.
+ * Tells whether a window is <em>flooded</em>: it has many groups of a single record, and they are most of its groups.
+ * It goes by a fixed sample of the keys. If an attacker avoids that sample, the hubs still declare the window full.
  */
 final class FloodDetector {
     /** A flood brings so many in a few seconds. */
@@ -22,7 +22,7 @@ final class FloodDetector {
     /** A window with so many groups in its sample, 16 million in all, is flooded whatever they hold. */
     private static final int MOST_SAMPLES = 1 << 16;
 
-    /** Smaller tables are most of a site's work, and are no flood's. */
+    /** A table with fewer groups is no flood's. Most of a site's tables are that small. */
     private static final int LEAST_GROUPS = 1_000;
 
     private static final int RECURRENCES = 8;

@@ -6,8 +6,9 @@ import skycube.cube.Now;
 import skycube.wire.FrameMessage.Ack;
 
 /**
- * Limits the bytes of one chain that may wait at the hubs, since every refresh waits behind them. It is twice what a hub has
- * lately taken in good time. The quicker hub decides, so that a slow one cannot blur the other's answers.
+ * Limits how many bytes of one chain may wait at the hubs, since every refresh queues behind them. The limit is twice
+ * what a hub has lately applied without delay. The quicker hub decides, so that a slow one cannot degrade the other's
+ * answers.
  */
 final class FrameCredit {
     /** About a refresh of 400 queries, and a few seconds' work for a hub that is starved of CPU. */

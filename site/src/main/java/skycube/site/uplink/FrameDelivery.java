@@ -17,18 +17,25 @@ import skycube.wire.LinkControl;
 import skycube.wire.Session;
 
 /**
- * Gets one chain's frames to both hubs. They go to one hub, the lead, which relays them. While the relay is cut or
- * slow they go to each hub directly. Either way both hubs read the same chain, so a change of route costs only the
- * frames that were in flight. A hub that falls further behind than the frames kept here needs a new chain, and gets nothing until it has room for one.
+ * Delivers one chain's frames to both hubs. They go to one hub, the <em>lead</em>, which relays them. While the relay
+ * is cut or slow, they go to each hub directly. Both hubs read the same chain either way, so a change of route costs
+ * only the frames in flight. A hub that falls behind the frames kept here needs a new chain, and gets nothing until it
+ * has room for one.
  *
  * <p>Both hubs share the link's budget, so one that is slow, or slow to reach, would hold up the other. It is passed over
  * for a while, and gets only what the other relays.
  */
 final class FrameDelivery {
-    /** For a hub that is away: about a minute of frames under 400 queries, and few seconds of a squeezed link. */
+    /**
+     * This much is kept for a hub that is away. It is about a minute of frames under 400 queries, and takes a squeezed
+     * link a few seconds.
+     */
     private static final long KEPT_BYTES = 1_000_000;
 
-    /** Longer than the other hub takes over sixty sites' frames, which all come at once. */
+    /**
+     * The relay counts as slow after this time. It is longer than the other hub needs when sixty sites' frames come at
+     * once.
+     */
     private static final long RELAY_LAG_MILLIS = FreshnessBudget.RELAY_LAG_MILLIS;
 
     private static final long RELAY_REST_MILLIS = 20_000;
@@ -43,7 +50,10 @@ final class FrameDelivery {
     /** A hub at which frames wait longer than this is busy itself, and no help. */
     private static final long PROMPT_MILLIS = 1_000;
 
-    /** Half the thinnest link that is promised anything. The way to the other hub is not tested against a faster one. */
+    /**
+     * Only a route that is slower than this is compared with the route to the other hub. It is half the thinnest
+     * supported link.
+     */
     private static final long SLOW_WAY_BYTES_PER_SECOND = 125_000;
 
     enum State {
@@ -55,7 +65,7 @@ final class FrameDelivery {
     }
 
     private static final class Reader {
-        final HubConnection line;
+        final HubConnection hubConnection;
         /** It tests the other reader's way while this one's is stalled. */
         final SpeedTest otherWay = new SpeedTest();
 
@@ -76,8 +86,8 @@ final class FrameDelivery {
         /** How long its last frame waited at the hub. */
         long waitedMillis;
 
-        Reader(HubConnection line) {
-            this.line = line;
+        Reader(HubConnection hubConnection) {
+            this.hubConnection = hubConnection;
         }
     }
 
@@ -101,11 +111,11 @@ final class FrameDelivery {
     private long heardAt;
     private State state = State.RUNNING;
 
-    FrameDelivery(FrameChainId chain, Origin origin, List<HubConnection> lines, LinkControl budget, Now now) {
+    FrameDelivery(FrameChainId chain, Origin origin, List<HubConnection> hubConnections, LinkControl budget, Now now) {
         this.chain = chain;
         this.origin = origin;
         this.budget = budget;
-        this.readers = lines.stream().map(Reader::new).toList();
+        this.readers = hubConnections.stream().map(Reader::new).toList();
         this.heardAt = now.elapsed();
     }
 
@@ -124,7 +134,7 @@ final class FrameDelivery {
 
     /** Whether that hub has taken the chain's first frame, and so has found nothing missing in the site's log. */
     boolean isFollowedBy(HubConnection hub) {
-        return readers.stream().anyMatch(reader -> reader.line == hub && reader.acknowledged > 0);
+        return readers.stream().anyMatch(reader -> reader.hubConnection == hub && reader.acknowledged > 0);
     }
 
     State state() {
@@ -161,7 +171,7 @@ final class FrameDelivery {
             reader.waitedMillis = ack.waitedMillis();
         }
         reader.hasGap = ack.gap() && ack.next() <= reader.acknowledged;
-        // A hub that has restarted has lost its place. But so it seems, too, when a relayed reply has been overtaken.
+        // A hub that has restarted has lost its place. An overtaken relayed reply looks the same.
         if (ack.gap() && ack.next() < reader.acknowledged && now.since(reader.advancedAt) > RELAY_LAG_MILLIS) {
             leaveBehind(reader, now);
         }
@@ -191,13 +201,16 @@ final class FrameDelivery {
         awaitRenewals(now);
     }
 
-    private Reader readerOf(HubConnection line) {
-        return readers.stream().filter(one -> one.line == line).findFirst().orElseThrow();
+    private Reader readerOf(HubConnection hubConnection) {
+        return readers.stream()
+                .filter(one -> one.hubConnection == hubConnection)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void leaveBehind(Reader reader, Now now) {
-        reader.line.abandon(chain);
-        reader.renewal = reader.renewal != null ? reader.renewal : new RenewalWait(reader.line, chain, now);
+        reader.hubConnection.abandon(chain);
+        reader.renewal = reader.renewal != null ? reader.renewal : new RenewalWait(reader.hubConnection, chain, now);
     }
 
     private void awaitRenewals(Now now) {
@@ -210,7 +223,7 @@ final class FrameDelivery {
     }
 
     private static boolean canLead(Reader reader) {
-        return reader.line.isUp() && reader.renewal == null;
+        return reader.hubConnection.isUp() && reader.renewal == null;
     }
 
     private void reviewSlowHub(Now now) {
@@ -219,7 +232,7 @@ final class FrameDelivery {
         } else if (passedOver instanceof PassedOver slow) {
             Reader other = otherThan(slow.reader);
             // Without the relay it has no other way to get frames, so it is tried again as soon as it has the last.
-            boolean isStarved = !other.line.relays() && slow.reader.acknowledged >= slow.sent;
+            boolean isStarved = !other.hubConnection.relays() && slow.reader.acknowledged >= slow.sent;
             if (isStarved || other.waitedMillis > SLOW_MILLIS || now.since(slow.since) > PASS_OVER_MILLIS) {
                 passedOver = null;
             }
@@ -227,7 +240,7 @@ final class FrameDelivery {
             for (Reader reader : readers) {
                 if (passedOver == null && (isSlower(reader, now) || testsSlowerToReach(reader, now))) {
                     passedOver = new PassedOver(reader, reader.sent, now.elapsed());
-                    reader.line.abandon(chain);
+                    reader.hubConnection.abandon(chain);
                 }
             }
         }
@@ -236,19 +249,22 @@ final class FrameDelivery {
     private boolean isSlower(Reader reader, Now now) {
         return reader.waitedMillis > SLOW_MILLIS
                 && otherThan(reader).waitedMillis < PROMPT_MILLIS
-                && reader.line.isStalled(now);
+                && reader.hubConnection.isStalled(now);
     }
 
-    /** A frame that crawls looks the same if the site's whole link is starved. Sending it to the other hub would then harm. */
+    /**
+     * A frame is just as slow if the site's whole link is starved, and sending it to the other hub too would then do
+     * harm. So the other route is tested first.
+     */
     private boolean testsSlowerToReach(Reader reader, Now now) {
         Reader other = otherThan(reader);
-        boolean crawls = reader.line.isStalled(now)
-                && reader.line.rateNotReached(now) < SLOW_WAY_BYTES_PER_SECOND
+        boolean crawls = reader.hubConnection.isStalled(now)
+                && reader.hubConnection.rateNotReached(now) < SLOW_WAY_BYTES_PER_SECOND
                 && Math.max(reader.waitedMillis, other.waitedMillis) < PROMPT_MILLIS;
         return crawls
-                && !other.line.isStalled(now)
-                && other.line.session() instanceof Session way
-                && reader.otherWay.showsFasterThan(reader.line.rateNotReached(now), way, now);
+                && !other.hubConnection.isStalled(now)
+                && other.hubConnection.session() instanceof Session way
+                && reader.otherWay.showsFasterThan(reader.hubConnection.rateNotReached(now), way, now);
     }
 
     private Reader otherThan(Reader reader) {
@@ -278,19 +294,20 @@ final class FrameDelivery {
             return null;
         }
         if (passedOver != null && passedOver.reader == reader) {
-            return lead.line.relays() ? lead.line.session() : null;
+            return lead.hubConnection.relays() ? lead.hubConnection.session() : null;
         }
-        boolean relayed =
-                reader != lead && lead.line.relays() && (now.elapsed() >= relayRestsUntil || !reader.line.isUp());
+        boolean relayed = reader != lead
+                && lead.hubConnection.relays()
+                && (now.elapsed() >= relayRestsUntil || !reader.hubConnection.isUp());
         // Frames on the direct way could be overtaken by relayed ones, so that change waits until they have arrived.
         boolean busy = isDirect(reader) && reader.acknowledged < reader.sent;
-        return relayed && !busy ? lead.line.session() : reader.line.session();
+        return relayed && !busy ? lead.hubConnection.session() : reader.hubConnection.session();
     }
 
     private void rewind(Reader reader, Now now) {
         if (reader.hasGap) {
             // The frames behind the gap will never be acknowledged, and may be all that a thin link has room for.
-            reader.line.abandon(chain);
+            reader.hubConnection.abandon(chain);
         }
         reader.sent = reader.acknowledged;
         reader.hasGap = false;
@@ -310,12 +327,12 @@ final class FrameDelivery {
         Kept frame = requireNonNull(kept.get(number));
         FrameScheduler.Built built = frame.built;
         int waitedSeconds = (int) (now.since(frame.builtAt) / 1_000);
-        HubConnection line = isDirect(reader) ? reader.line : lead().line;
-        line.send(
+        HubConnection hubConnection = isDirect(reader) ? reader.hubConnection : lead().hubConnection;
+        hubConnection.send(
                 new EncodedFrame(
                         chain,
                         number,
-                        roleOf(line, served),
+                        roleOf(hubConnection, served),
                         built.progress(),
                         originIn(number),
                         waitedSeconds,
@@ -332,7 +349,7 @@ final class FrameDelivery {
             if (canGoOn(reader) && !isDirect(reader) && reader.acknowledged < reader.sent && overdue) {
                 probedAt = now.elapsed();
                 FrameScheduler.Built last = kept.lastEntry().getValue().built;
-                lead().line
+                lead().hubConnection
                         .send(
                                 new EncodedFrame(
                                         chain,
@@ -350,8 +367,8 @@ final class FrameDelivery {
         return number == 0 ? Optional.of(origin) : Optional.empty();
     }
 
-    private Role roleOf(HubConnection line, List<Reader> served) {
-        if (line != lead().line) {
+    private Role roleOf(HubConnection hubConnection, List<Reader> served) {
+        if (hubConnection != lead().hubConnection) {
             return Role.FOLLOW;
         }
         return served.stream().allMatch(this::isDirect) ? Role.LEAD : Role.LEAD_AND_RELAY;
@@ -376,11 +393,12 @@ final class FrameDelivery {
     }
 
     private boolean isDirect(Reader reader) {
-        return reader.way != null && reader.way == reader.line.session();
+        return reader.way != null && reader.way == reader.hubConnection.session();
     }
 
     private boolean hasJustReturned(Reader reader) {
-        return readers.stream().anyMatch(other -> canLead(other) && reader.line.hasJustReturned(other.line));
+        return readers.stream()
+                .anyMatch(other -> canLead(other) && reader.hubConnection.hasJustReturned(other.hubConnection));
     }
 
     /** The home hub, if it can: the other would have to wait for one that is catching up. */

@@ -3,7 +3,7 @@ package skycube.site.uplink;
 import skycube.wire.FrameCodec;
 import skycube.wire.Report;
 
-/** A frame in the making. */
+/** A frame to which reports are still being added. */
 final class FrameDraft {
     /** Coding and applying take time by the cell, however few bytes it needs, and both ends' loops must stay brisk. */
     static final int MAX_CELLS = 100_000;

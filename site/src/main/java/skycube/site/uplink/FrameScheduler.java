@@ -29,10 +29,10 @@ import skycube.wire.OrderMessage.Steer;
 import skycube.wire.OrderMessage.TooCostly;
 
 /**
- * Builds one chain's frames. Each spends its bytes in this order: the cheap {@link FirstReport}s; the refreshes that are due,
- * cheapest first, none
- * beyond a fair share of the link; then top-ups, the window that is nearest to done first, at the hubs' {@link TailRateLimit}.
- * While a hub {@linkplain Steer#awaited awaits} replies, top-ups are small and long tails wait.
+ * Builds one chain's frames. A frame spends its bytes first on the cheap {@link FirstReport}s. Next come the refreshes
+ * that are due, cheapest first, and none takes more than a fair share of the link. The rest goes to top-ups, within the
+ * hubs' {@link TailRateLimit}, beginning with the window that is nearest to done. While a hub {@linkplain Steer#awaited
+ * awaits} replies, top-ups are small and long tails wait. {@link ViewReporter} explains refreshes and top-ups.
  *
  * <p>Time is spent in the same order. A frame ends when the {@link WorkTimer} says so, and once a round of refreshes has used up
  * its time, the rest of them look only at the groups that have grown.
@@ -52,7 +52,7 @@ final class FrameScheduler {
     private static final int MOST_EARLY_ORDERS = 64;
     private static final long EARLY_MILLIS = 5_000;
 
-    /** Asks that came before their query had been committed here, as the first of a look back do. */
+    /** Asks that arrived before the site's log had their query, as the first asks of a one-time question do. */
     private record Early(Orders orders, long at) {}
 
     private record Refresh(ViewReporter channel, long wantedBytes, long effort) {
@@ -293,7 +293,9 @@ final class FrameScheduler {
         return hasRefreshed;
     }
 
-    /** A leader that has lost its followers goes on for some seconds, while its successor may already be saving batches. */
+    /**
+     * A leader that has lost its followers goes on for some seconds, while its successor may already be saving batches.
+     */
     private void noteLogPosition(long position, Now now) {
         logPositions.note(position, now.elapsed() - parts.leadDoubt().millis());
     }
@@ -406,7 +408,10 @@ final class FrameScheduler {
         return errands;
     }
 
-    /** A sixth of a second on a good link, for a tenfold drop may come; up to half a second on one that has dropped. */
+    /**
+     * The largest report. It takes a sixth of a second on a good link, whose rate may drop tenfold, and up to half a
+     * second on one that has dropped.
+     */
     private static long reportBytes(long bytesPerSecond) {
         return Math.clamp(bytesPerSecond / 6, Math.min(100_000, bytesPerSecond / 2), 500_000);
     }

@@ -33,7 +33,8 @@ record GroupSelector(WithheldTotals withholding, long[] totals, boolean isSealed
     BitSet passing(SendThreshold threshold, Supplier<BitSet> among) {
         withholding
                 .cold()
-                .releaseAbove(threshold.measure(), amountOf(threshold), lot -> passingIn(lot, threshold).stream());
+                .releaseAbove(
+                        threshold.measure(), amountOf(threshold), coldRows -> passingIn(coldRows, threshold).stream());
         return withholding.sizes().passing(threshold, totals, isSealed, among.get());
     }
 
@@ -58,7 +59,10 @@ record GroupSelector(WithheldTotals withholding, long[] totals, boolean isSealed
             long least = known.getCount() < count ? 0 : known.getMin();
             withholding
                     .cold()
-                    .releaseAbove(measure, least, lot -> largestOf(lot.table().groups(), lot.rows(), count, measure));
+                    .releaseAbove(
+                            measure,
+                            least,
+                            coldRows -> largestOf(coldRows.table().groups(), coldRows.rows(), count, measure));
         }
     }
 
@@ -68,8 +72,8 @@ record GroupSelector(WithheldTotals withholding, long[] totals, boolean isSealed
         return Arrays.stream(RowsByWeight.largest(held, count, row -> cells.get(row, measure)));
     }
 
-    private BitSet passingIn(ColdGroupRows lot, SendThreshold threshold) {
-        return lot.sizes().passing(threshold, totals, isSealed, lot.rows());
+    private BitSet passingIn(ColdGroupRows coldRows, SendThreshold threshold) {
+        return coldRows.sizes().passing(threshold, totals, isSealed, coldRows.rows());
     }
 
     private long amountOf(SendThreshold threshold) {

@@ -134,7 +134,7 @@ final class HubConnection {
         return flowControl;
     }
 
-    void onOutlook(Session from, FlowControl news) {
+    void onFlowControl(Session from, FlowControl news) {
         flowControl = news;
         knowingSessions.removeIf(known -> known == from || dialing.sessionOn(known.connection()) == null);
         if (news.knowsAllQueries()) {

@@ -12,8 +12,9 @@ import skycube.cube.ViewShape;
 import skycube.wire.CountAboveBucket;
 
 /**
- * A partial whose groups can be merged or moved one by one, each with its histograms' buckets. A flood has millions of buckets,
- * so a pass over all of them for each report would hold up the other views. The index is made when it is first needed.
+ * Indexes a {@link PartialTotals}, so that its groups can be merged or moved one by one, each with its histograms'
+ * buckets. A flood has millions of buckets, so a pass over all of them for each report would hold up the other views.
+ * The index is made when it is first needed.
  */
 final class IndexedPartial {
     private final ViewShape shape;

@@ -11,23 +11,23 @@ final class RenewalWait {
     /** A hub that is heard only through the other gets no offers, so after this long it gets a new chain unasked. */
     private static final long UNREACHED_MILLIS = 3_000;
 
-    private final HubConnection line;
+    private final HubConnection hubConnection;
     private final FrameChainId chain;
     private long offeredAt = Now.LONG_AGO;
     private long reachedAt;
 
-    RenewalWait(HubConnection line, FrameChainId chain, Now now) {
-        this.line = line;
+    RenewalWait(HubConnection hubConnection, FrameChainId chain, Now now) {
+        this.hubConnection = hubConnection;
         this.chain = chain;
         reachedAt = now.elapsed();
     }
 
     /** Returns whether it is still worth waiting. */
     boolean poll(Now now) {
-        reachedAt = line.isUp() ? now.elapsed() : reachedAt;
-        if (line.isUp() && now.since(offeredAt) >= REPEAT_MILLIS) {
+        reachedAt = hubConnection.isUp() ? now.elapsed() : reachedAt;
+        if (hubConnection.isUp() && now.since(offeredAt) >= REPEAT_MILLIS) {
             offeredAt = now.elapsed();
-            line.send(new FrameMessage.RenewalOffer(chain), now);
+            hubConnection.send(new FrameMessage.RenewalOffer(chain), now);
         }
         return now.since(reachedAt) < UNREACHED_MILLIS;
     }

@@ -6,26 +6,29 @@ import skycube.cube.Now;
 import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Steer;
 
-/** When a view's next report is due. Reporting less often is the first thing that a pressed view gives up. */
+/**
+ * Decides when a view's next report is due. On a congested link, reporting less often is the first thing that a view
+ * gives up.
+ */
 final class ReportSchedule {
     /** Leaves half of the promised 15 s for a failover. */
     private static final long LONGEST_MILLIS = FreshnessBudget.REPORT_GAP_MILLIS;
     /**
-     * Just before a slice ends, at all sites together. A report that spans a window's end needs a block for each side,
-     * and two halves cost far more than a whole and a sliver. The price is that a seal waits some seconds for its
-     * report.
+     * All sites report together, just before a slice ends. A report that spans a window's end needs a block for each
+     * side, and two half blocks cost far more than a full one and a tiny one. In return, a seal waits some seconds for
+     * its report.
      */
     private static final long PHASE_MILLIS = 4_850;
 
-    /** A pressed link has a queue as well, and the two together should stay under 10 s. */
+    /** The interval on a congested link. With the wait in the link's queue it should stay under 10 s. */
     private static final long PRESSED_MILLIS = 6_250;
 
     /** A view is slowed so that its refreshes take no more than this fraction of the uplink's time. */
     private static final long WORK_DIVISOR = 4;
-    /** But not beyond the usual refresh. */
+    /** A costly view is slowed to no more than the usual refresh interval. */
     private static final long COSTLY_MILLIS = 5_000;
 
-    /** A report that had to wait this long for room on the link is as sure a sign as a leftover, and an earlier one. */
+    /** A report that waited this long for room shows that the link is congested, before any totals are left over. */
     private static final long HELD_UP_MILLIS = 3_000;
 
     private static final long JITTER_MILLIS = 100;
@@ -39,7 +42,7 @@ final class ReportSchedule {
     /** The shortest interval that its work allows, in whole seconds. */
     private long affordableMillis;
 
-    /** The shortest that the hubs keep up with, in whole seconds. */
+    /** The shortest interval that the hubs keep up with, in whole seconds. */
     private long bearableMillis;
 
     private long dueAt = Now.LONG_AGO;
@@ -62,7 +65,7 @@ final class ReportSchedule {
         return !awaitedAt.isEmpty() && awaitedAt.values().stream().anyMatch(at -> now.since(at) < Steer.AWAITED_MILLIS);
     }
 
-    /** Each report brings newcomers that the hub must ask about, so it waits a little while replies are awaited. */
+    /** Each report brings new groups that the hub must ask about, so it waits a little while the hub awaits replies. */
     boolean isDue(Now now) {
         return dueAt == Now.LONG_AGO || !canWait(0, now) || (now.elapsed() >= dueAt && !isAwaited(now));
     }
@@ -77,7 +80,7 @@ final class ReportSchedule {
         return now.since(cutAt) + millis < LONGEST_MILLIS;
     }
 
-    /** A refresh has taken that long. One slow one may have met a collection of garbage. */
+    /** Notes how long a refresh took. A single slow one may only have met a garbage collection. */
     void onWork(long millis) {
         affordableMillis =
                 Math.min(COSTLY_MILLIS, Math.ceilDiv(WORK_DIVISOR * Math.min(millis, lastWorkMillis), 1_000) * 1_000);

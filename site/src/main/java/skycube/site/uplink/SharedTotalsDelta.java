@@ -7,7 +7,10 @@ import skycube.cube.KeyedTotals;
 import skycube.cube.PartialTotals;
 import skycube.cube.ViewShape;
 
-/** Totals on their way into several windows, with what those would otherwise each work out. Nobody writes to them. */
+/**
+ * An increment that is added to several windows, with the results that each of them would otherwise compute from it.
+ * Nobody writes to its totals.
+ */
 final class SharedTotalsDelta {
     /** However few records an increment has, a group is small if it has no more than so many average ones. */
     private static final int SMALL_RECORDS = 8;

@@ -5,15 +5,16 @@ import skycube.cube.Now;
 import skycube.wire.Session;
 
 /**
- * Finds out whether the way to a hub is clearly faster than a given rate, by timing padding. An empty padding measures the
- * round trip. The next ones grow only while they cross at the rate that is sought, so a starved link loses little to them.
+ * Finds out whether the route to a hub is clearly faster than a given rate, by timing padding messages. An empty one
+ * measures the round trip. The next ones grow only while they cross at the wanted rate, so the test costs a starved
+ * link little.
  */
 final class SpeedTest {
     private static final int FIRST_BYTES = 500;
     private static final int GROWTH = 4;
     private static final int CLEARLY_FASTER = 2;
 
-    /** Round trips differ by this much for the turns of the two ends. */
+    /** Round trips vary by this much, since each end handles messages only once in a turn. */
     private static final long JITTER_MILLIS = 150;
 
     /** After a longer break in the calls it is not known when a reply came. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import skycube.cube.BinarySearch;
 import skycube.cube.PartialTotals;
 import skycube.cube.View;
 import skycube.cube.ViewShape;
@@ -94,7 +95,7 @@ final class TailLoad implements Cube.Overflow {
     List<SortedPage> pagesFrom(TailRequest wanted) {
         List<SortedPage> all = loaded();
         return all.subList(
-                SortedPage.search(all.size() - 1, page -> all.get(page).reaches(wanted.from())), all.size());
+                BinarySearch.firstIndex(all.size() - 1, page -> all.get(page).reaches(wanted.from())), all.size());
     }
 
     private List<SortedPage> loaded() {

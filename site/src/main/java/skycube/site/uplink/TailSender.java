@@ -22,7 +22,10 @@ import skycube.wire.TailMessage.TailPiece;
 import skycube.wire.TailMessage.TailRequest;
 import skycube.wire.pages.SortedPage;
 
-/** Loads the tails that the hubs want, and sends their pages when no frame needs the link. It lasts through a leader's chains. */
+/**
+ * Loads the tails that the hubs want, and sends their pages when no frame needs the link. It lasts as long as the node
+ * leads, across chains.
+ */
 final class TailSender {
     private static final Logger LOG = LoggerFactory.getLogger(TailSender.class);
 

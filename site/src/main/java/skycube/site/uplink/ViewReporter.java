@@ -9,7 +9,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.PartialTotals;
@@ -142,17 +141,17 @@ final class ViewReporter {
 
     /** About what its open windows will hold after the next refresh. */
     long openBytes() {
-        return bytesAfterRefresh(windows.outboxes().open()).sum();
+        return bytesAfterRefresh(windows.outboxes().open());
     }
 
     /** The part of that which they hold only because they overlap. */
     long overlapBytes() {
-        return bytesAfterRefresh(windows.outboxes().overlapping()).sum();
+        return bytesAfterRefresh(windows.outboxes().overlapping());
     }
 
     /** The part of {@link #openBytes} in windows that are open only because the seal is held. */
     long heldBytes() {
-        return bytesAfterRefresh(windows.outboxes().held()).sum();
+        return bytesAfterRefresh(windows.outboxes().held());
     }
 
     boolean isInCut() {
@@ -277,11 +276,17 @@ final class ViewReporter {
     }
 
     /** A present window that withholds something is taken to withhold what is pending as well. */
-    private LongStream bytesAfterRefresh(Stream<WindowOutbox> outboxes) {
-        long pendingBytes =
-                pendingIncrements().mapToLong(PartialTotals::memoryBytes).sum();
-        return outboxes.mapToLong(outbox -> outbox.memoryBytes()
-                + (outbox.withheldGroups() > 0 && !windows.outboxes().isHeld(outbox) ? pendingBytes : 0));
+    private long bytesAfterRefresh(Stream<WindowOutbox> chosen) {
+        List<WindowOutbox> outboxes = chosen.toList();
+        long growing = outboxes.stream()
+                .filter(outbox ->
+                        outbox.withheldGroups() > 0 && !windows.outboxes().isHeld(outbox))
+                .count();
+        return WindowOutbox.memoryBytesOf(outboxes)
+                + growing
+                        * pendingIncrements()
+                                .mapToLong(PartialTotals::memoryBytes)
+                                .sum();
     }
 
     private long report(

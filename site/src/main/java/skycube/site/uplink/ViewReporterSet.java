@@ -15,19 +15,20 @@ import skycube.cube.Now;
 import skycube.site.Cube;
 
 /**
- * One chain's channels, in the order of their views' ids. Most of thousands have nothing to do between two refreshes, so a turn
- * visits only the <em>active</em> ones: those that something has happened to, until they are {@linkplain ViewReporter#isIdle idle} again.
+ * One chain's {@link ViewReporter}s, in the order of their views' ids. Most of them have nothing to do between two
+ * refreshes, so a turn visits only the <em>active</em> ones. A reporter is active from any event until it is
+ * {@linkplain ViewReporter#isIdle idle} again.
  */
 final class ViewReporterSet {
     private final SortedMap<Long, ViewReporter> byView = new TreeMap<>();
     private final SortedSet<ViewReporter> active = newSet();
 
-    /** The channels that withheld something when they were last idle. */
+    /** The reporters that withheld something when they were last idle. */
     private final SortedSet<ViewReporter> withholding = newSet();
 
     private List<ViewReporter> all = List.of();
 
-    /** No idle channel is due before this elapsed time. */
+    /** No idle reporter is due before this elapsed time. */
     private long idleDueAt = Long.MAX_VALUE;
 
     List<ViewReporter> all() {
@@ -38,7 +39,7 @@ final class ViewReporterSet {
         return active;
     }
 
-    /** The channels whose outboxes may hold enough to be worth weighing. */
+    /** The reporters whose outboxes may hold enough to be worth measuring. */
     Collection<ViewReporter> mayHoldMuch() {
         SortedSet<ViewReporter> both = new TreeSet<>(withholding);
         both.addAll(active);
@@ -50,7 +51,7 @@ final class ViewReporterSet {
         return byView.get(view);
     }
 
-    /** Replaces the channels by those, which are in order. Returns the ones that have gone. */
+    /** Replaces the reporters by those, which are in order. Returns the ones that have gone. */
     Set<ViewReporter> replace(List<ViewReporter> next) {
         var gone = new LinkedHashSet<>(all);
         List<ViewReporter> added =
@@ -65,7 +66,7 @@ final class ViewReporterSet {
         return gone;
     }
 
-    /** Does that to the view's channel, if there is one, and has it polled afterwards. */
+    /** Applies the action to the view's reporter, if there is one, and has it polled afterwards. */
     void change(long view, Consumer<ViewReporter> action) {
         if (byView.get(view) instanceof ViewReporter channel) {
             action.accept(channel);
@@ -93,7 +94,7 @@ final class ViewReporterSet {
         }
     }
 
-    /** Stops polling the channels that have become idle. */
+    /** Stops polling the reporters that have become idle. */
     void dropIdle(Now now) {
         active.removeIf(channel -> restIfIdle(channel, now));
     }

@@ -42,9 +42,9 @@ final class WindowAskHandler {
     /** Which of the past windows that hubs have asked for there is memory to load. */
     enum Room {
         FOR_ANY,
-        /** For the recent ones whose seal the hubs lack, since the 15 s run for those. */
+        /** There is room for the recent windows whose seal the hubs lack, since those are owed within 15 s. */
         FOR_UNCOVERED,
-        /** For the same, but only for bounds on those that are large. */
+        /** As {@link #FOR_UNCOVERED}, but a large window is loaded only as bounds. */
         FOR_BOUNDS,
         FOR_NONE
     }

@@ -19,7 +19,7 @@ final class WindowLoadAdmission {
     /** A window or a view that takes less counts as small. */
     static final long SMALL_BYTES = 1 << 20;
 
-    /** Weighing every outbox is most of an idle uplink's work. Only a load has to wait for a fresh figure. */
+    /** Measuring every outbox is most of an idle uplink's work, so it is done only this often, or before a load. */
     private static final long TIDY_MILLIS = 2_000;
 
     /** The views that hold little are tidied too, but with thousands of them only rarely. */

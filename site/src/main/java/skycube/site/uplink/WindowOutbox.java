@@ -4,14 +4,14 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Coarsener;
 import skycube.cube.DistributionValueRange;
@@ -31,11 +31,11 @@ import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 import skycube.wire.SendThreshold;
 
-/** One window of one view: what the hub has not been sent, and which part of that it wants. */
+/** Holds the totals of one view's window that the hub has not been sent, and knows which of them the hub wants. */
 final class WindowOutbox {
-    /** So few groups cost less to send than to withhold. */
+    /** This many groups or fewer cost less to send than to withhold. */
     static final int FEW_GROUPS = 32;
-    /** A pass over so many takes long enough to be worth sparing. */
+    /** A pass over this many groups is slow enough to be worth avoiding. */
     private static final int MANY_GROUPS = 200_000;
 
     /** Groups with this share of a window's records or of a sum decide whether its answers are of use. */
@@ -49,14 +49,14 @@ final class WindowOutbox {
 
     private final Span window;
     private final ViewShape shape;
-    private final SendPolicy wish;
+    private final SendPolicy policy;
     private WithheldTotals withholding;
     private BandedHistograms histograms;
-    private FloodDetector flood = new FloodDetector();
-    /** Of all the window's records, sent or not. */
+
+    /** The totals of all the window's records, sent or not. */
     private final long[] totals;
 
-    private final List<SendThreshold> askedSieves = new ArrayList<>();
+    private final WindowThresholds thresholds;
     private final Set<GroupKey> askedGroups = new LinkedHashSet<>();
     private BloomFilterAskHandler filters = new BloomFilterAskHandler();
     private final Deque<RangeSplit> splits = new ArrayDeque<>();
@@ -66,27 +66,24 @@ final class WindowOutbox {
     private int silentProducers;
     /** The frame that began the window, or -1 before that. */
     private long firstFrame = -1;
-    /** Whether the hub's picture would be false, were the view's position to advance without a status. */
+    /** Whether the hub would have wrong bounds if the view's position advanced without a new status. */
     private boolean changed = true;
 
     private boolean asked;
-    private boolean full;
-
-    /** Whether it has proved far cheaper in frames than as a tail, although it is full. */
-    private boolean goesWholeInFrames;
 
     /** Wanted groups that the link had no room for; null if there are none. */
     private @Nullable RowsByWeight leftOver;
 
     private long usedAt;
 
-    WindowOutbox(Span window, ViewShape shape, SendPolicy wish, Coarsener coarsener) {
+    WindowOutbox(Span window, ViewShape shape, SendPolicy policy, Coarsener coarsener) {
         this.window = window;
         this.shape = shape;
-        this.wish = wish;
+        this.policy = policy;
         this.withholding = new WithheldTotals(shape, coarsener);
-        this.histograms = new BandedHistograms(shape, wish);
+        this.histograms = new BandedHistograms(shape, policy);
         this.totals = shape.identities();
+        this.thresholds = new WindowThresholds(shape, policy, this::selector);
     }
 
     Span window() {
@@ -126,6 +123,20 @@ final class WindowOutbox {
         return withholding.memoryBytes() + histograms.memoryBytes();
     }
 
+    /** What those outboxes take together. An increment in which several have {@link ColdGroups} counts once. */
+    static long memoryBytesOf(List<WindowOutbox> outboxes) {
+        Set<PartialTotals> counted = Collections.newSetFromMap(new IdentityHashMap<>(0));
+        long bytes = 0;
+        for (WindowOutbox outbox : outboxes) {
+            bytes += outbox.memoryBytes();
+            for (PartialTotals increment :
+                    outbox.withholding.cold().increments().toList()) {
+                bytes -= counted.add(increment) ? 0 : increment.memoryBytes();
+            }
+        }
+        return bytes;
+    }
+
     boolean isSummarized() {
         return withholding.isSummarized();
     }
@@ -143,7 +154,9 @@ final class WindowOutbox {
 
     /** About how many cells it has, if they are all wanted and it has yet to be reported at all; otherwise 0. */
     long openingCells() {
-        return awaitsFirstReport() && sieves().contains(SendThreshold.OPEN) ? cellsWith(withholding.groups()) : 0;
+        return awaitsFirstReport() && thresholds.inForce().contains(SendThreshold.OPEN)
+                ? cellsWith(withholding.groups())
+                : 0;
     }
 
     /** The part of the backlog that goes before any window's tail: what was asked for by name, and then heavy groups. */
@@ -152,25 +165,25 @@ final class WindowOutbox {
     }
 
     FloodDetector flood() {
-        return flood;
+        return thresholds.flood();
     }
 
     /** Call it for all increments of a refresh, before any is added or passed on. */
     void watchForFlood(PartialTotals increment) {
-        flood.add(increment.groups());
+        flood().add(increment.groups());
     }
 
     /** Whether an increment with that many groups would go out whole, so that it need not wait here first. */
     boolean passesOn(int groups) {
         return withholding.groups() == 0
                 && !isSummarized()
-                && (areFew(groups) || sieves().contains(SendThreshold.OPEN));
+                && (thresholds.areFew(groups) || thresholds.inForce().contains(SendThreshold.OPEN));
     }
 
     /** Notes an increment that goes out in a block shared with other windows. */
     void passOn(SharedTotalsDelta increment) {
         count(increment.totals());
-        if (!wish.sieves(false).contains(SendThreshold.OPEN)) {
+        if (!policy.sieves(false).contains(SendThreshold.OPEN)) {
             withholding.noteSent(increment.table().partial());
         }
     }
@@ -183,7 +196,7 @@ final class WindowOutbox {
 
     void add(SharedTotalsDelta increment) {
         count(increment.totals());
-        withholding.add(increment, isLimited() || withholding.groups() > MANY_GROUPS);
+        withholding.add(increment, thresholds.isLimited() || withholding.groups() > MANY_GROUPS);
         changed = true;
     }
 
@@ -191,7 +204,7 @@ final class WindowOutbox {
     void addLoaded(PartialTotals loaded, boolean isOwned) {
         watchForFlood(loaded);
         var increment = new SharedTotalsDelta(loaded, shape);
-        if (isOwned && totals[0] == 0 && !isLimited()) {
+        if (isOwned && totals[0] == 0 && !thresholds.isLimited()) {
             count(increment.totals());
             withholding.beginWith(increment.table());
         } else {
@@ -203,7 +216,7 @@ final class WindowOutbox {
     void adopt(WindowOutbox loaded) {
         loaded.withholding.addAll(withholding);
         withholding = loaded.withholding;
-        flood = flood.isFlooded() ? flood : loaded.flood;
+        thresholds.adoptFlood(loaded.flood());
         count(loaded.totals);
         changed = true;
     }
@@ -217,12 +230,12 @@ final class WindowOutbox {
         changed |= !isSealed();
         asked = false;
         leftOver = null;
-        askedSieves.clear();
+        thresholds.forgetAsks();
         askedGroups.clear();
         splits.clear();
         filters = new BloomFilterAskHandler();
-        histograms = new BandedHistograms(shape, wish);
-        return withholding.takeBackSent(totals[0]);
+        histograms = new BandedHistograms(shape, policy);
+        return !(isSealed() && isSummarized()) && withholding.takeBackSent(totals[0]);
     }
 
     /** Notes what the log knows of the window besides its totals. */
@@ -233,21 +246,15 @@ final class WindowOutbox {
     }
 
     void seal(long position) {
-        if (!isSealed() && isLimited()) {
-            askedSieves.clear(); // They were served only in part, and a hub that still needs them asks again.
+        if (!isSealed() && thresholds.isLimited()) {
+            thresholds.forgetAsks(); // They were served only in part, and a hub that still needs them asks again.
         }
         changed |= !isSealed();
         sealedAt = position;
     }
 
     void onAsk(Ask ask, Now now) {
-        List<SendThreshold> known = sieves();
-        List<SendThreshold> news = ask.sieves().stream()
-                .filter(sendThreshold -> !known.contains(sendThreshold) && !known.contains(SendThreshold.OPEN))
-                .toList();
-        askedSieves.addAll(ask.sieves().stream()
-                .filter(sendThreshold -> !askedSieves.contains(sendThreshold))
-                .toList());
+        boolean hasNews = thresholds.onAsk(ask.sieves());
         askedGroups.addAll(ask.groups());
         filters.add(isSealed() ? ask.filters() : List.of());
         List<GroupKey> inDetail = ask.ranges().stream()
@@ -260,7 +267,7 @@ final class WindowOutbox {
         // A send threshold that is no news may still have rows to pass: the last few count as wanted, but wait to be
         // asked for.
         boolean isForSplits = !ask.ranges().isEmpty() && ask.sieves().isEmpty();
-        asked |= !news.isEmpty() || (leftOver == null && !isForSplits);
+        asked |= hasNews || (leftOver == null && !isForSplits);
         usedAt = now.elapsed();
     }
 
@@ -284,7 +291,7 @@ final class WindowOutbox {
                 .toList();
     }
 
-    /** The wish has changed, and now watches these groups too. */
+    /** The {@link SendPolicy} has changed, and now watches these groups too. */
     void onSteer(List<GroupKey> watch, boolean finer) {
         if (withholding.groups() > 0 && !isSealed()) {
             askedGroups.addAll(watch);
@@ -297,19 +304,12 @@ final class WindowOutbox {
 
     /** A hub has no room for small groups, even if a query wants them. It will fetch the tail once the window is sealed. */
     void onFull() {
-        if (!full) {
-            full = true;
-            asked |= isPressed();
-            askedSieves.remove(SendThreshold.OPEN);
-        }
+        asked |= thresholds.markFull() && isPressed();
     }
 
-    /** Takes out the asked thresholds that pass more of a sealed window's groups than frames should carry. */
+    /** See {@link WindowThresholds#declineLongAsks}. */
     List<SendThreshold> declineLongAsks() {
-        List<SendThreshold> declined =
-                askedSieves.stream().filter(this::passesTooMany).toList();
-        askedSieves.removeAll(declined);
-        return declined;
+        return thresholds.declineLongAsks();
     }
 
     void onSplits(List<RangeSplit> more) {
@@ -321,13 +321,13 @@ final class WindowOutbox {
      * large table, the report is <em>brief</em>: it looks only at the groups that have grown, and a top-up follows.
      */
     Status drain(int maxCells, boolean hasTime, long frame, List<Block> blocks, Now now) {
-        if (flood.isFlooded() && wish.listsAll()) {
+        if (flood().isFlooded() && policy.listsAll()) {
             withholding.nameVictims();
         }
         boolean isBrief = !hasTime && hasLargeTable();
         boolean isLongBacklog = !changed && !asked && leftOver != null && leftOver.heavierThan(HEAVY_SHARE) == 0;
         boolean isFewOfMany = !changed && !asked && leftOver == null && hasLargeTable();
-        List<SendThreshold> thresholds = sieves();
+        List<SendThreshold> inForce = thresholds.inForce();
         filters.read(withholding, askedGroups::add);
         List<GroupKey> names = takeNames(maxCells);
         double cellsLeft =
@@ -347,7 +347,7 @@ final class WindowOutbox {
                 isBrief
                         ? withholding.quickBounds()
                         : withholding.bounds(isPressed(), isFewOfMany || (isLongBacklog && isPressed())),
-                thresholds);
+                inForce);
         if (withheld != null && askedGroups.isEmpty() && !isSummarized()) {
             withheld = withheld.within(filters.takeReply());
         }
@@ -386,12 +386,14 @@ final class WindowOutbox {
     private int[] takeGrownRows(double cells) {
         leftOver = null;
         return RowsByWeight.largest(
-                wantedOf(withholding::grownRows), Math.min(groupsWithin(cells), BRIEF_GROUPS), this::weight);
+                thresholds.wantedOf(withholding::grownRows, changed),
+                Math.min(groupsWithin(cells), BRIEF_GROUPS),
+                this::weight);
     }
 
     private int[] takeRows(double cells) {
         if (changed || asked) {
-            BitSet wanted = wantedOf(() -> withholding.cells().allRows());
+            BitSet wanted = thresholds.wantedOf(() -> withholding.cells().allRows(), changed || isPressed());
             leftOver = wanted.cardinality() > groupsWithin(cells) ? new RowsByWeight(wanted, this::weight) : null;
             if (leftOver == null) {
                 return wanted.stream().toArray();
@@ -407,7 +409,7 @@ final class WindowOutbox {
      */
     private List<GroupKey> takeNames(int maxCells) {
         if (changed) {
-            askedGroups.addAll(wish.watched());
+            askedGroups.addAll(policy.watched());
         }
         var names = new ArrayList<GroupKey>();
         double cells = 0;
@@ -425,87 +427,6 @@ final class WindowOutbox {
             bytes += taken.getLast().bytes();
         }
         return taken;
-    }
-
-    /** One group's histogram costs more than a cap, so even that is withheld if all that the hub wants is a cap on its high values. */
-    private boolean areFew(int groups) {
-        List<SendThreshold> wished = wish.sieves(true);
-        return groups <= FEW_GROUPS
-                && (wished.isEmpty() || wished.stream().anyMatch(threshold -> threshold.measure() < shape.width()));
-    }
-
-    private List<SendThreshold> sieves() {
-        if (withholding.groups() > 0 && areFew(withholding.groups())) {
-            return List.of(SendThreshold.OPEN);
-        }
-        Stream<SendThreshold> wished =
-                full ? heavyOnly(wish.sievesWith(SendThreshold.OPEN)) : withoutFlood(wish.sieves(isSealed()));
-        Stream<SendThreshold> inOpenWindow = full ? heavyOnly(askedSieves) : withoutFlood(askedSieves);
-        return Stream.concat(wished, isSealed() ? askedSieves.stream() : inOpenWindow)
-                .toList();
-    }
-
-    /** In a flooded window no threshold passes a single record, and a listing gets only the heavy groups. */
-    private Stream<SendThreshold> withoutFlood(List<SendThreshold> thresholds) {
-        if (!wish.listsAll()) {
-            return thresholds.stream().map(one -> flood.isLikelyFlooded() ? one.aboveOneRecord() : one);
-        }
-        return thresholds.stream()
-                .flatMap(one ->
-                        flood.isFlooded() && one.equals(SendThreshold.OPEN) ? heavyOnly(List.of(one)) : Stream.of(one));
-    }
-
-    /** Whether its small groups stay out of frames, and cross only in its tail. */
-    private boolean isLimited() {
-        return full || flood.isFlooded() || isSummarized();
-    }
-
-    private boolean passesTooMany(SendThreshold threshold) {
-        if (!isLimited() || (withholding.groups() <= FEW_GROUPS && !isSummarized())) {
-            return false;
-        }
-        if (threshold.equals(SendThreshold.OPEN)) {
-            if (!goesWholeInFrames && withholding.groups() <= FloodDetector.FLOOD_GROUPS) {
-                withholding.releaseAll();
-                goesWholeInFrames = FloodDetector.haveRecurringNames(withholding.cells(), shape);
-            }
-            return !goesWholeInFrames;
-        }
-        return selector()
-                .passesMoreThan(
-                        FloodDetector.FLOOD_GROUPS,
-                        threshold,
-                        withholding.cells().allRows());
-    }
-
-    /** Raises the send thresholds so that each lets at most 20,000 groups through. No send threshold on a maximum can promise that. */
-    private Stream<SendThreshold> heavyOnly(List<SendThreshold> sieves) {
-        return sieves.stream()
-                .filter(sendThreshold -> sendThreshold.measure() < shape.width()
-                        && shape.folds().get(sendThreshold.measure()).isAdditive())
-                .map(sendThreshold -> new SendThreshold(
-                        sendThreshold.measure(),
-                        Math.max(1, sendThreshold.floor()),
-                        Math.max(sendThreshold.share(), (float) HEAVY_SHARE)));
-    }
-
-    /** @param among the rows of the table that are looked at, as cold groups are released into it */
-    private BitSet wantedOf(Supplier<BitSet> among) {
-        List<SendThreshold> sieves = sieves();
-        GroupSelector selector = selector();
-        if (sieves.isEmpty()) {
-            return changed || isPressed() ? selector.largest(wish.guess(), among) : new BitSet();
-        }
-        var rows = new BitSet();
-        for (SendThreshold threshold : sieves) {
-            // An ask for too many of a sealed window has been declined instead.
-            boolean isTooLow = flood.isFlooded()
-                    && !(isSealed() && askedSieves.contains(threshold))
-                    && selector.passesMoreThan(FloodDetector.FLOOD_GROUPS, threshold, among.get());
-            (isTooLow ? heavyOnly(List.of(threshold)) : Stream.of(threshold))
-                    .forEach(one -> rows.or(selector.passing(one, among)));
-        }
-        return rows;
     }
 
     private GroupSelector selector() {

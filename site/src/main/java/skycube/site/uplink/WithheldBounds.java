@@ -10,8 +10,8 @@ import skycube.cube.ViewShape;
 import skycube.wire.Report.Withheld;
 
 /**
- * Bounds on a window's withheld totals, from one pass over them. Taking groups out keeps the caps true, if not tight,
- * and the totals are kept exact as they go, so a backlog of millions need not be passed over for each frame.
+ * Bounds a window's withheld totals, from one pass over them. When groups are taken out, the caps stay true though
+ * loose, and the totals are kept exact. So a backlog of millions needs no new pass for each frame.
  */
 final class WithheldBounds {
 

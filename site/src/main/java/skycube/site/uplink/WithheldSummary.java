@@ -6,13 +6,16 @@ import skycube.cube.ViewShape;
 import skycube.wire.Report.Withheld;
 
 /**
- * Bounds on withheld groups that lie in several tables, or that there is no room to keep. Its caps are those of each table that it was given, merged as if
- * one group had been the largest in them all. So they are wide, but true.
+ * Bounds withheld groups that lie in several tables, or that there is no room to keep. It merges the tables' caps as if
+ * one group had been the largest in them all, so they are wide but true.
  */
 final class WithheldSummary {
     private final ViewShape shape;
     private final long[] caps;
     private final long[] totals;
+
+    /** Bounds on what had crossed before the groups were dropped. A new chain must count that as withheld too. */
+    private @Nullable WithheldSummary sent;
 
     WithheldSummary(ViewShape shape) {
         this.shape = shape;
@@ -33,6 +36,20 @@ final class WithheldSummary {
             caps[measure] = shape.folds().get(measure).merge(caps[measure], tableCaps[measure]);
             totals[measure] = shape.folds().get(measure).merge(totals[measure], tableTotals[measure]);
         }
+    }
+
+    void noteSent(KeyedTotals groups) {
+        sent = new WithheldSummary(shape);
+        sent.add(groups);
+    }
+
+    /** See {@link WithheldTotals#takeBackSent}. */
+    boolean takeBackSent(long records) {
+        if (sent != null) {
+            add(sent.caps, sent.totals);
+            sent = null;
+        }
+        return totals[0] == records;
     }
 
     /** Null if nothing is withheld. */

@@ -41,7 +41,7 @@ final class WithheldTotals {
     private WithheldToSizeRatios sizes;
     private ColdGroups cold;
     private boolean isSpillShort;
-    private @Nullable WithheldBounds survey;
+    private @Nullable WithheldBounds withheldBounds;
     /** The rows that have been added to since the last {@link #bounds}. */
     private final BitSet grown = new BitSet();
 
@@ -102,9 +102,9 @@ final class WithheldTotals {
                 .filter(row -> cells().get(row, 0) > 0)
                 .forEach(row -> reader.accept(key.clear().encoded(cells().keys(), row)));
         cold.lotsAbove(0, 0)
-                .forEach(lot -> lot.rows().stream()
+                .forEach(coldRows -> coldRows.rows().stream()
                         .forEach(row -> reader.accept(
-                                key.clear().encoded(lot.table().groups().keys(), row))));
+                                key.clear().encoded(coldRows.table().groups().keys(), row))));
     }
 
     /** For reading. */
@@ -149,6 +149,8 @@ final class WithheldTotals {
         if (summary == null) {
             summary = new WithheldSummary(shape);
             addToSummary(survey(false).bounds(false, false));
+            summary.noteSent(sent.groups());
+            sent = PartialTotals.empty(shape);
             clear();
         }
     }
@@ -167,8 +169,8 @@ final class WithheldTotals {
         if ((isCrowded && !isSpillShort) || cold.size() > 0) {
             mergeKnown(more, unmerged);
             unmerged.andNot(cold.add(more, (BitSet) unmerged.clone()));
-            if (survey != null) {
-                survey.onColdGroupsAdded();
+            if (withheldBounds != null) {
+                withheldBounds.onColdGroupsAdded();
             }
         }
         for (int row = unmerged.nextSetBit(0); row >= 0; row = unmerged.nextSetBit(row + 1)) {
@@ -178,12 +180,12 @@ final class WithheldTotals {
 
     /** Moves all cold groups into the table. */
     void releaseAll() {
-        cold.releaseAbove(0, 0, lot -> lot.rows().stream());
+        cold.releaseAbove(0, 0, coldRows -> coldRows.rows().stream());
         cold = new ColdGroups(shape, coarsener, this::merge);
-        survey = null;
+        withheldBounds = null;
     }
 
-    /** That table becomes its own. It must have had no groups so far. */
+    /** Takes that table over without copying it. There must have been no groups so far. */
     void beginWith(IndexedPartial table) {
         unsent = table;
         sizes = new WithheldToSizeRatios(shape, unsent);
@@ -191,7 +193,7 @@ final class WithheldTotals {
         grown.set(0, groups);
     }
 
-    /** Adds all that another withholds. That one is of no more use afterwards. */
+    /** Adds all that the other withholds. The other must not be used afterwards. */
     void addAll(WithheldTotals other) {
         if (other.summary == null) {
             other.releaseAll();
@@ -235,6 +237,9 @@ final class WithheldTotals {
 
     /** Withholds again what has been taken out, and returns whether it then has all of so many records. */
     boolean takeBackSent(long records) {
+        if (summary != null) {
+            return summary.takeBackSent(records);
+        }
         add(new SharedTotalsDelta(sent, shape), false);
         sent = PartialTotals.empty(shape);
         sizes = new WithheldToSizeRatios(shape, unsent);
@@ -262,13 +267,13 @@ final class WithheldTotals {
 
     /** Caps that a hub's send threshold waits for must be tight; those of a long backlog, or of a reply by name, need only be true. */
     private WithheldBounds survey(boolean mayBeLoose) {
-        if (survey == null || !mayBeLoose || !survey.serves(groups)) {
-            survey = new WithheldBounds(shape, cells(), groups, cold, coarsener);
+        if (withheldBounds == null || !mayBeLoose || !withheldBounds.serves(groups)) {
+            withheldBounds = new WithheldBounds(shape, cells(), groups, cold, coarsener);
         } else {
-            survey.raiseCapsTo(grown);
+            withheldBounds.raiseCapsTo(grown);
         }
         grown.clear();
-        return survey;
+        return withheldBounds;
     }
 
     /** Merges the groups that the table has already, and takes their rows out of that set. */
@@ -293,8 +298,8 @@ final class WithheldTotals {
         unsent.mergeBuckets(row, more, from);
         grown.set(row);
         sizes.forgetOffsets();
-        if (survey != null) {
-            survey.add(added, from);
+        if (withheldBounds != null) {
+            withheldBounds.add(added, from);
         }
     }
 
@@ -302,7 +307,7 @@ final class WithheldTotals {
     private Optional<RelativeCap> capLike(SendThreshold threshold) {
         List<Optional<RelativeCap>> caps = Stream.concat(
                         Stream.of(sizes.capLike(threshold, cells().allRows())),
-                        cold.lotsAbove(0, 0).map(lot -> lot.sizes().capLike(threshold, lot.rows())))
+                        cold.lotsAbove(0, 0).map(coldRows -> coldRows.sizes().capLike(threshold, coldRows.rows())))
                 .toList();
         return caps.contains(Optional.empty())
                 ? Optional.empty()
@@ -321,7 +326,7 @@ final class WithheldTotals {
         unsent = new IndexedPartial(PartialTotals.empty(shape), shape);
         sizes = new WithheldToSizeRatios(shape, unsent);
         cold = new ColdGroups(shape, coarsener, this::merge);
-        survey = null;
+        withheldBounds = null;
         grown.clear();
         groups = 0;
     }
@@ -332,8 +337,8 @@ final class WithheldTotals {
         unsent.moveBuckets(row, target);
         sizes.onSending(row);
         if (cells().get(row, 0) > 0) {
-            if (survey != null) {
-                survey.subtract(row);
+            if (withheldBounds != null) {
+                withheldBounds.subtract(row);
             }
             cells().clear(row);
             groups--;

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  * <em>round</em> is a cut and the refreshes that follow it, in one frame or several. Waiting for the link is not work.
  */
 final class WorkTimer {
-    /** What a frame holds waits for the rest of it, and so do the hubs' acknowledgements and asks. */
+    /** The time for building one frame. Its reports wait that long, and so do the hubs' acknowledgements and asks. */
     private static final long FRAME_MILLIS = 500;
 
     /** Of the promised 15 s, a pressed view's refresh interval takes 6.25, and the link and the hubs need some too. */
@@ -21,7 +21,7 @@ final class WorkTimer {
     /** What the round had taken before the present frame. */
     private long roundMillis;
 
-    /** The longest of the last few. */
+    /** The longest of the last few rounds. */
     private long longRoundMillis;
 
     private double millisPerCell;

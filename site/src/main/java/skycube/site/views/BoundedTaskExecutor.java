@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs tasks in the order of their arrival, a limited number at a time. Work in one lane never waits for another's. */
+/**
+ * Runs tasks in the order of their arrival, a limited number at a time. Each instance is a <em>lane</em>, whose tasks
+ * never wait for those of another.
+ */
 final class BoundedTaskExecutor implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(BoundedTaskExecutor.class);
 

@@ -1,6 +1,6 @@
 package skycube.site.views;
 
-/** Which of a {@link Chunk}'s parts a reader needs. It may find the other empty. */
+/** Which parts of an {@link skycube.cube.aggregate.EncodedTotals} a reader needs. It may find the other part empty. */
 enum ChunkPartSelector {
     TOTALS,
     VALUES,

@@ -13,10 +13,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
-/** The slow work that {@link LiveTotals} hands off, each kind in a lane of its own. */
+/** Runs the slow work that {@link LiveTotals} hands off, each kind in a {@link BoundedTaskExecutor} of its own. */
 final class CubeBackgroundTasks implements LiveTotals.Helpers {
     private final Queue<SliceLayer> uncoded = new ConcurrentLinkedQueue<>();
-    private final LiveEventQueue inbox;
+    private final LiveEventQueue eventQueue;
     private final RecordScanner scanner;
     private final ViewPaneManager panes;
     private final long heldBytes;
@@ -36,8 +36,8 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
         this.scanner = scanner;
         this.panes = panes;
         heldBytes = parts.settings().heldBytes();
-        // Coding between events keeps tallies from piling up faster than they shrink.
-        inbox = new LiveEventQueue(
+        // Encoding between events keeps accumulators from piling up.
+        eventQueue = new LiveEventQueue(
                 parts.executor(), parts.settings().queueBytes(), parts.elapsedMillis(), this::codeLayers);
         catchUps = new BoundedTaskExecutor(parts.executor(), parts.settings().threads());
         olderCatchUps =
@@ -65,8 +65,8 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
         rollUp.accept(latest);
     }
 
-    LiveEventQueue inbox() {
-        return inbox;
+    LiveEventQueue eventQueue() {
+        return eventQueue;
     }
 
     @Override
@@ -78,7 +78,7 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
     public void catchUp(
             long slice,
             long position,
-            List<LiveViewGeneration> feeds,
+            List<LiveViewGeneration> generations,
             boolean isUrgent,
             Consumer<Optional<List<SliceLayer>>> done) {
         (isUrgent ? catchUps : olderCatchUps).execute(() -> {
@@ -86,9 +86,9 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
             try {
                 scanner.tallies(
                         new RecordScanner.Scan(PaneLength.SLICE.around(slice), position),
-                        feeds.stream().map(LiveViewGeneration::view).toList(),
+                        generations.stream().map(LiveViewGeneration::view).toList(),
                         tallies -> {
-                            layers.add(new SliceLayer(feeds, tallies));
+                            layers.add(new SliceLayer(generations, tallies));
                             layers.getLast().code();
                             if (layers.stream()
                                             .mapToLong(SliceLayer::codedBytes)
@@ -98,13 +98,13 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
                             }
                         });
             } catch (CancellationException _) {
-                inbox.post(() -> done.accept(Optional.empty())); // The live totals would give so much up anyway.
+                eventQueue.post(() -> done.accept(Optional.empty())); // The live totals would give so much up anyway.
                 return;
             } catch (RuntimeException e) {
-                inbox.post(() -> done.accept(Optional.empty()));
+                eventQueue.post(() -> done.accept(Optional.empty()));
                 throw e;
             }
-            inbox.post(() -> done.accept(Optional.of(layers)));
+            eventQueue.post(() -> done.accept(Optional.of(layers)));
         });
     }
 
@@ -114,7 +114,7 @@ final class CubeBackgroundTasks implements LiveTotals.Helpers {
             try {
                 panes.write(slice, snapshot);
             } finally {
-                inbox.post(done);
+                eventQueue.post(done);
             }
         });
     }

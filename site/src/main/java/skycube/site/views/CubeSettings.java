@@ -44,8 +44,8 @@ public record CubeSettings(
         return Math.min(Aggregator.MAX_GATHERED_BYTES, memoryBytes / 64);
     }
 
-    /** For the tallies of the newest records. Beyond it, they are coded early. */
-    long tallyBytes() {
+    /** The memory for the accumulators of the newest records. Beyond it, they are encoded early. */
+    long accumulatorBytes() {
         return memoryBytes / 4;
     }
 

@@ -66,7 +66,7 @@ final class DurablePanes {
 
     /** Copies the file from another node, unless this one has it. */
     synchronized Copy copy(Span span) {
-        if (panes.hasFile(span)) {
+        if (panes.index().hasFile(span)) {
             return Copy.HERE;
         }
         Copy outcome = Copy.NOWHERE;
@@ -94,7 +94,7 @@ final class DurablePanes {
     boolean copyLacking(List<Span> spans, ViewReader.Ask ask, Set<Span> copiedBefore) {
         boolean hasCopied = false;
         for (Span span : spans) {
-            if (!panes.hasFile(span) && !givenUp.contains(span)) {
+            if (!panes.index().hasFile(span) && !givenUp.contains(span)) {
                 RecordScanner.requireWanted(ask.isAbandoned());
                 Copy copy = copiedBefore.contains(span) ? Copy.UNKNOWN : copy(span);
                 if (copy == Copy.UNKNOWN) {

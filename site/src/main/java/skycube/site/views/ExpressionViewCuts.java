@@ -16,10 +16,9 @@ import skycube.cube.aggregate.ComputedColumnProjection;
 import skycube.site.Cube.Cut;
 
 /**
- * Gives the views that have expressions their part of each cut. A cut waits only a moment for them. One that needs longer is
- * {@linkplain Cut#behind behind}, and asks for another cut as soon as it is done. Each such cut gives it less to
- * work out than the last, until one finds it ready. Only the uplink's thread
- * calls it.
+ * Computes the increments of the views that have expressions, for each cut. A cut waits only a moment for them. A view
+ * that needs longer is {@linkplain Cut#behind behind}, and asks for another cut as soon as it is done. Each such cut
+ * gives it less to compute than the last, until one finds it ready. Only the uplink's thread calls it.
  */
 final class ExpressionViewCuts {
     private final SortedMap<Long, ExpressionViewUpdater> feeds = new TreeMap<>();

@@ -62,7 +62,7 @@ final class ExpressionViewUpdater {
         return (!jobs.isEmpty() && !jobs.getLast().increments.isDone()) || elapsedMillis.getAsLong() < restsUntil;
     }
 
-    /** The increments that are done, by slice. It is empty from the loss of any until the feed has caught up again. */
+    /** The increments that are done, by slice. It is empty from the loss of any until the view has caught up again. */
     Optional<SortedMap<Long, PartialTotals>> take() {
         var done = new TreeMap<Long, PartialTotals>();
         while (!jobs.isEmpty() && jobs.element().increments.isDone()) {

@@ -18,7 +18,10 @@ record InMemorySlice(List<SliceLayer> layers, List<CatchUp> catchUps, boolean is
     static final InMemorySlice EMPTY = new InMemorySlice(List.of(), List.of(), true);
     static final InMemorySlice GIVEN_UP = new InMemorySlice(List.of(), List.of(), false);
 
-    /** @param layers what the scan has found for the feeds with those serials, or nothing if the slice was given up */
+    /**
+     * @param layers what the scan has found for the generations with those serials, or nothing if the slice was given
+     *     up
+     */
     record CatchUp(Set<Long> serials, CompletableFuture<Optional<List<SliceLayer>>> layers) {}
 
     InMemorySlice with(SliceLayer layer) {
@@ -42,20 +45,20 @@ record InMemorySlice(List<SliceLayer> layers, List<CatchUp> catchUps, boolean is
                 isWhole);
     }
 
-    Optional<CatchUp> catchUpOf(LiveViewGeneration feed) {
+    Optional<CatchUp> catchUpOf(LiveViewGeneration generation) {
         return catchUps.stream()
-                .filter(catchUp -> catchUp.serials.contains(feed.serial()))
+                .filter(catchUp -> catchUp.serials.contains(generation.serial()))
                 .findFirst();
     }
 
-    /** The way to the feed's chunks, if memory has all of them. Taking it may have to code them. */
-    Optional<Supplier<List<EncodedTotals>>> chunks(LiveViewGeneration feed) {
-        Optional<List<SliceLayer>> caughtUp = catchUpOf(feed)
+    /** Supplies the generation's chunks, if memory has all of them. The supplier may have to encode them. */
+    Optional<Supplier<List<EncodedTotals>>> chunks(LiveViewGeneration generation) {
+        Optional<List<SliceLayer>> caughtUp = catchUpOf(generation)
                 .map(catchUp -> catchUp.layers.getNow(Optional.empty()))
                 .orElse(Optional.of(List.of()));
         return caughtUp.filter(_ -> isWhole)
                 .map(more -> () -> Stream.concat(layers.stream(), more.stream())
-                        .flatMap(layer -> layer.chunk(feed).stream())
+                        .flatMap(layer -> layer.chunk(generation).stream())
                         .toList());
     }
 

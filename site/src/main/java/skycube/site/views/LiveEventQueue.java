@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.SlabPlacement;
 
 /**
- * The way to the live totals: events from any thread run in order, one at a time, on the executor. When too much waits,
- * the sender runs events itself instead of blocking. That slows the log just as well, and works on a single thread too.
+ * Serializes all access to the {@link LiveTotals}. Events from any thread run in order, one at a time, on the executor.
+ * When too much is queued, the sender runs events itself instead of blocking. That slows the log just as well, and also
+ * works on a single thread.
  */
 final class LiveEventQueue {
     private record Event(Runnable action, long bytes, long postedAt) {}
@@ -26,7 +27,7 @@ final class LiveEventQueue {
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicBoolean isScheduled = new AtomicBoolean();
 
-    /** Fair, so that a cut waits for one event at most. */
+    /** The lock is fair, so that a cut waits for one event at most. */
     private final ReentrantLock turn = new ReentrantLock(true);
 
     private volatile @Nullable Throwable failure;
@@ -54,7 +55,7 @@ final class LiveEventQueue {
         schedule();
     }
 
-    /** Has the work between events done, though no event may be due. */
+    /** Runs the work that is done between events, even if no event is queued. */
     void wake() {
         post(() -> {});
     }

@@ -19,7 +19,7 @@ import skycube.cube.aggregate.Aggregator;
 import skycube.cube.aggregate.Aggregator.Tallies;
 
 /**
- * The totals of the slices that have no panes yet. Only the {@link LiveEventQueue}'s turn touches it.
+ * The totals of the slices that have no panes yet. They are touched only through the {@link LiveEventQueue}.
  *
  * <p>Batches go into the aggregator's tallies. A cut, a seal or a lack of memory turns those into layers. A sealed
  * slice's layers are handed over to be written, and held until they are. New views are totalled live at once, while the
@@ -41,7 +41,7 @@ final class LiveTotals {
         void catchUp(
                 long slice,
                 long position,
-                List<LiveViewGeneration> feeds,
+                List<LiveViewGeneration> generations,
                 boolean isUrgent,
                 Consumer<Optional<List<SliceLayer>>> done);
 
@@ -66,7 +66,7 @@ final class LiveTotals {
     private boolean isFollowing;
     private boolean mayRest;
     private boolean isResting;
-    private List<LiveViewGeneration> feeds = List.of();
+    private List<LiveViewGeneration> generations = List.of();
     private Map<Long, LiveViewGeneration> ready = Map.of();
     private Aggregator aggregator = new Aggregator(List.of(), Span.SLICE_MILLIS);
     private int slicesCatchingUp;
@@ -161,7 +161,10 @@ final class LiveTotals {
         mayRest = isFollowing && outline().slices().tailMap(sealedBefore).size() <= MOST_OPEN_SLICES_AT_REST;
     }
 
-    /** While the seal is held, a follower neither cuts nor seals. It would have minutes of tallies to code when it takes over. */
+    /**
+     * While the seal is held, a follower neither cuts nor seals. It would have minutes of totals to encode when it
+     * takes over.
+     */
     private void codePassedSlices() {
         long before = Span.sliceOf(presentMillis) - Span.SLICE_MILLIS;
         if (before > Math.max(codedBefore, sealedBefore + LiveTotalsSnapshot.PRESENT_SLICES * Span.SLICE_MILLIS)) {
@@ -175,15 +178,15 @@ final class LiveTotals {
         giveUpExcess();
     }
 
-    /** More tallies are about to follow, so these cannot wait to be coded. */
+    /** More accumulators are about to follow, so these must be encoded now. */
     private void onOverflow(Tallies tallies) {
         take(tallies, SliceLayer::code);
         giveUpExcess();
     }
 
     private void take(Tallies tallies, Consumer<SliceLayer> coder) {
-        increments.add(feeds, tallies);
-        var layer = new SliceLayer(feeds, tallies);
+        increments.add(generations, tallies);
+        var layer = new SliceLayer(generations, tallies);
         if (hold(tallies.slice(), layer)) {
             coder.accept(layer);
         }
@@ -231,7 +234,7 @@ final class LiveTotals {
 
     private void changeFeeds(List<SiteSpecializedView> views) {
         drainBefore(Long.MAX_VALUE);
-        feeds = views.stream()
+        generations = views.stream()
                 .map(view ->
                         ready.getOrDefault(view.id(), new LiveViewGeneration(serials.getAsLong(), view, sealedBefore)))
                 .toList();
@@ -239,20 +242,21 @@ final class LiveTotals {
                 views.stream().map(SiteSpecializedView::view).toList(),
                 Span.SLICE_MILLIS,
                 settings.gatheredBytes(),
-                new Aggregator.Overflow(settings.tallyBytes(), this::onOverflow));
+                new Aggregator.Overflow(settings.accumulatorBytes(), this::onOverflow));
         Predicate<LiveViewGeneration> isOld =
-                feed -> ready.containsKey(feed.view().id());
-        List<LiveViewGeneration> fresh = feeds.stream().filter(isOld.negate()).toList();
-        ready = byView(feeds.stream().filter(isOld));
+                generation -> ready.containsKey(generation.view().id());
+        List<LiveViewGeneration> fresh =
+                generations.stream().filter(isOld.negate()).toList();
+        ready = byView(generations.stream().filter(isOld));
         if (!fresh.isEmpty()) {
             catchUp(fresh);
         }
         if (slicesCatchingUp == 0) {
-            ready = byView(feeds.stream());
+            ready = byView(generations.stream());
         }
     }
 
-    /** The feeds are ready once the newest slices are scanned. A load that needs an older one waits for that. */
+    /** The generations are ready once the newest slices are scanned. A load that needs an older one waits for that. */
     private void catchUp(List<LiveViewGeneration> fresh) {
         List<Long> open = slices.tailMap(sealedBefore).entrySet().stream()
                 .filter(slice -> slice.getValue().isWhole())
@@ -274,7 +278,7 @@ final class LiveTotals {
     private void onCaughtUp(long slice, Optional<List<SliceLayer>> layers) {
         holdOrGiveUp(slice, layers);
         if (--slicesCatchingUp == 0) {
-            ready = byView(feeds.stream());
+            ready = byView(generations.stream());
             advance();
         }
     }
@@ -304,7 +308,8 @@ final class LiveTotals {
         helpers.tidy(outline());
     }
 
-    private static Map<Long, LiveViewGeneration> byView(Stream<LiveViewGeneration> feeds) {
-        return feeds.collect(Collectors.toUnmodifiableMap(feed -> feed.view().id(), feed -> feed));
+    private static Map<Long, LiveViewGeneration> byView(Stream<LiveViewGeneration> generations) {
+        return generations.collect(
+                Collectors.toUnmodifiableMap(generation -> generation.view().id(), generation -> generation));
     }
 }

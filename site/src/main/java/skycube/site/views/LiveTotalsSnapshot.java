@@ -17,13 +17,13 @@ import skycube.site.CommittedRecords;
 /**
  * The live totals at one position of the log, for other threads to read. Nothing in it changes.
  *
- * @param feeds those that have caught up, by {@link SiteSpecializedView#id}
+ * @param generations those that have caught up, by {@link SiteSpecializedView#id}
  * @param slices every open slice that holds records, and the sealed ones whose panes are not written yet
  */
 record LiveTotalsSnapshot(
         long position,
         long sealedBefore,
-        Map<Long, LiveViewGeneration> feeds,
+        Map<Long, LiveViewGeneration> generations,
         NavigableMap<Long, InMemorySlice> slices) {
     /** More slices than this are open only while the seal is held, or if records lie far ahead. */
     static final int PRESENT_SLICES = 12;
@@ -39,16 +39,18 @@ record LiveTotalsSnapshot(
 
     /** The way to a view's chunks for a slice, if memory has all of them. Taking it may have to code them. */
     Optional<Supplier<List<EncodedTotals>>> held(SiteSpecializedView view, long slice) {
-        LiveViewGeneration feed = feeds.get(view.id());
+        LiveViewGeneration generation = generations.get(view.id());
         InMemorySlice held = slices.get(slice);
-        return feed != null && feed.from() <= slice && held != null ? held.chunks(feed) : Optional.empty();
+        return generation != null && generation.from() <= slice && held != null
+                ? held.chunks(generation)
+                : Optional.empty();
     }
 
     /** Completes once no scan is still to bring that view's totals for a slice of the span. */
     CompletableFuture<Void> caughtUp(SiteSpecializedView view, Span span) {
-        return CompletableFuture.allOf(Stream.ofNullable(feeds.get(view.id()))
-                .flatMap(feed -> slices.subMap(span.start(), span.end()).values().stream()
-                        .flatMap(held -> held.catchUpOf(feed).stream()))
+        return CompletableFuture.allOf(Stream.ofNullable(generations.get(view.id()))
+                .flatMap(generation -> slices.subMap(span.start(), span.end()).values().stream()
+                        .flatMap(held -> held.catchUpOf(generation).stream()))
                 .map(InMemorySlice.CatchUp::layers)
                 .toArray(CompletableFuture[]::new));
     }

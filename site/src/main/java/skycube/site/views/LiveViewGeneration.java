@@ -1,8 +1,8 @@
 package skycube.site.views;
 
 /**
- * One unbroken stretch for which a view is totalled live. A view that is dropped and kept again, or that lives through
- * a reset, gets a new feed, so what was totalled for the old one can never be counted with it.
+ * One unbroken stretch of time for which a view is totalled live. A view that is dropped and kept again, or that lives
+ * through a reset, gets a new generation. So what was totalled for the old one can never be counted with it.
  *
  * @param serial unique within the process
  * @param from the oldest slice that was open at its start; it knows nothing of those before

@@ -3,13 +3,10 @@ package skycube.site.views;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -52,7 +49,7 @@ final class PaneFileSet {
     private final boolean isDurable;
     private final Supplier<CommittedRecords> records;
     private final DirectoryCache directories;
-    private final TreeMap<Span, List<Pane>> bySpan = new TreeMap<>();
+    private final PaneIndex index = new PaneIndex();
     /** Durable files that could not be read. Each stays on the disk until its span has a new file, or expires. */
     private final Set<Pane> setAside = ConcurrentHashMap.newKeySet();
 
@@ -60,7 +57,6 @@ final class PaneFileSet {
     private final LongAdder lost = new LongAdder();
     private final LongAdder fullDeletions = new LongAdder();
     private final Pattern fileName;
-    private long totalBytes;
 
     PaneFileSet(SiteCube.Parts parts, String family, boolean isDurable) {
         this.store = parts.panes();
@@ -76,8 +72,8 @@ final class PaneFileSet {
         }
     }
 
-    synchronized long bytes() {
-        return totalBytes;
+    PaneIndex index() {
+        return index;
     }
 
     long lost() {
@@ -89,20 +85,10 @@ final class PaneFileSet {
         return lost.sum() + fullDeletions.sum();
     }
 
-    /** Where the pane that ends last ends. */
-    synchronized OptionalLong latest() {
-        return bySpan.isEmpty()
-                ? OptionalLong.empty()
-                : OptionalLong.of(bySpan.lastKey().end());
-    }
-
-    /** Whether the span has any file, which is not looked into. */
-    synchronized boolean hasFile(Span span) {
-        return bySpan.containsKey(span);
-    }
-
     Optional<ChunkSource> find(SiteSpecializedView view, Span span) {
-        return filesOf(span).stream().flatMap(pane -> find(view, pane).stream()).findFirst();
+        return index.filesOf(span).stream()
+                .flatMap(pane -> find(view, pane).stream())
+                .findFirst();
     }
 
     Optional<ChunkSource> find(SiteSpecializedView view, Pane pane) {
@@ -116,7 +102,7 @@ final class PaneFileSet {
 
     /** Deletes a pane that a newer file of its span has made needless. */
     void remove(Pane pane) {
-        if (forget(pane)) {
+        if (index.remove(pane)) {
             delete(pane);
         }
     }
@@ -137,13 +123,13 @@ final class PaneFileSet {
 
     /** See {@link PaneCopySource#readPane}. */
     byte[] readChunk(Span span, int file, long offset) throws IOException {
-        List<Pane> files = filesOf(span);
+        List<Pane> files = index.filesOf(span);
         if (file >= files.size()) {
             return file == 0 ? readSetAside(span, offset) : new byte[0];
         }
         Pane pane = files.get(file);
         try {
-            return store.read(pane.name, offset, Math.clamp(pane.bytes - offset, 0, PaneCopySource.CHUNK_BYTES));
+            return readChunk(pane, offset);
         } catch (IOException e) {
             lose(pane, e);
             throw e;
@@ -155,14 +141,17 @@ final class PaneFileSet {
         for (Pane pane : setAside) {
             try {
                 if (pane.span.equals(span)) {
-                    return store.read(
-                            pane.name, offset, Math.clamp(pane.bytes - offset, 0, PaneCopySource.CHUNK_BYTES));
+                    return readChunk(pane, offset);
                 }
             } catch (IOException e) {
                 LOG.debug("The pane {} still cannot be read: {}", pane.name, e.toString());
             }
         }
         return new byte[0];
+    }
+
+    private byte[] readChunk(Pane pane, long offset) throws IOException {
+        return store.read(pane.name, offset, Math.clamp(pane.bytes - offset, 0, PaneCopySource.CHUNK_BYTES));
     }
 
     /** Copies another node's files of a slice, and tells whether any came. Like all, they are checked when read. */
@@ -222,7 +211,7 @@ final class PaneFileSet {
 
     /** Drops the panes whose files are gone or have changed in length. */
     void dropVanished() {
-        List<Pane> known = all();
+        List<Pane> known = index.all();
         try {
             Map<String, Long> sizes = store.list();
             known.stream()
@@ -240,7 +229,10 @@ final class PaneFileSet {
 
     /** Looks only at the panes that end after the one time and by the other, and at those that were set aside. */
     void deleteIf(long after, long through, Predicate<Pane> isExpired) {
-        endingIn(after, through).stream().filter(isExpired).filter(this::forget).forEach(this::delete);
+        index.endingIn(after, through).stream()
+                .filter(isExpired)
+                .filter(index::remove)
+                .forEach(this::delete);
         deleteSetAside(isExpired);
     }
 
@@ -258,7 +250,7 @@ final class PaneFileSet {
             }
             draft.append(chunk);
             draft.publish(isDurable);
-            add(new Pane(name, slice, bytes + chunk.length, sealedBefore));
+            index.add(new Pane(name, slice, bytes + chunk.length, sealedBefore));
         }
         return true;
     }
@@ -271,7 +263,7 @@ final class PaneFileSet {
         var parts = fileName.matcher(name);
         if (parts.matches()) {
             long start = Long.parseLong(parts.group(1));
-            add(new Pane(name, new Span(start, start + Long.parseLong(parts.group(2))), bytes, 0));
+            index.add(new Pane(name, new Span(start, start + Long.parseLong(parts.group(2))), bytes, 0));
             nextSerial.accumulateAndGet(Long.parseLong(parts.group(3)) + 1, Math::max);
         }
     }
@@ -322,7 +314,7 @@ final class PaneFileSet {
      * A durable pane may be the last word on its span, so one that merely could not be read stays for the next start.
      */
     private LostPaneException lose(Pane pane, Exception cause) {
-        if (forget(pane)) {
+        if (index.remove(pane)) {
             lost.increment();
             LOG.warn("Going on without the pane {}: {}", pane.name, cause.toString());
             if (!isDurable || cause instanceof CorruptException || cause instanceof EOFException) {
@@ -337,7 +329,7 @@ final class PaneFileSet {
     /** The new file is synced and sound, so no older one of its span is needed any more. */
     private void addReplacing(Pane pane) {
         deleteSetAside(old -> old.span.equals(pane.span));
-        add(pane);
+        index.add(pane);
     }
 
     private void deleteSetAside(Predicate<Pane> isNeedless) {
@@ -353,36 +345,5 @@ final class PaneFileSet {
         } catch (IOException e) {
             LOG.warn("Cannot delete the pane {}: {}", pane.name, e.toString());
         }
-    }
-
-    synchronized List<Pane> all() {
-        return bySpan.values().stream().flatMap(List::stream).toList();
-    }
-
-    /** The panes that end after the one time and by the other, by their end. */
-    synchronized List<Pane> endingIn(long after, long through) {
-        return bySpan
-                .subMap(new Span(Long.MAX_VALUE, after), new Span(Long.MAX_VALUE, Math.max(after, through)))
-                .values()
-                .stream()
-                .flatMap(List::stream)
-                .toList();
-    }
-
-    synchronized List<Pane> filesOf(Span span) {
-        return List.copyOf(bySpan.getOrDefault(span, List.of()));
-    }
-
-    private synchronized void add(Pane pane) {
-        bySpan.computeIfAbsent(pane.span, _ -> new ArrayList<>(1)).add(pane);
-        totalBytes += pane.bytes;
-    }
-
-    private synchronized boolean forget(Pane pane) {
-        List<Pane> files = bySpan.get(pane.span);
-        boolean wasKnown = files != null && files.remove(pane);
-        bySpan.remove(pane.span, List.<Pane>of());
-        totalBytes -= wasKnown ? pane.bytes : 0;
-        return wasKnown;
     }
 }

@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import skycube.cube.BinarySearch;
 import skycube.cube.CorruptException;
 import skycube.cube.FileOperations;
 import skycube.cube.Span;
 
 /**
- * A pane file: the {@link Chunk}s of some views for one sealed span. A view is in it whole or not at all, and its
- * totals are the merge of its chunks. Numbers are big-endian, and checksums are CRC-32C.
+ * The bytes of a pane file, which has the totals of some views for one sealed span. A view is in it whole or not at
+ * all, as chunks that must be merged. Numbers are big-endian, and checksums are CRC-32C.
  *
  * <pre>
  * chunks     each its totals, then its values
@@ -64,7 +65,7 @@ final class PaneFormat {
         return out.putInt(crc(out.array(), out.position())).array();
     }
 
-    /** How many bytes the directory and the footer take, by the word of a footer that is not checked yet. */
+    /** How many bytes the directory and the footer take, according to a footer that is not checked yet. */
     private static int tailBytes(byte[] footer, long fileBytes) {
         var in = ByteBuffer.wrap(footer);
         expect("the magic number", MAGIC, in.getInt(ROWS_AT + 8));
@@ -142,16 +143,7 @@ final class PaneFormat {
         }
 
         private int firstFrom(long view) {
-            int low = 0;
-            for (int high = rows; low < high; ) {
-                int middle = (low + high) >>> 1;
-                if (tail.getLong(middle * ROW_BYTES) < view) {
-                    low = middle + 1;
-                } else {
-                    high = middle;
-                }
-            }
-            return low;
+            return BinarySearch.firstIndex(rows, row -> tail.getLong(row * ROW_BYTES) >= view);
         }
     }
 

@@ -21,16 +21,16 @@ final class RecordLister {
     }
 
     /** In an order by time, it begins at the end that comes first, and reads no slice beyond the one that fills the list. */
-    PartialTotals list(ViewReader.Ask ask, SpanReadPlan cover) {
+    PartialTotals list(ViewReader.Ask ask, SpanReadPlan readPlan) {
         var picker = new RecordPicker(ask.view().view(), evaluator, ask.isAbandoned());
         if (picker.leadingSort() instanceof RecordListingSpec.ByColumn(var column, boolean newestFirst)
                 && column.equals(Column.Time.BOOKED)) {
-            List<Long> slices = newestFirst ? cover.gaps().reversed() : cover.gaps();
+            List<Long> slices = newestFirst ? readPlan.gaps().reversed() : readPlan.gaps();
             for (int i = 0; i < slices.size() && !picker.isFull(); i++) {
                 read(ask, PaneLength.SLICE.around(slices.get(i)), picker);
             }
         } else {
-            cover.gapSpans().forEach(span -> read(ask, span, picker));
+            readPlan.gapSpans().forEach(span -> read(ask, span, picker));
         }
         return picker.toPartial();
     }

@@ -104,8 +104,8 @@ final class RecordScanner {
     private static void handOver(
             Tallies tallies, List<SiteSpecializedView> views, BiConsumer<SiteSpecializedView, EncodedTotals> reader) {
         for (int view = 0; view < views.size(); view++) {
-            if (tallies.byView()[view] instanceof SliceAccumulator tally) {
-                EncodedTotals chunk = tally.toChunk();
+            if (tallies.byView()[view] instanceof SliceAccumulator accumulator) {
+                EncodedTotals chunk = accumulator.toChunk();
                 synchronized (reader) {
                     reader.accept(views.get(view), chunk);
                 }

@@ -19,9 +19,9 @@ import skycube.site.RetentionHorizon;
 import skycube.site.RollUpCopySource;
 
 /**
- * The standing queries' totals for the time whose records have expired while a hub still lacks final answers. They hold
- * every group, and the values behind percentiles, so they answer any ask as the records would. This class writes and reads
- * them; {@link RetainedTotalsKeeper} sees that the files are there. Safe for any thread.
+ * Keeps the standing queries' totals for a time whose records have expired while a hub still lacks final answers. They
+ * have every group, and the values behind percentiles, so they answer any ask as the records would. This class writes
+ * and reads the files, and {@link RetainedTotalsKeeper} makes sure that they exist. Safe for any thread.
  *
  * <p>Each minute has one pane file. A view whose windows all begin and end on a minute is in it once, under its own id. Any
  * other is in it once for each slice, under its id plus the slice's number, from 1 to 12.
@@ -83,7 +83,7 @@ final class RetainedTotals {
         long before = horizon.recordsFrom();
         long end = Math.min(horizon.overdueBefore(), snapshot.sealedBefore());
         Span minute = PaneLength.MINUTE.around(Math.max(before, horizon.begunAt()));
-        while (minute.end() <= end && files.panes().hasFile(minute)) {
+        while (minute.end() <= end && files.panes().index().hasFile(minute)) {
             before = minute.end();
             minute = PaneLength.MINUTE.around(before);
         }

@@ -91,7 +91,7 @@ final class RetainedTotalsKeeper {
             if (minute.end() > snapshot.sealedBefore()) {
                 break;
             }
-            if (!files.panes().hasFile(minute)) {
+            if (!files.panes().index().hasFile(minute)) {
                 heldBefore = isMissing ? heldBefore : held;
                 if (RetainedTotals.hasLostRecords(minute, horizon)) {
                     isMissing |= (asksAgain || !files.givenUp().contains(minute)) && !recover(minute);

@@ -87,7 +87,7 @@ final class RollUpFiles {
 
     /** The span's totals of that view, if it has a file from which they can be derived. */
     Optional<ChunkSource> find(SiteSpecializedView wanted, Span span) {
-        return panes.filesOf(span).stream()
+        return panes.index().filesOf(span).stream()
                 .flatMap(pane -> derive(wanted, pane).stream())
                 .findFirst();
     }
@@ -114,7 +114,7 @@ final class RollUpFiles {
     void eraseDimensions(PaneFileSet.Pane pane, long sealedBefore) {
         // While a node replays its log, the setting may be older than a file that the horizon does not reach yet.
         if (pane.span().end() > records.get().horizon().rollUpBefore()
-                || !panes.filesOf(pane.span()).contains(pane)) {
+                || !panes.index().filesOf(pane.span()).contains(pane)) {
             return;
         }
         layoutOf(pane).ifPresent(held -> {
@@ -127,7 +127,7 @@ final class RollUpFiles {
     }
 
     private RollUpLayout commonLayoutOfMinutesIn(Span hour) {
-        return panes.endingIn(hour.start(), hour.end()).stream()
+        return panes.index().endingIn(hour.start(), hour.end()).stream()
                 .flatMap(minute -> layoutOf(minute).stream())
                 .reduce(layout(), (common, minute) -> common.keepingOnly(minute.derivableFields()));
     }

@@ -58,7 +58,7 @@ final class RollUpInventory {
         }
         var unchecked = new Span(PaneLength.HOUR.around(completeThrough).start(), sealedBefore);
         List<Span> lacking = RollUpFiles.expected(last, unchecked).stream()
-                .filter(span -> !panes.hasFile(span))
+                .filter(span -> !panes.index().hasFile(span))
                 .toList();
         Set<Span> stillLacking = Set.copyOf(lacking);
         givenUp.removeIf(span -> span.start() >= unchecked.start() && !stillLacking.contains(span));

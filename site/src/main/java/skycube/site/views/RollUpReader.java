@@ -14,9 +14,9 @@ import skycube.site.CommittedRecords;
 import skycube.site.RetentionHorizon;
 
 /**
- * What outlives the records: one view by the {@link RollUpDimensions}, in minutes and hours, from which any coarser view without
- * percentiles can be derived. It is made from the records a minute at a time, and the log keeps them until two nodes have
- * that minute. This class reads it; {@link RollUpKeeper} sees that its files are there.
+ * Reads the roll-up, which outlives the records. That is one view by the {@link RollUpDimensions}, in minutes and
+ * hours, from which any coarser view without percentiles can be derived. It is made from the records a minute at a
+ * time, and the log keeps them until two nodes have that minute. {@link RollUpKeeper} makes sure that its files exist.
  */
 final class RollUpReader {
     private final RollUpFiles files;

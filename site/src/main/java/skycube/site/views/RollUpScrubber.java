@@ -39,13 +39,13 @@ final class RollUpScrubber {
         if (sealedBefore == steppedAt) {
             return;
         }
-        files.panes().endingIn(steppedAt, sealedBefore).forEach(files::checkDirectory);
+        files.panes().index().endingIn(steppedAt, sealedBefore).forEach(files::checkDirectory);
         if (!PaneLength.MINUTE.around(steppedAt).contains(sealedBefore)) {
             files.panes().dropVanished();
         }
         steppedAt = sealedBefore;
         if (toRead.isEmpty() && sealedBefore >= nextRoundAt) {
-            toRead.addAll(files.panes().endingIn(Long.MIN_VALUE, sealedBefore));
+            toRead.addAll(files.panes().index().endingIn(Long.MIN_VALUE, sealedBefore));
             nextRoundAt = sealedBefore + INTERVAL_MILLIS;
         }
         for (long bytes = 0; bytes < BYTES_PER_SEAL && !toRead.isEmpty(); ) {

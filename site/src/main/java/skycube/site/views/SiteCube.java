@@ -101,10 +101,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     private final RetainedTotalsKeeper retainer;
     private final RollUpKeeper keeper;
     private final CubeBackgroundTasks backgroundTasks;
-    private final LiveEventQueue inbox;
+    private final LiveEventQueue eventQueue;
     private final WindowLoadRunner loads;
     private final SpanSnapshotReader.Desk desk;
-    private final AtomicLong feedSerials = new AtomicLong();
+    private final AtomicLong generationSerials = new AtomicLong();
     private volatile BooleanSupplier knowsAllQueries = () -> false;
     private volatile Supplier<RollUpDimensions> rollUpDimensions = () -> RollUpDimensions.ALL;
     private volatile Supplier<Schema> schema;
@@ -117,10 +117,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     private volatile StandingQueryViews kept = StandingQueryViews.NONE;
     private volatile Optional<PaneCopySource> leader = Optional.empty();
 
-    /** That of the last batch's first record. Only the log's thread touches it. */
+    /** The slice of the last batch's first record. Only the log's thread touches it. */
     private long latestSlice;
 
-    // Only the inbox's turn touches these two.
+    // These two are touched only through the event queue.
     private final TotalsSinceCut increments;
     private LiveTotals live;
 
@@ -136,27 +136,31 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
                 (scalar, use, rows, isAbandoned) -> evaluator.evaluate(scalar, use, rows, isAbandoned);
         var scalars = new ExpressionResultCache(present, parts.settings.scalarBytes(), parts.elapsedMillis);
         projectedCuts =
-                new ExpressionViewCuts(scalars, parts.executor, parts.settings.tallyBytes(), parts.elapsedMillis);
+                new ExpressionViewCuts(scalars, parts.executor, parts.settings.accumulatorBytes(), parts.elapsedMillis);
         var lister = new RecordLister(scanner, present, parts.settings.lookBytes());
         panes = new ViewPaneManager(parts, scanner, () -> kept, () -> leader);
         schema = parts::schema;
-        var standing = new RollUpReader(parts, () -> schema.get(), () -> rollUpDimensions.get(), scanner);
-        rollUp = standing.files().durable();
-        keeper = new RollUpKeeper(standing.files(), parts.records, () -> leader.isPresent());
+        var rollUpReader = new RollUpReader(parts, () -> schema.get(), () -> rollUpDimensions.get(), scanner);
+        rollUp = rollUpReader.files().durable();
+        keeper = new RollUpKeeper(rollUpReader.files(), parts.records, () -> leader.isPresent());
         retained = new RetainedTotals(parts, scanner);
         retainer = new RetainedTotalsKeeper(retained, parts.records, () -> knowsAllQueries.getAsBoolean());
         backgroundTasks = new CubeBackgroundTasks(parts, scanner, panes, keeper, retainer);
-        inbox = backgroundTasks.inbox();
-        var reader = new ViewReader(parts.records, panes, standing, retained, scanner, lister, scalars, _ -> 0);
+        eventQueue = backgroundTasks.eventQueue();
+        var reader = new ViewReader(parts.records, panes, rollUpReader, retained, scanner, lister, scalars, _ -> 0);
         // A hub's window must not rest on records that are about to go, or the next leader could not load it again.
         var lastingReader = new ViewReader(
-                parts.records, panes, standing, retained, scanner, lister, scalars, retained::replacedBefore);
+                parts.records, panes, rollUpReader, retained, scanner, lister, scalars, retained::replacedBefore);
         loads = new WindowLoadRunner(lastingReader, panes, parts.executor, parts.settings.threads());
         desk = new SpanSnapshotReader.Desk(
                 reader, parts.records, new BoundedTaskExecutor(parts.executor, 1), parts.settings.lookBytes());
         increments = new TotalsSinceCut(parts.settings.incrementBytes());
         live = new LiveTotals(
-                LiveTotalsSnapshot.NOTHING, parts.settings, backgroundTasks, increments, feedSerials::getAndIncrement);
+                LiveTotalsSnapshot.NOTHING,
+                parts.settings,
+                backgroundTasks,
+                increments,
+                generationSerials::getAndIncrement);
     }
 
     @Override
@@ -168,9 +172,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
             open.put(slice, InMemorySlice.EMPTY);
         }
         var start = new LiveTotalsSnapshot(position, sealedBefore, Map.of(), open);
-        inbox.post(() -> {
+        eventQueue.post(() -> {
             live.abandon();
-            live = new LiveTotals(start, parts.settings, backgroundTasks, increments, feedSerials::getAndIncrement);
+            live = new LiveTotals(
+                    start, parts.settings, backgroundTasks, increments, generationSerials::getAndIncrement);
             live.follow(leader.isPresent());
             live.keep(kept.distinct());
             backgroundTasks.tendRollUp(start);
@@ -188,15 +193,16 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     public void onBatch(PositionedBatch batch) {
         logPosition = batch.position();
         long slice = batch.batch().size() == 0 ? latestSlice : Span.sliceOf(batch.time(0));
-        // Nobody waits for a follower's totals, but each new slice may end its rest.
-        inbox.put(() -> live.add(batch), 256 + batch.batch().memoryBytes(), leader.isEmpty() || slice != latestSlice);
+        // Nobody waits for a follower's totals, so only a new slice is urgent there.
+        eventQueue.put(
+                () -> live.add(batch), 256 + batch.batch().memoryBytes(), leader.isEmpty() || slice != latestSlice);
         latestSlice = slice;
     }
 
     @Override
     public void onSeal(long position, long sealedBefore) {
         logPosition = position;
-        inbox.post(() -> live.seal(position, sealedBefore));
+        eventQueue.post(() -> live.seal(position, sealedBefore));
     }
 
     @Override
@@ -211,7 +217,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
 
     @Override
     public long backlogMillis() {
-        return inbox.backlogMillis();
+        return eventQueue.backlogMillis();
     }
 
     @Override
@@ -219,7 +225,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
         return logPosition;
     }
 
-    /** Not knowing the views' windows, it is ready for any. {@link #keepFor} costs less. */
+    /** Keeps the views for windows of any length. {@link #keepFor} costs less, since it knows their windows. */
     @Override
     public void keep(Set<View> views) {
         keep(views, views);
@@ -285,7 +291,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
         boolean isChange = leader.isPresent() != present.isPresent();
         leader = present;
         if (isChange || panes.hasMissed()) {
-            inbox.post(() -> live.follow(leader.isPresent()));
+            eventQueue.post(() -> live.follow(leader.isPresent()));
         }
     }
 
@@ -299,19 +305,22 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
         return (family == Family.STANDING ? rollUp : retained.files()).panes().readChunk(span, 0, offset);
     }
 
-    /** The first cut waits for all that the log has told, so that a new leader never reports less than the old one. */
+    /**
+     * The first cut waits until all batches that the log has delivered are totalled, so a new leader never reports less
+     * than the old one.
+     */
     @Override
     public Cut cut() {
         if (!isCutting) {
-            inbox.catchUp();
+            eventQueue.catchUp();
             isCutting = true;
         }
         StandingQueryViews views = kept;
-        var cut = inbox.inTurn(() -> {
+        var cut = eventQueue.inTurn(() -> {
             latestCut = live.drain();
             return increments.cut(views.readyIn(latestCut));
         });
-        inbox.wake();
+        eventQueue.wake();
         return projectedCuts.project(
                 new Cut(latestCut.position(), latestCut.sealedBefore(), cut.get()), views.projections(), timer);
     }
@@ -326,7 +335,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
         if (isCutting) {
             isCutting = false;
             latestCut = latestCut.withoutTotals();
-            inbox.post(increments::stop);
+            eventQueue.post(increments::stop);
             projectedCuts.stop();
         }
     }
@@ -368,10 +377,13 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
         return parts.records.get().late(span, latestCut.position());
     }
 
-    /** Any view over any span, as of all that the log has told so far. It works at followers too, after a reset. */
+    /**
+     * Reads any view over any span, as of all batches that the log has delivered. It works at followers too, after
+     * {@link #onReset}.
+     */
     public SpanSnapshotReader look(View view, Span span) {
-        inbox.catchUp();
-        LiveTotalsSnapshot outline = inbox.inTurn(() -> live.outline());
+        eventQueue.catchUp();
+        LiveTotalsSnapshot outline = eventQueue.inTurn(() -> live.outline());
         return new SpanSnapshotReader(bind(view), span, outline, silence, desk);
     }
 
@@ -409,19 +421,19 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
 
     /** While the totals are being worked on, their memory is given as it was last seen. */
     public Stats stats() {
-        inbox.inTurnIfFree(() -> memoryBytes = live.memoryBytes());
+        eventQueue.inTurnIfFree(() -> memoryBytes = live.memoryBytes());
         return new Stats(
                 kept.distinct().size(),
-                inbox.bytes(),
+                eventQueue.bytes(),
                 memoryBytes,
-                panes.files().bytes() + rollUp.panes().bytes(),
+                panes.files().index().bytes() + rollUp.panes().index().bytes(),
                 panes.files().lost()
                         + rollUp.panes().lost()
                         + retained.files().panes().lost(),
                 scanner.scannedMillis(),
                 rollUp.copied(),
                 rollUp.givenUp().size(),
-                retained.files().panes().bytes(),
+                retained.files().panes().index().bytes(),
                 retained.files().givenUp().size());
     }
 
@@ -429,7 +441,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
         List<SiteSpecializedView> before = kept.distinct();
         kept = kept.replacedBy(views, withLongWindows, parts.place);
         if (!before.equals(kept.distinct())) {
-            inbox.post(() -> live.keep(kept.distinct()));
+            eventQueue.post(() -> live.keep(kept.distinct()));
         }
     }
 

@@ -10,8 +10,9 @@ import skycube.cube.aggregate.EncodedTotals;
 import skycube.cube.aggregate.SliceAccumulator;
 
 /**
- * The totals of some of one slice's records, for some feeds. It is made from tallies at no cost, and codes them when
- * first asked, which shrinks them several times. Once coded, they can move off the heap. Safe for any thread.
+ * The totals of some of one slice's records, for some {@link LiveViewGeneration}s. It takes over their accumulators
+ * without copying, and encodes them when first asked, which shrinks them several times. Once encoded, they can move off
+ * the heap. Safe for any thread.
  */
 final class SliceLayer {
     private static final long CHUNK_OVERHEAD_BYTES = 96;
@@ -19,14 +20,14 @@ final class SliceLayer {
     private static final long SPILLED_BYTES = 300;
 
     private final Long2ObjectOpenHashMap<EncodedTotals> chunks = new Long2ObjectOpenHashMap<>();
-    private final List<LiveViewGeneration> feeds;
+    private final List<LiveViewGeneration> generations;
     private @Nullable Tallies tallies;
     private volatile @Nullable SpilledChunks spilled;
     private volatile long codedBytes;
 
-    /** @param feeds in the order of the tallies */
-    SliceLayer(List<LiveViewGeneration> feeds, Tallies tallies) {
-        this.feeds = feeds;
+    /** @param generations in the order of the accumulators */
+    SliceLayer(List<LiveViewGeneration> generations, Tallies tallies) {
+        this.generations = generations;
         this.tallies = tallies;
     }
 
@@ -35,11 +36,11 @@ final class SliceLayer {
         return codedBytes;
     }
 
-    synchronized Optional<EncodedTotals> chunk(LiveViewGeneration feed) {
+    synchronized Optional<EncodedTotals> chunk(LiveViewGeneration generation) {
         code();
         return spilled instanceof SpilledChunks moved
-                ? moved.find(feed.serial())
-                : Optional.ofNullable(chunks.get(feed.serial()));
+                ? moved.find(generation.serial())
+                : Optional.ofNullable(chunks.get(generation.serial()));
     }
 
     boolean canSpill() {
@@ -60,10 +61,10 @@ final class SliceLayer {
         if (tallies == null) {
             return;
         }
-        for (int view = 0; view < feeds.size(); view++) {
-            SliceAccumulator tally = tallies.byView()[view];
-            if (tally != null) {
-                chunks.put(feeds.get(view).serial(), tally.toChunk());
+        for (int view = 0; view < generations.size(); view++) {
+            SliceAccumulator accumulator = tallies.byView()[view];
+            if (accumulator != null) {
+                chunks.put(generations.get(view).serial(), accumulator.toChunk());
             }
         }
         codedBytes = chunks.values().stream()

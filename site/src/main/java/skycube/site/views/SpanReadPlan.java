@@ -10,8 +10,8 @@ import skycube.site.CommittedRecords;
 import skycube.site.RetentionHorizon;
 
 /**
- * The cheapest way to one view's totals for a span: the longest panes that fit, then memory, then the standing roll-up.
- * This class alone decides whether a site can still answer a span.
+ * Plans the cheapest way to read one view's totals for a span: the longest panes that fit, then memory, then the
+ * roll-up. This class alone decides whether a site can still answer a span.
  *
  * @param gaps the slices that hold records and that none of these has, ascending
  */
@@ -65,28 +65,28 @@ record SpanReadPlan(List<ChunkSource> sources, List<Long> gaps) {
      * @throws ExpiredException if a gap could not be filled from the records
      */
     static SpanReadPlan of(Extent extent, List<Shelf> shelves) {
-        var cover = new SpanReadPlan(new ArrayList<>(), new ArrayList<>());
+        var readPlan = new SpanReadPlan(new ArrayList<>(), new ArrayList<>());
         long covered = extent.span.start();
         for (long slice = extent.next(covered); slice < extent.span.end(); slice = extent.next(covered)) {
             List<Span> pieces = piecesAround(slice, extent, covered);
             Found found = slice < extent.keptFrom ? longest(pieces, shelves) : cheapest(pieces, shelves);
             if (found != null) {
-                cover.sources.add(found.source);
+                readPlan.sources.add(found.source);
             } else if (slice < extent.keptFrom) {
                 throw new ExpiredException(extent.span, extent.keptFrom);
             } else {
-                cover.gaps.add(slice);
+                readPlan.gaps.add(slice);
             }
             covered = found != null ? found.end : slice + Span.SLICE_MILLIS;
         }
-        return cover;
+        return readPlan;
     }
 
     /** Sources for all of the span from one shelf, if it has them. */
     static Optional<List<ChunkSource>> whole(Extent extent, Shelf shelf) {
         try {
             return Optional.of(of(extent, List.of(shelf)))
-                    .filter(cover -> cover.gaps.isEmpty())
+                    .filter(readPlan -> readPlan.gaps.isEmpty())
                     .map(SpanReadPlan::sources);
         } catch (ExpiredException _) {
             return Optional.empty();

@@ -13,8 +13,8 @@ import skycube.site.CommittedRecords;
 import skycube.site.SilentProducers;
 
 /**
- * One view over one span, sealed or not, as of one position of the log: what a question about the past needs. Whatever
- * is asked of it, and however much later, is about the same records.
+ * Reads one view over one span, sealed or not, for a one-time question. All its calls are about the same position of
+ * the log, however much later they come.
  *
  * <p>Looks take turns on one thread and leave no panes behind, so a costly one delays only other looks. Cancelling a
  * future stops its work. A future fails with {@link ExpiredException}, {@link RollUpPendingException},

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
+import skycube.cube.BinarySearch;
 import skycube.cube.aggregate.EncodedTotals;
 
 /**
@@ -42,17 +43,10 @@ record SpilledChunks(MemorySegment bytes, int count) {
     }
 
     Optional<EncodedTotals> find(long serial) {
-        for (int low = 0, high = count - 1; low <= high; ) {
-            int row = (low + high) >>> 1;
-            if (field(row, 0) == serial) {
-                return Optional.of(new EncodedTotals(part(row, 1), part(row, 2)));
-            } else if (field(row, 0) < serial) {
-                low = row + 1;
-            } else {
-                high = row - 1;
-            }
-        }
-        return Optional.empty();
+        int row = BinarySearch.firstIndex(count, each -> field(each, 0) >= serial);
+        return row < count && field(row, 0) == serial
+                ? Optional.of(new EncodedTotals(part(row, 1), part(row, 2)))
+                : Optional.empty();
     }
 
     private byte[] part(int row, int field) {

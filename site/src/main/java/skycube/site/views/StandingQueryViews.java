@@ -45,13 +45,13 @@ record StandingQueryViews(
         return new StandingQueryViews(next, List.copyOf(bound.values()), List.copyOf(rolled.values()), projections);
     }
 
-    /** The feeds of those that are ready, by the {@link View#id} that the uplink knows them by. */
+    /** The generations of the views that are ready, by the {@link View#id} that the uplink knows them by. */
     SortedMap<Long, LiveViewGeneration> readyIn(LiveTotalsSnapshot snapshot) {
         var ready = new TreeMap<Long, LiveViewGeneration>();
         for (Kept kept : byView.values()) {
-            LiveViewGeneration feed = snapshot.feeds().get(kept.bound.id());
-            if (feed != null) {
-                ready.put(kept.id, feed);
+            LiveViewGeneration generation = snapshot.generations().get(kept.bound.id());
+            if (generation != null) {
+                ready.put(kept.id, generation);
             }
         }
         return ready;

@@ -11,14 +11,15 @@ import skycube.cube.aggregate.ViewTimeSpecializer;
 
 /**
  * Finds the totals of a view that groups by the booked time, or tests it, among those of the same view without time. That
- * works for each slice, minute and hour which the view's steps and limits do not divide. For one thread at a time.
+ * works for each slice, minute and hour which the view's steps and limits do not divide. If only steps do,
+ * it looks among those of the view without its limits. For one thread at a time.
  */
 final class TimeViewTotalsFinder implements SpanReadPlan.Shelf {
     private static final ChunkSource NO_RECORDS = (_, _) -> {};
 
     private final View view;
     private final Function<SiteSpecializedView, SpanReadPlan.Shelf> shelves;
-    private final Map<View, SpanReadPlan.Shelf> byTimeless = new HashMap<>();
+    private final Map<View, SpanReadPlan.Shelf> byView = new HashMap<>();
 
     private TimeViewTotalsFinder(View view, Function<SiteSpecializedView, SpanReadPlan.Shelf> shelves) {
         this.view = view;
@@ -32,18 +33,40 @@ final class TimeViewTotalsFinder implements SpanReadPlan.Shelf {
                 : _ -> Optional.empty();
     }
 
+    /**
+     * The view under which a span's totals are best stored. It says as little about time as it can, so that the same chart over a
+     * later span finds them again. It is empty if no record of the span can count.
+     */
+    static Optional<SiteSpecializedView> storedAs(SiteSpecializedView asked, Span span) {
+        View view = asked.view();
+        if (!ViewTimeSpecializer.applies(view)) {
+            return Optional.of(asked);
+        }
+        View plain = ViewTimeSpecializer.of(view, span)
+                .map(ViewTimeSpecializer::timeless)
+                .orElseGet(() -> ViewTimeSpecializer.withoutSettledLimits(view, span));
+        return plain.filter().equals(Filter.NONE)
+                ? Optional.empty()
+                : Optional.of(new SiteSpecializedView(plain.id(), plain));
+    }
+
     @Override
     public Optional<ChunkSource> find(Span span) {
-        return ViewTimeSpecializer.of(view, span).flatMap(binding -> find(span, binding));
+        Optional<ViewTimeSpecializer> binding = ViewTimeSpecializer.of(view, span);
+        return binding.isPresent()
+                ? find(span, binding.get())
+                : shelfOf(ViewTimeSpecializer.withoutSettledLimits(view, span)).find(span);
+    }
+
+    private SpanReadPlan.Shelf shelfOf(View plain) {
+        return byView.computeIfAbsent(plain, _ -> shelves.apply(new SiteSpecializedView(plain.id(), plain)));
     }
 
     private Optional<ChunkSource> find(Span span, ViewTimeSpecializer binding) {
         if (binding.timeless().filter().equals(Filter.NONE)) {
             return Optional.of(NO_RECORDS);
         }
-        return byTimeless
-                .computeIfAbsent(
-                        binding.timeless(), timeless -> shelves.apply(new SiteSpecializedView(timeless.id(), timeless)))
+        return shelfOf(binding.timeless())
                 .find(span)
                 .map(source -> (part, reader) -> source.read(part, chunk -> reader.accept(binding.addTimeKeys(chunk))));
     }

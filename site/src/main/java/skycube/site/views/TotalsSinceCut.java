@@ -12,14 +12,20 @@ import skycube.cube.PartialTotals;
 import skycube.cube.aggregate.Aggregator.Tallies;
 import skycube.cube.aggregate.SliceAccumulator;
 
-/** What was totalled since the last cut, and who was in that cut. While nobody cuts it holds nothing. */
+/**
+ * Collects what was totalled since the last cut, and remembers which views were in that cut. It holds nothing while no
+ * cuts are taken.
+ */
 final class TotalsSinceCut {
     private final long maxBytes;
 
-    /** By the feed's serial, then by slice. A slice has several only if its tally was drained between two cuts. */
+    /**
+     * The increments, by the generation's serial and then by slice. A slice has several only if its accumulator was
+     * drained between two cuts.
+     */
     private Map<Long, SortedMap<Long, List<PartialTotals>>> waiting = new HashMap<>();
 
-    /** The feed that each view of the last cut came from, by {@link View#id}. */
+    /** The generation that each view of the last cut came from, by {@link View#id}. */
     private Map<Long, LiveViewGeneration> lastCut = Map.of();
 
     private boolean isCollecting;
@@ -29,14 +35,14 @@ final class TotalsSinceCut {
         this.maxBytes = maxBytes;
     }
 
-    void add(List<LiveViewGeneration> feeds, Tallies tallies) {
-        for (int view = 0; view < feeds.size() && isCollecting; view++) {
-            SliceAccumulator tally = tallies.byView()[view];
-            if (tally != null) {
-                waiting.computeIfAbsent(feeds.get(view).serial(), _ -> new TreeMap<>())
+    void add(List<LiveViewGeneration> generations, Tallies tallies) {
+        for (int view = 0; view < generations.size() && isCollecting; view++) {
+            SliceAccumulator accumulator = tallies.byView()[view];
+            if (accumulator != null) {
+                waiting.computeIfAbsent(generations.get(view).serial(), _ -> new TreeMap<>())
                         .computeIfAbsent(tallies.slice(), _ -> new ArrayList<>())
-                        .add(tally.partial());
-                bytes += tally.partial().memoryBytes() + SliceAccumulator.OVERHEAD_BYTES;
+                        .add(accumulator.partial());
+                bytes += accumulator.partial().memoryBytes() + SliceAccumulator.OVERHEAD_BYTES;
             }
         }
         if (bytes > maxBytes) {
@@ -58,9 +64,9 @@ final class TotalsSinceCut {
      */
     Supplier<Map<Long, SortedMap<Long, PartialTotals>>> cut(SortedMap<Long, LiveViewGeneration> ready) {
         var included = new TreeMap<>(ready);
-        lastCut.forEach((id, feed) -> {
+        lastCut.forEach((id, generation) -> {
             LiveViewGeneration now = included.get(id);
-            if (now != null && !(isCollecting && now.serial() == feed.serial())) {
+            if (now != null && !(isCollecting && now.serial() == generation.serial())) {
                 included.remove(id);
             }
         });
@@ -78,23 +84,23 @@ final class TotalsSinceCut {
     }
 
     private static Map<Long, SortedMap<Long, PartialTotals>> byView(
-            SortedMap<Long, LiveViewGeneration> feeds, Map<Long, SortedMap<Long, List<PartialTotals>>> parts) {
+            SortedMap<Long, LiveViewGeneration> generations, Map<Long, SortedMap<Long, List<PartialTotals>>> parts) {
         var byFeed = new HashMap<Long, SortedMap<Long, PartialTotals>>();
         var byView = new TreeMap<Long, SortedMap<Long, PartialTotals>>();
-        feeds.forEach((id, feed) -> byView.put(id, byFeed.computeIfAbsent(feed.serial(), serial -> {
+        generations.forEach((id, generation) -> byView.put(id, byFeed.computeIfAbsent(generation.serial(), serial -> {
             var bySlice = new TreeMap<Long, PartialTotals>();
             parts.getOrDefault(serial, Collections.emptySortedMap())
-                    .forEach((slice, partials) -> bySlice.put(slice, merge(feed, partials)));
+                    .forEach((slice, partials) -> bySlice.put(slice, merge(generation, partials)));
             return bySlice;
         })));
         return byView;
     }
 
-    private static PartialTotals merge(LiveViewGeneration feed, List<PartialTotals> partials) {
+    private static PartialTotals merge(LiveViewGeneration generation, List<PartialTotals> partials) {
         if (partials.size() == 1) {
             return partials.getFirst();
         }
-        PartialTotals merged = PartialTotals.empty(feed.view().view().shape());
+        PartialTotals merged = PartialTotals.empty(generation.view().view().shape());
         partials.forEach(merged::addAll);
         return merged;
     }

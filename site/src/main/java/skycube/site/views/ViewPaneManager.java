@@ -3,10 +3,9 @@ package skycube.site.views;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -19,8 +18,9 @@ import skycube.site.CommittedRecords;
 import skycube.site.PaneCopySource;
 
 /**
- * The panes of the views that are kept: written for each sealed slice, computed again where they lack, rolled up to
- * minutes and hours for long windows, and deleted when no window is likely to need them. Safe for any thread.
+ * Manages the pane files of the standing queries' views. It writes them for each sealed slice, recomputes missing ones,
+ * rolls them up to minutes and hours for long windows, and deletes them when no window is likely to need them. Safe for
+ * any thread.
  */
 final class ViewPaneManager {
     /** An old span's pane was computed again because somebody is about to read it. */
@@ -93,19 +93,18 @@ final class ViewPaneManager {
     }
 
     /**
-     * Computes a sealed slice that a view lacks, and in the same scan every kept view that is about to miss it too.
-     * Those that have it within a longer pane are spared, unless the asker does as well: then short windows are being
-     * read.
+     * Recomputes a sealed slice for a view that lacks it, and in the same scan for every other kept view that will miss
+     * it. Views that have the slice within a longer pane are skipped, unless the asking view has too, which shows that
+     * short windows are being read.
      */
     void repair(SiteSpecializedView asker, long slice, LiveTotalsSnapshot snapshot) {
         Span span = PaneLength.SLICE.around(slice);
         synchronized (lockOf(slice)) {
-            if (panes.find(asker, span).isEmpty()) {
+            if (!unstored(Stream.of(asker), span).isEmpty()) {
                 boolean sparesNone = isInLongerPane(asker, slice, snapshot);
                 Stream<SiteSpecializedView> others = lacking(kept.get().distinct(), span).stream()
-                        .filter(view ->
-                                view.id() != asker.id() && (sparesNone || !isInLongerPane(view, slice, snapshot)));
-                compute(span, Stream.concat(Stream.of(asker), others).toList(), snapshot);
+                        .filter(view -> sparesNone || !isInLongerPane(view, slice, snapshot));
+                compute(span, unstored(Stream.concat(Stream.of(asker), others), span), snapshot);
             }
         }
     }
@@ -114,7 +113,7 @@ final class ViewPaneManager {
      * The log goes on from here. A node without any panes cannot tell how long it was away, and takes it for an hour.
      */
     void noteReturn(long sealedBefore) {
-        long left = panes.latest().orElse(sealedBefore - PaneLength.HOUR.millis);
+        long left = panes.index().latest().orElse(sealedBefore - PaneLength.HOUR.millis);
         long from = Math.max(left, sealedBefore - retentionMillis(PaneLength.MINUTE));
         if (from < sealedBefore) {
             Arrays.stream(records.get().slices(new Span(from, sealedBefore))).forEach(missed::add);
@@ -169,7 +168,7 @@ final class ViewPaneManager {
     void deleteOldest(long bytes) {
         var oldest = new HashSet<PaneFileSet.Pane>();
         long left = bytes;
-        for (var all = panes.all().iterator(); left > 0 && all.hasNext(); ) {
+        for (var all = panes.index().all().iterator(); left > 0 && all.hasNext(); ) {
             PaneFileSet.Pane pane = all.next();
             oldest.add(pane);
             left -= pane.bytes();
@@ -190,26 +189,34 @@ final class ViewPaneManager {
     /** Takes the views whose shorter panes cover the span. The others are left to be repaired if anybody asks. */
     private void rollUp(Span span, LiveTotalsSnapshot snapshot) {
         var extent = SpanReadPlan.Extent.of(span, snapshot, records.get());
-        var sources = new HashMap<Long, List<ChunkSource>>();
-        var views = new ArrayList<SiteSpecializedView>();
-        for (SiteSpecializedView view : lacking(kept.get().rolledUp(), span)) {
-            SpanReadPlan.whole(extent, shelf(view, snapshot)).ifPresent(found -> {
-                views.add(view);
-                sources.put(view.id(), found);
-            });
+        record Merge(SiteSpecializedView view, List<ChunkSource> sources) {}
+        var merges = new LinkedHashMap<Long, Merge>();
+        for (SiteSpecializedView wanted : kept.get().rolledUp()) {
+            // The panes that were written live are of the view itself, and cannot give those that are shared.
+            unstored(Stream.of(wanted), span).stream()
+                    .flatMap(shared -> Stream.of(shared, wanted))
+                    .flatMap(view -> coverOf(view, extent, snapshot).map(sources -> new Merge(view, sources)).stream())
+                    .findFirst()
+                    .ifPresent(merge -> merges.putIfAbsent(merge.view.id(), merge));
         }
         write(
                 span,
-                views,
+                merges.values().stream().map(Merge::view).toList(),
                 snapshot,
-                writer -> views.forEach(
-                        view -> writer.addMerged(view, requireNonNull(sources.get(view.id())), scratchBytes)));
+                writer -> merges.values().forEach(merge -> writer.addMerged(merge.view, merge.sources, scratchBytes)));
+    }
+
+    private Optional<List<ChunkSource>> coverOf(
+            SiteSpecializedView view, SpanReadPlan.Extent extent, LiveTotalsSnapshot snapshot) {
+        SpanReadPlan.Shelf withoutTime = TimeViewTotalsFinder.of(view, plain -> shelf(plain, snapshot));
+        return SpanReadPlan.whole(
+                extent, piece -> shelf(view, snapshot).find(piece).or(() -> withoutTime.find(piece)));
     }
 
     /** Tries to copy the slice from the leader, and tells whether to try again later. */
     private boolean awaitsCopy(Span slice, LiveTotalsSnapshot snapshot) {
         Optional<PaneCopySource> source = leader.get();
-        if (source.isEmpty() || panes.hasFile(slice)) {
+        if (source.isEmpty() || panes.index().hasFile(slice)) {
             return false;
         }
         if (panes.copy(slice, source.get(), snapshot.sealedBefore())) {
@@ -242,6 +249,15 @@ final class ViewPaneManager {
 
     private List<SiteSpecializedView> lacking(List<SiteSpecializedView> views, Span span) {
         return views.stream().filter(view -> panes.find(view, span).isEmpty()).toList();
+    }
+
+    /** The panes that the span still needs to serve those views. */
+    private List<SiteSpecializedView> unstored(Stream<SiteSpecializedView> views, Span span) {
+        var byId = new LinkedHashMap<Long, SiteSpecializedView>();
+        lacking(views.toList(), span)
+                .forEach(view -> TimeViewTotalsFinder.storedAs(view, span)
+                        .ifPresent(stored -> byId.putIfAbsent(stored.id(), stored)));
+        return lacking(List.copyOf(byId.values()), span);
     }
 
     private boolean isInLongerPane(SiteSpecializedView view, long slice, LiveTotalsSnapshot snapshot) {

@@ -39,7 +39,7 @@ final class ViewReader {
 
     private final Supplier<CommittedRecords> records;
     private final ViewPaneManager panes;
-    private final RollUpReader standing;
+    private final RollUpReader rollUpReader;
     private final RetainedTotals retained;
     private final RecordScanner scanner;
     private final DecodedChunks decoded = new DecodedChunks();
@@ -51,7 +51,7 @@ final class ViewReader {
     ViewReader(
             Supplier<CommittedRecords> records,
             ViewPaneManager panes,
-            RollUpReader standing,
+            RollUpReader rollUpReader,
             RetainedTotals retained,
             RecordScanner scanner,
             RecordLister lister,
@@ -60,7 +60,7 @@ final class ViewReader {
         this.usableFrom = usableFrom;
         this.records = records;
         this.panes = panes;
-        this.standing = standing;
+        this.rollUpReader = rollUpReader;
         this.retained = retained;
         this.scanner = scanner;
         this.lister = lister;
@@ -82,7 +82,7 @@ final class ViewReader {
 
     PartialTotals totals(Ask ask, Cube.Overflow overflow) {
         if (ask.view.view().listsRecords()) {
-            return withCover(ask, cover -> lister.list(ask, cover));
+            return withCover(ask, readPlan -> lister.list(ask, readPlan));
         }
         return gather(
                         ask,
@@ -116,11 +116,11 @@ final class ViewReader {
     }
 
     private <T> T gather(Ask ask, ChunkPartSelector part, Supplier<T> empty, BiConsumer<T, EncodedTotals> add) {
-        return withCover(ask, cover -> {
+        return withCover(ask, readPlan -> {
             T gathered = empty.get();
             read(
                     ask,
-                    cover,
+                    readPlan,
                     part,
                     chunk -> add.accept(
                             gathered,
@@ -133,15 +133,15 @@ final class ViewReader {
     }
 
     /**
-     * Only {@link #cover} may call the span expired, unless its records are lost. Each failed attempt rules out a pane or some records, and no file of
+     * Only {@link #readPlan} may call the span expired, unless its records are lost. Each failed attempt rules out a pane or some records, and no file of
      * the roll-up is copied twice, so the attempts end.
      */
     private <T> T withCover(Ask ask, Function<SpanReadPlan, T> attempt) {
         var copied = new Copied();
         while (true) {
-            SpanReadPlan cover = cover(ask, copied);
+            SpanReadPlan readPlan = cover(ask, copied);
             try {
-                return attempt.apply(cover);
+                return attempt.apply(readPlan);
             } catch (LostPaneException | ExpiredException _) {
                 // Other totals may stand in for what has just gone. Part of it may have been counted, so start anew.
             } catch (LostRecordsException e) {
@@ -150,12 +150,12 @@ final class ViewReader {
         }
     }
 
-    private void read(Ask ask, SpanReadPlan cover, ChunkPartSelector part, Consumer<EncodedTotals> reader) {
-        for (ChunkSource source : cover.sources()) {
+    private void read(Ask ask, SpanReadPlan readPlan, ChunkPartSelector part, Consumer<EncodedTotals> reader) {
+        for (ChunkSource source : readPlan.sources()) {
             RecordScanner.requireWanted(ask.isAbandoned);
             source.read(part, reader);
         }
-        for (Span gap : cover.gapSpans()) {
+        for (Span gap : readPlan.gapSpans()) {
             var scan = new RecordScanner.Scan(gap, ask.snapshot.position(), ask.isAbandoned);
             scanner.chunks(scan, List.of(ask.view), (_, chunk) -> reader.accept(chunk));
         }
@@ -172,7 +172,7 @@ final class ViewReader {
                 return coverFromOwnFiles(ask);
             } catch (ExpiredException _) {
                 requireFreshSnapshot(ask);
-                if (!retained.copyLacking(ask, copied.retained) && !standing.copyLacking(ask, copied.standing)) {
+                if (!retained.copyLacking(ask, copied.retained) && !rollUpReader.copyLacking(ask, copied.standing)) {
                     return coverFromOwnFiles(ask); // Another thread may have copied the file meanwhile.
                 }
             }
@@ -199,9 +199,9 @@ final class ViewReader {
                         retained.shelf(ask.view, ask.snapshot),
                         panes.shelf(ask.view, ask.snapshot),
                         memory,
-                        standing.shelf(ask.view, ask.snapshot),
+                        rollUpReader.shelf(ask.view, ask.snapshot),
                         TimeViewTotalsFinder.of(ask.view, timeless -> panes.shelf(timeless, ask.snapshot)),
-                        TimeViewTotalsFinder.of(ask.view, timeless -> standing.shelf(timeless, ask.snapshot))));
+                        TimeViewTotalsFinder.of(ask.view, timeless -> rollUpReader.shelf(timeless, ask.snapshot))));
     }
 
     private SpanReadPlan.Extent extent(Ask ask) {

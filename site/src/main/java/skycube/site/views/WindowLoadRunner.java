@@ -16,8 +16,9 @@ import skycube.cube.aggregate.ComputedColumnProjection;
 import skycube.site.Cube;
 
 /**
- * Runs the uplink's loads and splits. Each kind has its own lane, so that neither an open window nor a percentile waits
- * behind a backlog. Slices that lack panes are first repaired, side by side, for all the views that will want them.
+ * Runs the uplink's loads and splits. Each kind has its own executor, or <em>lane</em>, so that neither an open window
+ * nor a percentile waits behind a backlog. Slices that lack panes are first recomputed in parallel, for all the views
+ * that will want them.
  */
 final class WindowLoadRunner {
     private static final Logger LOG = LoggerFactory.getLogger(WindowLoadRunner.class);

@@ -1,6 +1,5 @@
 /**
- * The cube's upper floor: the totals of each standing query's view, slice by slice. {@link skycube.site.views.SiteCube}
- * is the way in.
+ * Keeps the totals of each standing query's view, slice by slice. {@link skycube.site.views.SiteCube} is the way in.
  *
  * <p>Open slices are totalled in memory as the log commits. Sealed slices go to pane files, which are rolled up to
  * minutes and hours. Followers copy the leader's panes instead. All of it is derived: whatever is missing, damaged or too large to hold is computed again from the

@@ -27,7 +27,7 @@ class BinaryBodyTest {
 
     private final List<SiteLog.Submission> submitted = new ArrayList<>();
     private final BinaryBodyMaker maker = new BinaryBodyMaker(BinaryBodyMaker.offerOf(Schema.CDN));
-    private final IngestService intake = new IngestService(
+    private final IngestService ingest = new IngestService(
             Schema.CDN,
             () -> SiteTime.exactly(NOW),
             submission -> {
@@ -84,7 +84,7 @@ class BinaryBodyTest {
     }
 
     private void take(Format format, byte[] body) throws BodyException {
-        intake.take(new IngestService.Request(
+        ingest.take(new IngestService.Request(
                 new ByteArrayInputStream(body),
                 format,
                 BodyCompression.IDENTITY,

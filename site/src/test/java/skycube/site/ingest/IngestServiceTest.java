@@ -45,7 +45,7 @@ class IngestServiceTest {
 
     private final List<Submission> submitted = new CopyOnWriteArrayList<>();
     private long clock = NOW;
-    private final IngestService intake = new IngestService(Schema.CDN, () -> SiteTime.exactly(clock), this::append, 0);
+    private final IngestService ingest = new IngestService(Schema.CDN, () -> SiteTime.exactly(clock), this::append, 0);
 
     @Test
     void aBodyHasOneHashHoweverItIsCompressedAndAnotherBodyHasAnother() throws IOException {
@@ -100,9 +100,9 @@ class IngestServiceTest {
             }
         });
 
-        assertRefused(Reason.TOO_LARGE, () -> intake.take(request(endless, Format.NDJSON, encoding)));
+        assertRefused(Reason.TOO_LARGE, () -> ingest.take(request(endless, Format.NDJSON, encoding)));
         var twice = new SequenceInputStream(new ByteArrayInputStream(part), new ByteArrayInputStream(part));
-        intake.take(request(twice, Format.NDJSON, encoding));
+        ingest.take(request(twice, Format.NDJSON, encoding));
         assertThat(submitted.getFirst().batch().size()).isEqualTo(4);
     }
 
@@ -222,9 +222,9 @@ class IngestServiceTest {
             take(("oops " + body + "\n").repeat(500).getBytes(UTF_8), Format.NDJSON, BodyCompression.IDENTITY);
         }
 
-        assertThat(intake.rejectedLines().count()).isEqualTo(25_000);
-        assertThat(intake.rejectedLines().newestFirst()).hasSize(200);
-        assertThat(intake.rejectedLines().newestFirst().getFirst().line().excerpt())
+        assertThat(ingest.rejectedLines().count()).isEqualTo(25_000);
+        assertThat(ingest.rejectedLines().newestFirst()).hasSize(200);
+        assertThat(ingest.rejectedLines().newestFirst().getFirst().line().excerpt())
                 .isEqualTo("oops 49");
     }
 
@@ -233,7 +233,7 @@ class IngestServiceTest {
                 .isInstanceOfSatisfying(
                         BodyException.class, e -> assertThat(e.reason()).isEqualTo(reason));
         assertThat(submitted).isEmpty();
-        assertThat(intake.stats().heldBytes()).isZero();
+        assertThat(ingest.stats().heldBytes()).isZero();
     }
 
     private CompletableFuture<Outcome> append(Submission submission) {
@@ -242,7 +242,7 @@ class IngestServiceTest {
     }
 
     private Outcome take(byte[] body, Format format, BodyCompression encoding) throws BodyException {
-        return intake.take(request(new ByteArrayInputStream(body), format, encoding));
+        return ingest.take(request(new ByteArrayInputStream(body), format, encoding));
     }
 
     private static IngestService.Request request(InputStream body, Format format, BodyCompression encoding) {

@@ -177,7 +177,7 @@ class LineSyntaxTest {
 
     private static Submission take(Format format, LineSyntax syntax, String body) throws BodyException {
         var submitted = new ArrayList<Submission>();
-        var intake = new IngestService(
+        var ingest = new IngestService(
                 SCHEMA,
                 () -> SiteTime.exactly(NOW),
                 submission -> {
@@ -186,7 +186,7 @@ class LineSyntaxTest {
                 },
                 0);
         var bytes = new ByteArrayInputStream(body.getBytes(UTF_8));
-        intake.take(new IngestService.Request(
+        ingest.take(new IngestService.Request(
                 bytes, format, syntax, BodyCompression.IDENTITY, new IngestService.Sequence("edge", 1), "", null));
         return submitted.getFirst();
     }

@@ -24,7 +24,7 @@ class OtlpRequestTest {
     private static final String RECORD = "{\"timeUnixNano\": \"" + NOW + "000000\"}";
 
     private long heldAtTheLog;
-    private final IngestService intake = new IngestService(
+    private final IngestService ingest = new IngestService(
             Schema.CDN,
             () -> SiteTime.exactly(NOW),
             batch -> {
@@ -96,7 +96,7 @@ class OtlpRequestTest {
     }
 
     private long held() {
-        return intake.stats().heldBytes();
+        return ingest.stats().heldBytes();
     }
 
     private long heldWhenItStops(String start) {
@@ -119,7 +119,7 @@ class OtlpRequestTest {
 
     private Receipt take(InputStream body) throws IOException {
         return (Receipt)
-                intake.take(new IngestService.Request(body, Format.OTLP_JSON, BodyCompression.IDENTITY, null, "peer"));
+                ingest.take(new IngestService.Request(body, Format.OTLP_JSON, BodyCompression.IDENTITY, null, "peer"));
     }
 
     private static InputStream bytesOf(String body) {

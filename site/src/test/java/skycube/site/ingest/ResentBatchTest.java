@@ -41,7 +41,7 @@ class ResentBatchTest {
 
     private LogState state = new LogState(new MemoryRecords());
     private long clock = NOW;
-    private final IngestService intake = new IngestService(
+    private final IngestService ingest = new IngestService(
             new SiteSchema(Schema.CDN, () -> state.catalog()), () -> SiteTime.exactly(clock), this::append, 0);
 
     @BeforeEach
@@ -76,7 +76,7 @@ class ResentBatchTest {
         assertThat(send("lines", 1, lines, Format.NDJSON)).isEqualTo(ofLines);
         assertThat(send("array", 1, array, Format.JSON_ARRAY)).isEqualTo(ofArray);
         assertThat(send("array", 1, array, Format.NDJSON)).isEqualTo(ofArray);
-        assertThat(intake.stats().heldBytes()).isZero();
+        assertThat(ingest.stats().heldBytes()).isZero();
     }
 
     @Test
@@ -154,7 +154,7 @@ class ResentBatchTest {
     }
 
     private Receipt send(String producer, long sequence, String body, Format format) throws IOException {
-        Outcome outcome = intake.take(new IngestService.Request(
+        Outcome outcome = ingest.take(new IngestService.Request(
                 new ByteArrayInputStream(body.getBytes(UTF_8)),
                 format,
                 BodyCompression.IDENTITY,

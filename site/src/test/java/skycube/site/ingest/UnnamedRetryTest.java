@@ -47,7 +47,7 @@ class UnnamedRetryTest {
     private final Set<String> unreachable = new HashSet<>();
     private LogState log = new LogState(records);
     private long clock = NOW;
-    private final IngestService intake =
+    private final IngestService ingest =
             new IngestService(Schema.CDN, () -> SiteTime.exactly(clock), this::append, Long.MAX_VALUE);
 
     @BeforeEach
@@ -204,7 +204,7 @@ class UnnamedRetryTest {
     private Outcome take(UnsequencedRequest request) {
         try {
             var body = new ByteArrayInputStream(GOOD.getBytes(UTF_8));
-            return intake.take(new IngestService.Request(
+            return ingest.take(new IngestService.Request(
                     body, Format.NDJSON, LineSyntax.STRICT, BodyCompression.IDENTITY, null, "peer", request));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -23,7 +23,7 @@ class WrongClockTest {
 
     private final SiteClock clock = new SiteClock();
     private Now own = new Now(0, NOW);
-    private final IngestService intake = new IngestService(
+    private final IngestService ingest = new IngestService(
             Schema.CDN,
             () -> clock.time(own),
             batch -> CompletableFuture.completedFuture(
@@ -78,7 +78,7 @@ class WrongClockTest {
         assertThatThrownBy(() -> take(lines))
                 .isInstanceOfSatisfying(
                         BodyException.class, e -> assertThat(e.reason()).isEqualTo(BodyException.Reason.TIME_UNKNOWN));
-        assertThat(intake.rejectedLines().count()).isZero();
+        assertThat(ingest.rejectedLines().count()).isZero();
     }
 
     private static String at(long millis) {
@@ -88,6 +88,6 @@ class WrongClockTest {
     private Receipt take(String lines) throws IOException {
         var body = new ByteArrayInputStream(lines.getBytes(UTF_8));
         return (Receipt)
-                intake.take(new IngestService.Request(body, Format.NDJSON, BodyCompression.IDENTITY, null, "peer"));
+                ingest.take(new IngestService.Request(body, Format.NDJSON, BodyCompression.IDENTITY, null, "peer"));
     }
 }

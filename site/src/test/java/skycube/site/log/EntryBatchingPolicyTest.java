@@ -5,41 +5,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class EntryBatchingPolicyTest {
-    private final EntryBatchingPolicy pace = new EntryBatchingPolicy();
+    private final EntryBatchingPolicy batching = new EntryBatchingPolicy();
 
     @Test
     void producersThatAreOnTimeShareFewEntriesAndALoneOneDoesNotWait() {
-        pace.onProposed(4);
-        pace.onQueued(2, 30);
-        pace.onQueued(4, 80);
-        assertThat(pace.millis()).isEqualTo(90);
+        batching.onProposed(4);
+        batching.onQueued(2, 30);
+        batching.onQueued(4, 80);
+        assertThat(batching.millis()).isEqualTo(90);
 
-        pace.onProposed(1);
-        assertThat(pace.millis()).isEqualTo(40);
+        batching.onProposed(1);
+        assertThat(batching.millis()).isEqualTo(40);
     }
 
     @Test
     void producersWithABacklogAreNotHeldUp() {
-        pace.onProposed(4);
-        pace.onQueued(4, 25);
+        batching.onProposed(4);
+        batching.onQueued(4, 25);
 
-        assertThat(pace.millis()).isEqualTo(40);
+        assertThat(batching.millis()).isEqualTo(40);
     }
 
     @Test
     void oneEarlyEntryDoesNotMakePunctualProducersSeemBehind() {
-        pace.onProposed(8);
-        pace.onProposed(3);
-        pace.onQueued(3, 38);
+        batching.onProposed(8);
+        batching.onProposed(3);
+        batching.onQueued(3, 38);
 
-        assertThat(pace.millis()).isEqualTo(90);
+        assertThat(batching.millis()).isEqualTo(90);
     }
 
     @Test
     void theWaitIsNotAddedToThatForASlowDisk() {
-        pace.onProposed(4);
-        pace.onCommitted(95);
+        batching.onProposed(4);
+        batching.onCommitted(95);
 
-        assertThat(pace.millis()).isEqualTo(40);
+        assertThat(batching.millis()).isEqualTo(40);
     }
 }

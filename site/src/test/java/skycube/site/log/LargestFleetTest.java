@@ -17,6 +17,7 @@ import skycube.site.log.store.Checkpoint;
 import skycube.wire.CatalogMessage;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
+import skycube.wire.FleetSettings;
 import skycube.wire.FleetSite;
 import skycube.wire.LogHistory;
 import skycube.wire.MessageCodec;
@@ -37,7 +38,8 @@ class LargestFleetTest {
             IntStream.range(0, Fleet.MAX_SITES).mapToObj(LargestFleetTest::site).toList(),
             START,
             new SettingHistory(LongStream.rangeClosed(1, SettingHistory.MAX_ENTRIES)
-                    .mapToObj(number -> new SettingHistory.Entry(number, Fleet.regionOf(site(0)), longName(number)))
+                    .mapToObj(number ->
+                            new SettingHistory.Entry(number, FleetSettings.regionOf(site(0)), longName(number)))
                     .toList()));
 
     @Test

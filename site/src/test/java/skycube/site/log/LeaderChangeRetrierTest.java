@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import skycube.site.SiteLog.Health;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
+import skycube.site.SiteLog.Role;
 import skycube.site.SiteLog.Trouble;
 
 /** The leader dies at time 0. Its followers notice that after a second. */
@@ -16,8 +18,9 @@ class LeaderChangeRetrierTest {
     private static final Outcome RECEIPT = new Receipt(7, 1, 0, 0, List.of(), 0);
 
     private long millis;
+    private boolean isNamed = true;
     private long electedAt = 2_000;
-    private final LeaderChangeRetrier wait = new LeaderChangeRetrier(this::isElecting, () -> millis, next -> {
+    private final LeaderChangeRetrier wait = new LeaderChangeRetrier(() -> millis, next -> {
         millis += 100;
         next.run();
     });
@@ -37,6 +40,15 @@ class LeaderChangeRetrierTest {
     }
 
     @Test
+    void anUnnamedBatchIsSentAgainOnlyIfItIsSurelyUnsaved() {
+        isNamed = false;
+        assertThat(submit(this::outcomeNow)).isEqualTo(BatchAdmissionControl.UNCONFIRMED);
+
+        millis = 1_000;
+        assertThat(submit(this::outcomeNow)).isEqualTo(RECEIPT);
+    }
+
+    @Test
     void anyOtherRefusalComesAtOnce() {
         var overloaded = new Refusal(Trouble.OVERLOADED, "busy");
 
@@ -46,26 +58,29 @@ class LeaderChangeRetrierTest {
 
     @Test
     void aNewRequestWaitsOnlyDuringTheElection() {
-        wait.awaitLeader();
+        var _ = wait.awaitLeader(this::health);
         assertThat(millis).isZero();
 
         millis = 1_000;
-        wait.awaitLeader();
+        var _ = wait.awaitLeader(this::health);
         assertThat(millis).isEqualTo(electedAt);
     }
 
     private Outcome submit(Supplier<Outcome> log) {
-        return wait.submitUntilLed(() -> CompletableFuture.completedFuture(log.get()))
+        return wait.submitUntilLed(() -> CompletableFuture.completedFuture(log.get()), isNamed)
                 .join();
     }
 
     private Outcome outcomeNow() {
+        if (health().isElecting()) {
+            return LeaderChangeRetrier.NO_LEADER;
+        }
         return millis < electedAt
                 ? BatchAdmissionControl.UNCONFIRMED
                 : millis == electedAt ? Replica.NO_EPOCH : RECEIPT;
     }
 
-    private boolean isElecting() {
-        return millis >= 1_000 && millis < electedAt;
+    private Health health() {
+        return new Health(Role.FOLLOWER, "", millis >= 1_000 && millis < electedAt);
     }
 }

@@ -36,6 +36,7 @@ import skycube.site.log.store.SegmentStore;
 import skycube.wire.ClusterLayout;
 import skycube.wire.DeletedIds;
 import skycube.wire.Fleet;
+import skycube.wire.FleetSettings;
 import skycube.wire.FleetSite;
 import skycube.wire.LogHistory;
 import skycube.wire.QueryDefinition;
@@ -82,7 +83,7 @@ class MutatedLogTest {
         Fleet lossWithoutEpoch =
                 fleet().with(fleet().sites().getFirst().with(new FleetSite.DataLoss(START, START, LogHistory.EMPTY)));
         Fleet hubsWithoutList =
-                fleet().withHistory(new SettingHistory(List.of(new SettingHistory.Entry(1, Fleet.HUBS, ""))));
+                fleet().withHistory(new SettingHistory(List.of(new SettingHistory.Entry(1, FleetSettings.HUBS, ""))));
 
         for (Fleet fleet : List.of(lossWithoutEpoch, hubsWithoutList)) {
             assertThat(ForwardedCommands.refusal(

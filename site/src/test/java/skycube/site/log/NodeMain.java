@@ -35,7 +35,7 @@ import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.log.port.Tunnel;
-import skycube.site.log.state.FactsFromHubs;
+import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.RestoredLogVerdict;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.QueryDefinition;
@@ -98,7 +98,7 @@ final class NodeMain implements SiteLog.Listener {
 
     /** These sites have no hubs, so this stands in for one that finds no fault with a log on copied folders. */
     private void passCopyCheck() {
-        log.note(new FactsFromHubs(0, Optional.empty(), 0, RestoredLogVerdict.passed(log.history())));
+        log.note(new HubCheckResults(0, Optional.empty(), 0, RestoredLogVerdict.passed(log.history())));
     }
 
     public static void main(String[] arguments) throws Throwable {
@@ -251,10 +251,10 @@ final class NodeMain implements SiteLog.Listener {
 
     /** Has the log commit a request for its own newest mark. */
     private String vote() {
-        SealDigest mark = log.newestMark();
-        VoteReply reply = log.vote(new VoteRequest.ReadLog(1, List.of(mark.sealedBefore())))
+        SealDigest sealDigest = log.newestMark();
+        VoteReply reply = log.vote(new VoteRequest.ReadLog(1, List.of(sealDigest.sealedBefore())))
                 .join();
-        return String.valueOf(((VoteReply.LogRead) reply).found().contains(mark));
+        return String.valueOf(((VoteReply.LogRead) reply).found().contains(sealDigest));
     }
 
     private String remember(long id) {

@@ -17,7 +17,7 @@ final class CutAgeTest {
         }
     };
 
-    private final FrameScheduler feed = new FrameScheduler(
+    private final FrameScheduler scheduler = new FrameScheduler(
             FeedParts.of(
                     idleCube,
                     FrameCodec.STANDARD,
@@ -38,7 +38,11 @@ final class CutAgeTest {
 
     private long cutAgeInFrameAt(long millis) {
         var now = new Now(millis, millis);
-        feed.poll(_ -> {}, now);
-        return feed.build(0, 2_500_000, 150_000, now).orElseThrow().progress().cutAgeMillis();
+        scheduler.poll(_ -> {}, now);
+        return scheduler
+                .build(0, 2_500_000, 150_000, now)
+                .orElseThrow()
+                .progress()
+                .cutAgeMillis();
     }
 }

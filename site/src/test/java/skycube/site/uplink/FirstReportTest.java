@@ -38,7 +38,7 @@ final class FirstReportTest {
     private static final Now NOW = new Now(0, 65_000);
 
     private final AtomicLong clock = new AtomicLong();
-    private final FrameScheduler feed = new FrameScheduler(
+    private final FrameScheduler scheduler = new FrameScheduler(
             FeedParts.of(
                     new FloodedCube(),
                     FrameCodec.STANDARD,
@@ -51,7 +51,7 @@ final class FirstReportTest {
 
     @BeforeEach
     void beginTheLoadsOfTheOpenWindows() {
-        feed.demand(demands(), NOW);
+        scheduler.demand(demands(), NOW);
         assertThat(nextReports(NOW)).isEmpty();
         assertThat(nextReports(NOW)).isEmpty();
     }
@@ -80,13 +80,13 @@ final class FirstReportTest {
 
     private void askForTheEndedWindow(Now now) {
         var ask = new Ask(SMALL_VIEW, ENDED, true, List.of(), List.of(), List.of());
-        feed.onOrders(new Orders(FrameChainId.NONE, frames, List.of(), List.of(ask)), now);
-        feed.poll(_ -> {}, now);
-        feed.poll(_ -> {}, now);
+        scheduler.onOrders(new Orders(FrameChainId.NONE, frames, List.of(), List.of(ask)), now);
+        scheduler.poll(_ -> {}, now);
+        scheduler.poll(_ -> {}, now);
     }
 
     private List<Report> nextReports(Now now) {
-        Optional<FrameScheduler.Built> built = feed.build(frames, 2_500_000, Long.MAX_VALUE, now);
+        Optional<FrameScheduler.Built> built = scheduler.build(frames, 2_500_000, Long.MAX_VALUE, now);
         frames += built.isPresent() ? 1 : 0;
         return built.map(frame -> decoder.decode(frame.frame()).reports()).orElse(List.of());
     }

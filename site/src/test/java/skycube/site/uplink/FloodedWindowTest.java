@@ -59,17 +59,18 @@ class FloodedWindowTest {
             totals.groups().set(totals.groups().row(new GroupKeyBuilder().text(name + ".victim.example")), 0, records);
         }
         var cube = new SealedCube(Map.of(WINDOW, totals));
-        var feed = new FrameScheduler(
+        var scheduler = new FrameScheduler(
                 FeedParts.of(
                         cube, FrameCodec.STANDARD, Long.MAX_VALUE, OutboxBudget.UNLIMITED, Uplink.WORK_TAKES_NO_TIME),
                 NOW);
         var demand = new ViewDemand(VIEW, new WindowSeries(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
-        feed.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
+        scheduler.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
         var ask = new Ask(VIEW.id(), WINDOW, true, List.of(SendThreshold.OPEN), List.of(), List.of());
-        feed.onOrders(new Orders(FrameChainId.NONE, 0, List.of(), List.of(ask)), NOW);
-        feed.poll(notices::add, NOW);
-        feed.poll(notices::add, NOW);
-        byte[] frame = feed.build(0, 250_000, Long.MAX_VALUE, NOW).orElseThrow().frame();
+        scheduler.onOrders(new Orders(FrameChainId.NONE, 0, List.of(), List.of(ask)), NOW);
+        scheduler.poll(notices::add, NOW);
+        scheduler.poll(notices::add, NOW);
+        byte[] frame =
+                scheduler.build(0, 250_000, Long.MAX_VALUE, NOW).orElseThrow().frame();
         return FrameCodec.STANDARD.decoder().decode(frame).reports().getFirst();
     }
 }

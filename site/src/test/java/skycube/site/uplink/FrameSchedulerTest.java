@@ -40,7 +40,7 @@ final class FrameSchedulerTest {
     private static final Span WINDOW = new Span(0, 60_000);
     private static final Now NOW = new Now(0, 0);
 
-    private final FrameScheduler feed = feedOfFlood();
+    private final FrameScheduler scheduler = feedOfFlood();
     private final FrameCodec.Decoder decoder = FrameCodec.STANDARD.decoder();
     private long frames;
     private long framesRead;
@@ -69,7 +69,7 @@ final class FrameSchedulerTest {
                 .mapToObj(noise -> new GroupKey(keyOf(noise).toArray()))
                 .toList();
         var ask = new Ask(VIEW.id(), WINDOW, false, List.of(), names, List.of());
-        feed.onOrders(new Orders(FrameChainId.NONE, frames, List.of(), List.of(ask)), NOW);
+        scheduler.onOrders(new Orders(FrameChainId.NONE, frames, List.of(), List.of(ask)), NOW);
 
         assertThat(nextFrameBytes()).isBetween(10_000, 50_000);
     }
@@ -156,11 +156,12 @@ final class FrameSchedulerTest {
 
     private void steer(boolean awaited) {
         var steer = new Steer(VIEW.id(), WINDOW.length(), List.of(), false, List.of(), List.of(), List.of(), awaited);
-        feed.onOrders(new Orders(FrameChainId.NONE, frames, List.of(steer), List.of()), NOW);
+        scheduler.onOrders(new Orders(FrameChainId.NONE, frames, List.of(steer), List.of()), NOW);
     }
 
     private int nextFrameBytes() {
-        return feed.build(frames++, 250_000, Long.MAX_VALUE, NOW)
+        return scheduler
+                .build(frames++, 250_000, Long.MAX_VALUE, NOW)
                 .map(built -> built.frame().length)
                 .orElse(0);
     }
@@ -171,9 +172,9 @@ final class FrameSchedulerTest {
     }
 
     private static FrameScheduler feedOfFloods(List<Span> windows, OutboxBudget budget) {
-        FrameScheduler feed = feedOf(windows, budget, Long.MAX_VALUE);
-        askForAll(feed, windows, false);
-        return feed;
+        FrameScheduler scheduler = feedOf(windows, budget, Long.MAX_VALUE);
+        askForAll(scheduler, windows, false);
+        return scheduler;
     }
 
     private static FrameScheduler feedOf(List<Span> windows, OutboxBudget budget, long memoryBytes) {
@@ -184,20 +185,20 @@ final class FrameSchedulerTest {
             flood.groups().set(flood.groups().row(keyOf(random.nextLong())), 0, 2);
         }
         var cube = new SealedCube(windows.stream().collect(Collectors.toMap(window -> window, _ -> flood)));
-        var feed = new FrameScheduler(
+        var scheduler = new FrameScheduler(
                 FeedParts.of(cube, FrameCodec.STANDARD, memoryBytes, budget, Uplink.WORK_TAKES_NO_TIME), NOW);
         var demand = new ViewDemand(VIEW, new WindowSeries(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
-        feed.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
-        return feed;
+        scheduler.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
+        return scheduler;
     }
 
-    private static void askForAll(FrameScheduler feed, List<Span> windows, boolean restart) {
+    private static void askForAll(FrameScheduler scheduler, List<Span> windows, boolean restart) {
         List<Ask> asks = windows.stream()
                 .map(window -> new Ask(VIEW.id(), window, restart, List.of(SendThreshold.OPEN), List.of(), List.of()))
                 .toList();
-        feed.onOrders(new Orders(FrameChainId.NONE, 0, List.of(), asks), NOW);
-        feed.poll(_ -> {}, NOW); // Begins to load it.
-        feed.poll(_ -> {}, NOW);
+        scheduler.onOrders(new Orders(FrameChainId.NONE, 0, List.of(), asks), NOW);
+        scheduler.poll(_ -> {}, NOW); // Begins to load it.
+        scheduler.poll(_ -> {}, NOW);
     }
 
     private static GroupKeyBuilder keyOf(long noise) {

@@ -26,9 +26,10 @@ final class HubConnectionTest implements Connection {
             new FrameMessage.Origin(0, LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)), 0);
     private static final FrameChainId CHAIN = new FrameChainId(1, 0);
 
-    private final LinkCongestionController budget = new LinkCongestionController();
-    private final long firstRate = budget.bytesPerSecond();
-    private final HubConnection line = new HubConnection("fra", "east", _ -> this, new TreeMap<>(), budget);
+    private final LinkCongestionController congestion = new LinkCongestionController();
+    private final long firstRate = congestion.bytesPerSecond();
+    private final HubConnection hubConnection =
+            new HubConnection("fra", "east", _ -> this, new TreeMap<>(), congestion);
     private long time;
     private long waitAtHub;
     private long sentAt;
@@ -36,7 +37,8 @@ final class HubConnectionTest implements Connection {
     @BeforeEach
     void greet() {
         turn(0);
-        requireNonNull(line.dialing().sessionOn(this)).handle(new SessionMessage.Hello("east", 0, 0, 0, false));
+        requireNonNull(hubConnection.dialing().sessionOn(this))
+                .handle(new SessionMessage.Hello("east", 0, 0, 0, false));
         turn(0);
     }
 
@@ -44,21 +46,21 @@ final class HubConnectionTest implements Connection {
     void aSlowLinkLowersTheRate() {
         sendFrames(0, 2_000, 0);
 
-        assertThat(budget.bytesPerSecond()).isLessThan(firstRate / 10);
+        assertThat(congestion.bytesPerSecond()).isLessThan(firstRate / 10);
     }
 
     @Test
     void theTimeThatTheSiteTookOverAFrameIsNotTheLinks() {
         sendFrames(2_000, 100, 0);
 
-        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+        assertThat(congestion.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
     }
 
     @Test
     void norIsTheTimeForWhichAnAcknowledgementLayUnread() {
         sendFrames(0, 100, 2_000);
 
-        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+        assertThat(congestion.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
     }
 
     @Test
@@ -66,28 +68,28 @@ final class HubConnectionTest implements Connection {
         waitAtHub = 3_400;
         sendFrames(0, 3_500, 0);
 
-        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+        assertThat(congestion.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
     }
 
     @Test
     void aRateThatFellWhileTheHubKeptAFrameComesBack() {
-        line.send(frame(0), now());
+        hubConnection.send(frame(0), now());
         for (int turn = 0; turn < 160; turn++) {
             turn(50);
         }
-        assertThat(budget.bytesPerSecond()).isLessThan(firstRate / 10);
+        assertThat(congestion.bytesPerSecond()).isLessThan(firstRate / 10);
 
-        line.onDelivered(CHAIN, 1, 7_900, now());
-        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+        hubConnection.onDelivered(CHAIN, 1, 7_900, now());
+        assertThat(congestion.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
     }
 
     @Test
     void aFrameThatWaitsAtTheHubIsNotAheadOfTheNextOnTheLink() {
         for (int number = 0; number < 20; number += 2) {
-            line.send(frame(number), now());
+            hubConnection.send(frame(number), now());
             turn(50);
             turn(50);
-            line.send(
+            hubConnection.send(
                     new FrameMessage.EncodedFrame(
                             CHAIN,
                             number + 1,
@@ -97,11 +99,11 @@ final class HubConnectionTest implements Connection {
                             new byte[10]),
                     now());
             turn(50);
-            line.onDelivered(CHAIN, number + 1, 95, now());
-            line.onDelivered(CHAIN, number + 2, 45, now());
+            hubConnection.onDelivered(CHAIN, number + 1, 95, now());
+            hubConnection.onDelivered(CHAIN, number + 2, 45, now());
         }
 
-        assertThat(budget.bytesPerSecond()).isEqualTo(firstRate);
+        assertThat(congestion.bytesPerSecond()).isEqualTo(firstRate);
     }
 
     @Test
@@ -109,55 +111,55 @@ final class HubConnectionTest implements Connection {
         waitAtHub = 500;
         sendFrames(0, 2_500, 0);
 
-        assertThat(budget.bytesPerSecond()).isLessThan(firstRate / 10);
+        assertThat(congestion.bytesPerSecond()).isLessThan(firstRate / 10);
     }
 
     @Test
     void framesThatGoAgainForTheOtherHubTakeUpTheLinkAndDoNotRaiseItsRate() {
         sendFrames(0, 2_000, 0);
-        long rate = budget.bytesPerSecond();
+        long rate = congestion.bytesPerSecond();
 
         for (int number = 5; number < 10; number++) {
-            line.send(frame(number), now());
+            hubConnection.send(frame(number), now());
             turn(10);
-            line.onDelivered(CHAIN, 10, 0, now());
+            hubConnection.onDelivered(CHAIN, 10, 0, now());
         }
 
-        assertThat(budget.bytesPerSecond()).isEqualTo(rate);
-        assertThat(budget.hasRoom()).isFalse();
+        assertThat(congestion.bytesPerSecond()).isEqualTo(rate);
+        assertThat(congestion.hasRoom()).isFalse();
         turn(600_000 * 1_000L / rate);
-        assertThat(budget.hasRoom()).isTrue();
+        assertThat(congestion.hasRoom()).isTrue();
     }
 
     @Test
     void aHubThatComesUpLongAfterTheOtherIsGivenTimeToCatchUp() {
         HubConnection together = upAfter(1_000);
-        assertThat(together.hasJustReturned(line)).isFalse();
+        assertThat(together.hasJustReturned(hubConnection)).isFalse();
 
         HubConnection late = upAfter(60_000);
-        assertThat(late.hasJustReturned(line)).isTrue();
-        assertThat(line.hasJustReturned(late)).isFalse();
+        assertThat(late.hasJustReturned(hubConnection)).isTrue();
+        assertThat(hubConnection.hasJustReturned(late)).isFalse();
 
         time += 30_000;
         late.poll(1, Catalog.EMPTY, false, now());
-        assertThat(late.hasJustReturned(line)).isFalse();
+        assertThat(late.hasJustReturned(hubConnection)).isFalse();
     }
 
     @Test
     void onlyAReplyAfterASealShowsThatTheSiteHasTheCatalogOfThatTime() {
-        Session session = requireNonNull(line.session());
-        line.onOutlook(session, new FlowMessage.FlowControl(true, 0, true, 1, 1, List.of()));
+        Session session = requireNonNull(hubConnection.session());
+        hubConnection.onFlowControl(session, new FlowMessage.FlowControl(true, 0, true, 1, 1, List.of()));
 
         session.handle(new SessionMessage.Pulse());
-        assertThat(line.confirmCatalog(5_000, now())).isZero();
+        assertThat(hubConnection.confirmCatalog(5_000, now())).isZero();
         session.handle(new CatalogMessage.ChangesSent(5_000));
-        assertThat(line.confirmCatalog(10_000, now())).isEqualTo(5_000);
+        assertThat(hubConnection.confirmCatalog(10_000, now())).isEqualTo(5_000);
     }
 
     /** The hub hangs up after 7.5 s of silence, and a report that is due after 5 s may take seconds to build. */
     @Test
     void theHubHasJustHeardTheSiteWhenItsNextReportIsBegun() {
-        line.send(frame(0), now());
+        hubConnection.send(frame(0), now());
         while (time < 5_000) {
             turn(50);
         }
@@ -167,7 +169,7 @@ final class HubConnectionTest implements Connection {
 
     private HubConnection upAfter(long millis) {
         turn(millis);
-        var other = new HubConnection("fra", "west", _ -> this, new TreeMap<>(), budget);
+        var other = new HubConnection("fra", "west", _ -> this, new TreeMap<>(), congestion);
         other.poll(1, Catalog.EMPTY, false, now());
         requireNonNull(other.dialing().sessionOn(this)).handle(new SessionMessage.Hello("west", 0, 0, 0, false));
         other.poll(1, Catalog.EMPTY, false, now());
@@ -177,13 +179,13 @@ final class HubConnectionTest implements Connection {
     private void sendFrames(long buildMillis, long linkMillis, long unreadMillis) {
 
         for (int number = 0; number < 10; number++) {
-            line.send(frame(number), now());
+            hubConnection.send(frame(number), now());
             turn(buildMillis);
             for (long waited = 0; waited < linkMillis; waited += 50) {
                 turn(50);
             }
             time += unreadMillis;
-            line.onDelivered(CHAIN, number + 1, waitAtHub, now());
+            hubConnection.onDelivered(CHAIN, number + 1, waitAtHub, now());
             turn(0);
         }
     }
@@ -200,7 +202,7 @@ final class HubConnectionTest implements Connection {
 
     private void turn(long afterMillis) {
         time += afterMillis;
-        line.poll(1, Catalog.EMPTY, false, now());
+        hubConnection.poll(1, Catalog.EMPTY, false, now());
     }
 
     private Now now() {

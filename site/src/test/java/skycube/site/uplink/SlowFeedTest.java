@@ -76,14 +76,14 @@ final class SlowFeedTest {
     }
 
     private void report(SortedMap<Long, List<ViewDemand>> demands) {
-        var feed = new FrameScheduler(
+        var scheduler = new FrameScheduler(
                 FeedParts.of(new FloodedCube(), new SlowCodec(), Long.MAX_VALUE, OutboxBudget.UNLIMITED, () -> time),
                 now());
-        feed.demand(demands, now());
+        scheduler.demand(demands, now());
 
         for (long frame = 0, boldestBytes = 150_000; time < 50_000; time += 40) {
-            feed.poll(_ -> {}, now());
-            if (feed.build(frame, BYTES_PER_SECOND, boldestBytes, now()).orElse(null)
+            scheduler.poll(_ -> {}, now());
+            if (scheduler.build(frame, BYTES_PER_SECOND, boldestBytes, now()).orElse(null)
                     instanceof FrameScheduler.Built built) {
                 decoder.decode(built.frame()).reports().forEach(this::noteCoverage);
                 boldestBytes = Math.max(boldestBytes, 2L * built.frame().length);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Coarsener;
 import skycube.cube.Column;
@@ -27,8 +28,7 @@ final class WindowOutboxTest {
     private static final Span WINDOW = new Span(0, 60_000);
     private static final Now NOW = new Now(0, 0);
 
-    private final WindowOutbox outbox = new WindowOutbox(
-            WINDOW, SHAPE, new SendPolicy(new WantedPercentileBands()), new Coarsener(Schema.CDN, List.of()));
+    private final WindowOutbox outbox = newOutbox();
 
     @Test
     void theLastFewGroupsGoWhenAskedForTogetherWithSplits() {
@@ -60,6 +60,35 @@ final class WindowOutboxTest {
         }
 
         assertThat(sent).isEqualTo(600);
+    }
+
+    @Test
+    void overlappingWindowsAreChargedOnceForTheFloodThatTheyShare() {
+        List<WindowOutbox> windows =
+                Stream.generate(WindowOutboxTest::newOutbox).limit(4).toList();
+        windows.forEach(WindowOutbox::onFull);
+        long floodBytes = 0;
+        for (int refresh = 0; refresh < 2; refresh++) {
+            PartialTotals flood = PartialTotals.empty(SHAPE);
+            for (int name = 0; name < 20_000; name++) {
+                flood.groups()
+                        .set(
+                                flood.groups()
+                                        .row(new GroupKeyBuilder().text(refresh + "." + name + ".victim.example")),
+                                0,
+                                1);
+            }
+            windows.forEach(window -> window.add(new SharedTotalsDelta(flood, SHAPE)));
+            floodBytes += flood.memoryBytes();
+        }
+
+        long ownBytes = windows.getFirst().memoryBytes() - floodBytes;
+        assertThat(WindowOutbox.memoryBytesOf(windows)).isEqualTo(floodBytes + 4 * ownBytes);
+    }
+
+    private static WindowOutbox newOutbox() {
+        return new WindowOutbox(
+                WINDOW, SHAPE, new SendPolicy(new WantedPercentileBands()), new Coarsener(Schema.CDN, List.of()));
     }
 
     private Status drain() {

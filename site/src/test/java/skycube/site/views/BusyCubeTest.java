@@ -30,17 +30,17 @@ class BusyCubeTest {
 
     @Test
     void itsFiguresDoNotWaitForALongEvent() throws Exception {
-        var inbox = new LiveEventQueue(Thread::startVirtualThread, 1, () -> 0, () -> {});
+        var eventQueue = new LiveEventQueue(Thread::startVirtualThread, 1, () -> 0, () -> {});
         var hasBegun = new CompletableFuture<Void>();
         var mayEnd = new CompletableFuture<Void>();
         var readings = new AtomicInteger();
-        inbox.post(() -> {
+        eventQueue.post(() -> {
             hasBegun.complete(null);
             mayEnd.completeOnTimeout(null, 10, TimeUnit.SECONDS).join();
         });
         hasBegun.get();
 
-        inbox.inTurnIfFree(readings::incrementAndGet);
+        eventQueue.inTurnIfFree(readings::incrementAndGet);
 
         assertThat(mayEnd.complete(null)).as("the event was still under way").isTrue();
         assertThat(readings).hasValue(0);

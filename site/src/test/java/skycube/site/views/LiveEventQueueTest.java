@@ -7,20 +7,20 @@ import java.io.UncheckedIOException;
 import org.junit.jupiter.api.Test;
 
 class LiveEventQueueTest {
-    private final LiveEventQueue inbox = new LiveEventQueue(Runnable::run, 1 << 20, () -> 0, () -> {});
+    private final LiveEventQueue eventQueue = new LiveEventQueue(Runnable::run, 1 << 20, () -> 0, () -> {});
 
     /** A cut totals the records that wait, so one that finds no room has lost some of them. */
     @Test
     void nothingUsesTheTotalsAfterAnActionHasFailedInTheirMidst() {
         var noRoom = new UncheckedIOException(new IOException("no room"));
 
-        assertThatThrownBy(() -> inbox.inTurn(() -> {
+        assertThatThrownBy(() -> eventQueue.inTurn(() -> {
                     throw noRoom;
                 }))
                 .as("no caller may take it for a lack of room that passes")
                 .isInstanceOf(IllegalStateException.class)
                 .hasCause(noRoom);
-        assertThatThrownBy(() -> inbox.inTurn(() -> 0)).hasCause(noRoom);
-        assertThatThrownBy(() -> inbox.put(() -> {}, 1, true)).hasCause(noRoom);
+        assertThatThrownBy(() -> eventQueue.inTurn(() -> 0)).hasCause(noRoom);
+        assertThatThrownBy(() -> eventQueue.put(() -> {}, 1, true)).hasCause(noRoom);
     }
 }

@@ -73,6 +73,21 @@ class TimeColumnsTest {
     }
 
     @Test
+    void aRefreshedChartScansOnlyTheSlicesThatAreNewOrThatItsLimitsDivide() {
+        for (long step : List.of(1_000L, MINUTE)) {
+            var rig = new Rig(Rig.plain());
+            live(rig, 2 * MINUTE, Span.SLICE_MILLIS);
+
+            for (long from : List.of(START, START + 10_000)) {
+                View view = chart(BOOKED.inSteps(step, 0), new Filter.Between(BOOKED, from + 123, from + 90_123));
+                rig.assertLoads(view, new Span(from, from + 95_000));
+            }
+
+            assertThat(rig.scannedSlices()).isEqualTo(19 + 4);
+        }
+    }
+
+    @Test
     void aChartOutlivesItsRecordsAsFarAsItsStepsAndLimitsFitTheRollUp() {
         var rig = new Rig(Rig.rollingUp());
         rig.retention = new Retention(HOUR, 3 * HOUR, 100 * HOUR);

@@ -2,7 +2,10 @@ package skycube.wire.codec;
 
 import skycube.cube.Span;
 
-/** One view sends blocks that predict one another badly, so each sort has its own {@link TableCodingModel}s. */
+/**
+ * Sorts one view's blocks into kinds. Blocks of different kinds predict one another badly, so each kind has its own
+ * {@link TableCodingModel}s.
+ */
 enum BlockKind {
     /** Every group that has new records. */
     WHOLE,

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import skycube.cube.Span;
+import skycube.cube.ZigZag;
 
 /** Codes the small facts around the cells. Each {@link Field} is learned for all views together, and for those that are alike. */
 final class FieldCoder {
@@ -68,8 +69,7 @@ final class FieldCoder {
     }
 
     long signed(Field field, int detail, long value) {
-        long folded = number(field, detail, value << 1 ^ value >> 63);
-        return folded >>> 1 ^ -(folded & 1);
+        return ZigZag.decode(number(field, detail, ZigZag.encode(value)));
     }
 
     int below(Field field, int detail, int limit, int value) {

@@ -3,9 +3,10 @@ package skycube.wire.codec;
 import java.util.stream.IntStream;
 
 /**
- * Codes values of one kind, each with one symbol, given its expected mean and variance. Those choose one of the {@link ScaleChooser}, whose
- * shape is the context. A context begins with one of the {@link SymbolPriors}, and learns how the values really fall. All lanes of a chain
- * share the contexts, so a small view has nothing to learn by itself, and a hub has few tables to keep in its cache.
+ * Codes values of one kind, each with one symbol, given its expected mean and variance. From those the {@link
+ * ScaleChooser} picks a scale, whose shape is the context. A context begins with one of the {@link SymbolPriors}, and
+ * learns how the values really fall. All tables of a chain share the contexts, so a small view has nothing to learn by
+ * itself, and a hub has few tables to keep in its cache.
  */
 final class ForecastCoder {
     /** Stands for zero in what is learned: floats that decay towards zero itself get very slow. */

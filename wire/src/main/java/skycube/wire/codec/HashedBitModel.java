@@ -1,6 +1,7 @@
 package skycube.wire.codec;
 
 import java.util.stream.IntStream;
+import skycube.cube.ZigZag;
 
 /**
  * Learns how often a bit is set in each context, and codes numbers as such bits.
@@ -70,8 +71,7 @@ final class HashedBitModel {
     }
 
     long signed(RangeCoder coder, int kind, int own, long value) {
-        long folded = number(coder, kind, own, value << 1 ^ value >> 63);
-        return folded >>> 1 ^ -(folded & 1);
+        return ZigZag.decode(number(coder, kind, own, ZigZag.encode(value)));
     }
 
     /** Moves every context, so no slot may be in use. */

@@ -1,6 +1,6 @@
 package skycube.wire.codec;
 
-/** Codes which of a lane's known keys a table lists, if it does not give a count for them all. */
+/** Codes which of its {@link KnownKeys} a table lists, if it does not give a count for them all. */
 final class KeyPresenceCoder {
     static final int CONTEXTS = 16 * 3 * 2 * 12;
 

@@ -7,8 +7,8 @@ import skycube.cube.GroupKeyBuilder;
 import skycube.wire.KeyNumbers;
 
 /**
- * The keys that a {@link TableCodingModel} knows, in numbered slots: for each its {@link NameDictionary}, when it was listed, and some
- * floats in which the models keep what they have learned of it.
+ * The keys that a {@link TableCodingModel} knows, in numbered slots. A slot has the key's numbers in the {@link
+ * NameDictionary}, when it was listed, and some floats in which the models keep what they have learned of it.
  */
 final class KnownKeys {
     private static final int MAX_LISTINGS = 255;

@@ -4,8 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Codes the keys that are new to a lane, as the numbers of their {@link NameDictionary}. They ascend, so a key gives the first
- * column in which it differs from the one before it, the gap there, and the columns after that.
+ * Codes the keys that are new to a {@link TableCodingModel}, by their numbers in the {@link NameDictionary}. They
+ * ascend, so a key gives the first column in which it differs from the one before it, the gap there, and the columns
+ * after that.
  */
 final class NewKeyCoder {
     private static final int COLUMN = HashedBitModel.of(0, 301);

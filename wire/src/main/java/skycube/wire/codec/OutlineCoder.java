@@ -25,7 +25,7 @@ final class OutlineCoder {
     private final Int2ObjectOpenHashMap<List<ReportOutline>> recent = new Int2ObjectOpenHashMap<>();
 
     private long position;
-    /** Of the outline that is being spelled. */
+    /** How many windows the outline has that is being spelled. */
     private int windows;
 
     private long lastLength;

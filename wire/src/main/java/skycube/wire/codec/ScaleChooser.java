@@ -3,9 +3,9 @@ package skycube.wire.codec;
 import java.util.stream.IntStream;
 
 /**
- * Chooses how a value is cut into {@link ValueQuantizer}, from its expected mean and variance. A <em>scale</em> counts the steps either from
- * zero or to both sides of the mean. Its <em>shape</em> says how the values spread over them, and its <em>shift</em> how many of a
- * value's lowest bits are left out of that.
+ * Chooses how a value is cut into the steps of the {@link ValueQuantizer}, from its expected mean and variance. A
+ * <em>scale</em> counts the steps either from zero or to both sides of the mean. Its <em>shape</em> says how the values
+ * spread over them, and its <em>shift</em> how many of a value's lowest bits are left out of that.
  */
 final class ScaleChooser {
     /** The grades of a mean from zero. From the greatest on, the steps widen with the mean, and the same few shapes serve all. */

@@ -3,8 +3,9 @@ package skycube.wire.codec;
 import java.util.function.DoubleSupplier;
 
 /**
- * How much traffic a lane's table stands for. Time would not do, since a window's end cuts it unevenly and the load varies. Both ends
- * guess it from the {@link SharedTrafficVolume}. The encoder corrects that guess where this pays, no more finely than the cells can tell.
+ * How much traffic a table stands for. Time would not do, since a window's end cuts it unevenly and the load varies.
+ * Both ends guess it from the {@link SharedTrafficVolume}. The encoder corrects that guess where this pays, no more
+ * finely than the cells can tell.
  */
 final class TrafficVolume {
     private static final int CHANGE = HashedBitModel.of(0, 501);
@@ -89,7 +90,7 @@ final class TrafficVolume {
         return elapsed;
     }
 
-    /** Of this table and the earlier ones of its window. */
+    /** The volume of this table and of the earlier ones of its window. */
     float ofWindow() {
         return ofWindow;
     }

@@ -35,7 +35,7 @@ final class ViewCoder {
         boolean hadSteps;
         /** What its last {@link ReportOutline} was like. */
         int lastTraits;
-        /** That of its latest report. */
+        /** The position of its latest report. */
         long position;
 
         @Nullable
@@ -43,7 +43,7 @@ final class ViewCoder {
 
         long lastLaneSweeps;
 
-        /** That of the refresh before its latest. */
+        /** The position of the refresh before its latest. */
         private long earlierPosition;
         /** The places of the views that last came after a top-up of this one, and after a refresh. */
         private int afterTopUp;

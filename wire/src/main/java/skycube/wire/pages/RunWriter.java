@@ -52,7 +52,7 @@ final class RunWriter {
         }
     }
 
-    /** Of the pages that have ended. */
+    /** The size of the pages that have ended. */
     long bytes() {
         return bytes;
     }

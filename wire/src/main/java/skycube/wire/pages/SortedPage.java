@@ -2,7 +2,6 @@ package skycube.wire.pages;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * Some thousands of groups, as {@link PageFormat} packs them.
@@ -27,19 +26,5 @@ public record SortedPage(byte[] end, byte[] bytes) {
 
     public static long bytesOf(List<SortedPage> pages) {
         return pages.stream().mapToLong(SortedPage::size).sum();
-    }
-
-    /** The first of so many pages that passes the test, or their number if none does. All later ones must pass it too. */
-    public static int search(int pages, IntPredicate test) {
-        int low = 0;
-        for (int high = pages; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (test.test(middle)) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        return low;
     }
 }

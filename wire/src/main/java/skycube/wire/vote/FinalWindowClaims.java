@@ -10,9 +10,10 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
 /**
- * Which windows may have a final answer, and who would have it. A <i>claimant</i> is one unbroken life of one hub's folder. It
- * holds every final that it has shown, so it can say that a window which it claimed has none. A hub whose folder may be empty, old
- * or a copy begins a new life under a new random number, and nobody speaks for its earlier claims any more.
+ * Says which windows may have a final answer, and which hub would have it. A <em>claimant</em> is a hub for as long as
+ * its folder is known to be intact. It holds every final that it has shown, so it can say that a window which it
+ * claimed has none. A hub whose folder may be empty, old or a copy becomes a new claimant with a new random number, and
+ * nobody can vouch for its earlier claims any more.
  *
  * <p>It may hold more than was put in, but never less. A window that is claimed without cause can only be kept from a second final.
  *

@@ -9,6 +9,6 @@ public record SealDigest(long sealedBefore, int digest) {
     /** No seal is later than this, in slices. */
     public static final long LAST_SLICE = 1L << 44;
 
-    /** That of a log before its first seal. */
+    /** The digest of a log before its first seal. */
     public static final SealDigest NONE = new SealDigest(0, 0);
 }

@@ -11,9 +11,9 @@ import java.util.stream.IntStream;
  * Marks that all lie on one history of a site's log. It keeps the newest ones, and fewer and fewer of the older, which
  * tell roughly when another history parted from this one.
  *
- * @param marks the oldest first, at most {@link #MAX_MARKS}
+ * @param sealDigests the oldest first, at most {@link #MAX_MARKS}
  */
-public record SealDigestHistory(List<SealDigest> marks) {
+public record SealDigestHistory(List<SealDigest> sealDigests) {
     public static final int MAX_MARKS = 48;
     public static final SealDigestHistory EMPTY = new SealDigestHistory(List.of());
 
@@ -21,30 +21,30 @@ public record SealDigestHistory(List<SealDigest> marks) {
     public static final int DENSE_MARKS = 24;
 
     public SealDigestHistory {
-        marks = List.copyOf(marks);
+        sealDigests = List.copyOf(sealDigests);
     }
 
     public boolean isEmpty() {
-        return marks.isEmpty();
+        return sealDigests.isEmpty();
     }
 
     public SealDigest newest() {
-        return marks.isEmpty() ? SealDigest.NONE : marks.getLast();
+        return sealDigests.isEmpty() ? SealDigest.NONE : sealDigests.getLast();
     }
 
-    public boolean contains(SealDigest mark) {
-        return marks.contains(mark);
+    public boolean contains(SealDigest sealDigest) {
+        return sealDigests.contains(sealDigest);
     }
 
     public List<Long> times() {
-        return marks.stream().map(SealDigest::sealedBefore).toList();
+        return sealDigests.stream().map(SealDigest::sealedBefore).toList();
     }
 
     /** The caller vouches that those marks lie on the same history. */
     public SealDigestHistory with(Collection<SealDigest> more) {
         var byTime = new TreeMap<Long, SealDigest>();
-        more.forEach(mark -> byTime.put(mark.sealedBefore(), mark));
-        marks.forEach(mark -> byTime.put(mark.sealedBefore(), mark));
+        more.forEach(sealDigest -> byTime.put(sealDigest.sealedBefore(), sealDigest));
+        sealDigests.forEach(sealDigest -> byTime.put(sealDigest.sealedBefore(), sealDigest));
         var all = new ArrayList<>(byTime.values());
         while (all.size() > MAX_MARKS) {
             all.remove(leastMissed(all));
@@ -53,13 +53,13 @@ public record SealDigestHistory(List<SealDigest> marks) {
     }
 
     /** Finds the mark without which the gap would be smallest for its age. */
-    private static int leastMissed(List<SealDigest> marks) {
-        long newest = marks.getLast().sealedBefore();
-        return IntStream.range(1, marks.size() - DENSE_MARKS)
+    private static int leastMissed(List<SealDigest> sealDigests) {
+        long newest = sealDigests.getLast().sealedBefore();
+        return IntStream.range(1, sealDigests.size() - DENSE_MARKS)
                 .boxed()
                 .min(Comparator.comparingDouble(
-                        i -> (double) (newest - marks.get(i - 1).sealedBefore())
-                                / (newest - marks.get(i + 1).sealedBefore())))
+                        i -> (double) (newest - sealDigests.get(i - 1).sealedBefore())
+                                / (newest - sealDigests.get(i + 1).sealedBefore())))
                 .orElseThrow();
     }
 }

@@ -69,7 +69,7 @@ final class RoundTripTest {
 
     /** The last checksum stands for every byte of its chain. If this fails, the version in the magic must change. */
     @ParameterizedTest(name = "{0} bytes of memory")
-    @CsvSource({"20000, f6322425", "41943040, de16bec6"})
+    @CsvSource({"20000, 79a85534", "41943040, b249fea9"})
     void thisVersionWritesTheSameBytesOnEveryMachine(long memoryBytes, String checksum) {
         byte[] last = sendRandomFrames(new LearningCodec(memoryBytes), 1);
         assertThat(HexFormat.of().formatHex(last, last.length - 4, last.length)).isEqualTo(checksum);

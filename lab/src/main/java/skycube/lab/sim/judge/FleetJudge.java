@@ -97,6 +97,16 @@ public final class FleetJudge {
                 .isPresent();
     }
 
+    public boolean isWrittenOff(String site) {
+        return newest().flatMap(fleet -> fleet.site(site))
+                .flatMap(FleetSite::writeOff)
+                .isPresent();
+    }
+
+    public boolean isMember(String site) {
+        return newest().flatMap(fleet -> fleet.site(site)).isPresent();
+    }
+
     public boolean hasNoSiteLeft() {
         return newest().filter(fleet ->
                         fleet.sites().stream().allMatch(site -> site.writeOff().isPresent()))
@@ -170,6 +180,13 @@ public final class FleetJudge {
         return histories.stream()
                 .anyMatch(history -> history.name().equals(site)
                         && history.mayHaveLostUnseen(revision.answer().window(), revision.through(site)));
+    }
+
+    /** Whether some final has counted that site in a window that ends after that time. */
+    public boolean hasFinalAfter(String site, long time) {
+        return finals.entrySet().stream()
+                .anyMatch(known -> known.getKey().window().end() > time
+                        && known.getValue().revision().isComplete(site));
     }
 
     /** Whether some final has counted that site beyond that position of its log. */
@@ -265,8 +282,10 @@ public final class FleetJudge {
     /** Notes when a hub is out of touch with so many sites that the rest may be no quorum. */
     private void lookForQuorum(Fleet fleet) {
         long now = world.timeline().now();
-        List<FleetSite> voters =
-                fleet.sites().stream().filter(site -> site.writeOff().isEmpty()).toList();
+        List<FleetSite> voters = fleet.voters().stream()
+                .flatMap(name -> fleet.site(name).stream())
+                .filter(site -> site.writeOff().isEmpty())
+                .toList();
         for (SimulatedHub hub : world.hubs()) {
             long heard = voters.stream()
                     .filter(site -> site.isInServiceAt(now)

@@ -108,7 +108,7 @@ public final class FullyReadAnswer {
     }
 
     /**
-     * The contract's four rules, and that final stays final.
+     * The four rules against regress, and that final stays final.
      *
      * @param withdrawn sites whose records an operator has taken out in between; the rows may then change in any way
      */

@@ -14,8 +14,6 @@ import skycube.wire.Fleet;
 final class HubDataLossTracker {
     /** Hubs that have exchanged messages for this long have compared their finals. */
     private static final long COMPARING_MILLIS = 5_000;
-    /** Nodes that are connected speak more often. */
-    private static final long SILENCE_MILLIS = 2_000;
 
     private final World world;
     private final Map<SimulatedHub, Long> inDoubtAt = new HashMap<>();
@@ -34,7 +32,7 @@ final class HubDataLossTracker {
             if (!hub.disk().isKnownCurrent() || !isListed) {
                 inDoubtAt.put(hub, now);
             }
-            if (hub.serving().isEmpty() || !hearsOther(hub)) {
+            if (hub.serving().isEmpty() || !hub.hearsOtherHub()) {
                 apartAt = now;
             }
         }
@@ -49,11 +47,5 @@ final class HubDataLossTracker {
     boolean mayLackFinals(SimulatedHub hub, long apartMillis) {
         return inDoubtAt.getOrDefault(hub, Long.MIN_VALUE) > comparedAt
                 || world.timeline().now() - comparedAt > apartMillis;
-    }
-
-    private boolean hearsOther(SimulatedHub hub) {
-        SimulatedHub other = world.hubs().get(1 - world.hubs().indexOf(hub));
-        return world.network().deliveredAt(other.name(), hub.name())
-                > world.timeline().now() - SILENCE_MILLIS;
     }
 }

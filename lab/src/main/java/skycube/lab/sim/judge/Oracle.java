@@ -45,7 +45,7 @@ public final class Oracle {
                 .toList();
     }
 
-    /** @param mustBeOfUse whether the contract's floors for degraded answers bind just now */
+    /** @param mustBeOfUse whether the promised floors for degraded answers bind just now */
     public FullyReadAnswer check(Answer answer, boolean mustBeOfUse, long now) {
         var revision = new FullyReadAnswer(question, answer, now);
         revision.requireWellFormed();

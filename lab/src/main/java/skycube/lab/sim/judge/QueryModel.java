@@ -64,11 +64,20 @@ public record QueryModel(
                 + (limit.isEmpty() ? "" : " LIMIT " + limit.getAsInt());
     }
 
+    public boolean usesRegion() {
+        return sql().contains("region");
+    }
+
+    /** Whether what the sites total depends on their regions, and not only which of them are asked. */
+    public boolean testsRegionAtSites() {
+        return where.sql().contains("region") && where.sql().contains(" OR ");
+    }
+
     boolean listsAll() {
         return atLeast.isEmpty() && limit.isEmpty();
     }
 
-    /** Whether the contract has it exact in open windows, unless it is "bounded". */
+    /** Whether it must be exact in open windows, unless it is "bounded". */
     public boolean isPlainListing() {
         return listsAll() && values.stream().noneMatch(SelectedValue::isPercentile);
     }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** The contract's floors on what a degraded answer shows of skewed traffic. */
+/** Checks that a degraded answer shows as much of skewed traffic as is promised. */
 record UsefulnessJudge(QueryModel question, FullyReadAnswer revision, List<BoundedRow> truth) {
     private static final double LARGE_SHARE = 0.0002;
 

@@ -23,7 +23,7 @@ record WindowRegions(Map<String, String> changed) {
                     .filter(change -> change.from() <= window.start())
                     .forEach(change -> changed.put(site.name(), change.region()));
         }
-        return changed.isEmpty() || !question.sql().contains("region") ? UNCHANGED : new WindowRegions(changed);
+        return changed.isEmpty() || !question.usesRegion() ? UNCHANGED : new WindowRegions(changed);
     }
 
     SiteLocation place(SiteLocation first) {

@@ -21,6 +21,9 @@ import skycube.wire.TopologyRefusedException;
 
 /** The real {@link Hub} on a simulated machine and disk. */
 public final class SimulatedHub {
+    /** Nodes that are connected speak more often. */
+    private static final long SILENCE_MILLIS = 2_000;
+
     private final World world;
     private final SplittableRandom random;
     private final SimulatedProcess machine;
@@ -30,7 +33,7 @@ public final class SimulatedHub {
     private int disksLost;
     private @Nullable Hub hub;
     private ClusterLayout file;
-    private CatalogSigner keys = SimulatedCatalogSigner.FIRST;
+    private CatalogSigner signer = SimulatedCatalogSigner.FIRST;
     private Optional<String> lostHub = Optional.empty();
     /** A fault and an operator may both have stopped it. It runs again once each has started it. */
     private int stops;
@@ -71,7 +74,7 @@ public final class SimulatedHub {
 
     /** It has those secrets from its next start on. */
     public void setKeys(CatalogSigner next) {
-        keys = next;
+        signer = next;
     }
 
     /** From its next start on, it runs with that {@code --lost}, or without. */
@@ -103,7 +106,7 @@ public final class SimulatedHub {
                 file,
                 name(),
                 disk,
-                keys,
+                signer,
                 world.network().dialer(machine),
                 FrameCodec.STANDARD,
                 machine.executor(),
@@ -174,6 +177,12 @@ public final class SimulatedHub {
     public Optional<Hub> serving() {
         return Optional.ofNullable(hub)
                 .filter(it -> machine.isRunning() && it.waitingFor().isEmpty());
+    }
+
+    public boolean hearsOtherHub() {
+        SimulatedHub other = world.hubs().get(1 - world.hubs().indexOf(this));
+        return world.network().deliveredAt(other.name(), name())
+                > world.timeline().now() - SILENCE_MILLIS;
     }
 
     /** What its health check would say that it waits for. */

@@ -34,11 +34,11 @@ import skycube.site.views.CubeSettings;
 import skycube.site.views.MemoryPaneStore;
 import skycube.site.views.SiteCube;
 import skycube.sql.Plan;
+import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.Catalog;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
 import skycube.wire.FrameCodec;
-import skycube.wire.KeptFrom;
 import skycube.wire.LinkCongestionController;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
@@ -178,8 +178,8 @@ public final class SimulatedNode implements CatalogAndVoteLog {
     }
 
     @Override
-    public KeptFrom keptFrom() {
-        return state.fleetNews().keptFrom();
+    public AddedFieldStartTimes keptFrom() {
+        return state.hubCheckResults().keptFrom();
     }
 
     /** The one by which it would parse a body now. */
@@ -224,7 +224,7 @@ public final class SimulatedNode implements CatalogAndVoteLog {
     }
 
     long confirmEpoch() {
-        return requireNonNull(uplink).confirmEpoch(state.fleetNews().checkedEpoch());
+        return requireNonNull(uplink).confirmEpoch(state.hubCheckResults().checkedEpoch());
     }
 
     RestoredLogVerdict copyCheck() {

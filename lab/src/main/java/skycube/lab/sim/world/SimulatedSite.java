@@ -12,7 +12,7 @@ import skycube.site.Retention;
 import skycube.site.RollUpCopySource;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.FactsFromHubs;
+import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.RollUpProgress;
 import skycube.site.log.state.RollUpQuorum;
@@ -196,9 +196,9 @@ public final class SimulatedSite {
     }
 
     private void noteChecksOfLog(SimulatedNode leader) {
-        var news = new FactsFromHubs(0, Optional.empty(), leader.confirmEpoch(), leader.copyCheck());
-        if (!log.state().fleetNews().with(news).equals(log.state().fleetNews())) {
-            commit(new Command.NoteFleetNews(news));
+        var hubChecks = new HubCheckResults(0, Optional.empty(), leader.confirmEpoch(), leader.copyCheck());
+        if (!log.state().hubCheckResults().with(hubChecks).equals(log.state().hubCheckResults())) {
+            commit(new Command.NoteFleetNews(hubChecks));
         }
     }
 

@@ -8,7 +8,10 @@ import skycube.site.log.state.SealPolicy;
 import skycube.site.uplink.Uplink;
 import skycube.wire.Endpoint;
 
-/** The places at which a test can come between the product's parts, to plant a bug or to watch. Each does nothing. */
+/**
+ * The places at which a test can come between the product's parts, to plant a bug or to watch. By default each does
+ * nothing.
+ */
 public interface TestHooks extends Network.Tap {
     TestHooks UNTOUCHED = new TestHooks() {};
 

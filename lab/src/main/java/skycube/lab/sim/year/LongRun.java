@@ -32,7 +32,7 @@ public final class LongRun {
 
     /** These have an entry for each hour of the roll-up, which {@link ResourceGrowthGauge#SITE_HEAP} allows for. */
     private static final Set<String> HOLDERS_OF_HOURS = Set.of(
-            "site PaneFileSet.bySpan",
+            "site PaneIndex.bySpan",
             "site SealHistory.times",
             "site SealHistory.positions",
             "site SealHistory.lateBefore");

@@ -49,7 +49,7 @@ class LongRunTest {
                         parts.layout(),
                         parts.name(),
                         new KeepingFinals(parts.store()),
-                        parts.keys(),
+                        parts.signer(),
                         parts.dialer(),
                         parts.codec(),
                         parts.workers(),

@@ -34,7 +34,7 @@ public final class Tunnel implements Closeable {
     /** A node that has lost its power closes nothing. A link's two ends each send a pulse far more often than this. */
     private static final long SILENCE_SECONDS = 20;
 
-    /** An ended tunnel keeps its connection for this long, so that the reason reaches the other end. */
+    /** Closes an ended tunnel's connection after a delay, so that the reason reaches the other end. */
     private static final Executor AFTER_LINGERING =
             CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 

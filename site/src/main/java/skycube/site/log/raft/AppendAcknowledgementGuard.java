@@ -44,16 +44,17 @@ final class AppendAcknowledgementGuard {
     }
 
     private final RaftServer server;
-    private final RollbackGuard gate;
+    private final RollbackGuard rollbackGuard;
     private final SlowVoteTimeoutPolicy votes;
     private final Runnable storeMark;
     private final Lock step = new ReentrantLock(true);
 
     /** @param storeMark stores the node's term, and records its mark with the gate */
-    AppendAcknowledgementGuard(RaftServer server, RollbackGuard gate, SlowVoteTimeoutPolicy votes, Runnable storeMark) {
+    AppendAcknowledgementGuard(
+            RaftServer server, RollbackGuard rollbackGuard, SlowVoteTimeoutPolicy votes, Runnable storeMark) {
         this.votes = votes;
         this.server = server;
-        this.gate = gate;
+        this.rollbackGuard = rollbackGuard;
         this.storeMark = storeMark;
     }
 
@@ -98,7 +99,7 @@ final class AppendAcknowledgementGuard {
 
     /** The leader sends the rest again. */
     private AppendEntriesRequestProto usablePart(AppendEntriesRequestProto request) {
-        if (gate.hasAllRecords()) {
+        if (rollbackGuard.hasAllRecords()) {
             return request;
         }
         var committed = request.getEntriesList().stream()

@@ -10,8 +10,8 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
 
 /**
- * Ratis's timeouts, stretched as {@link SlowVoteTimeoutPolicy} says. A follower's never are, so a failed leader is noticed as soon as ever. Ratis
- * reads its settings only once, so this takes the place of what it has read.
+ * Lengthens Ratis's election timeouts as {@link SlowVoteTimeoutPolicy} says. A follower's stay as they are, so a failed
+ * leader is noticed as soon as ever. Ratis reads its settings only once, so this object replaces what it has read.
  */
 record ElectionTimeouts(DivisionProperties usual, DivisionInfo node, SlowVoteTimeoutPolicy votes)
         implements DivisionProperties {

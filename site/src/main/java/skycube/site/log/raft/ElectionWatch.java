@@ -2,7 +2,7 @@ package skycube.site.log.raft;
 
 import java.time.Duration;
 
-/** Checks Ratis's elections by what this node's own requests for votes have brought. Safe for any thread. */
+/** Watches Ratis's elections through the replies to this node's own requests for votes. Safe for any thread. */
 final class ElectionWatch {
     /** A candidate sends a request every few seconds, apart from the time that it takes to store its term. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);

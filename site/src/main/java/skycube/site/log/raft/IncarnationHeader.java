@@ -3,15 +3,16 @@ package skycube.site.log.raft;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 
 /**
- * Names the {@link NodeIncarnationTable} of sender and receiver in the header of each Raft request, and checks them on arrival.
- * They travel in a list that Ratis uses only in its clients' requests.
+ * Names the {@linkplain NodeIncarnationTable incarnations} of sender and receiver in the header of each Raft request,
+ * and checks them on arrival. They travel in a list that Ratis uses only in its clients' requests.
  */
-record IncarnationHeader(NodeIncarnationTable incarnations, RollbackGuard gate) {
+record IncarnationHeader(NodeIncarnationTable incarnations, RollbackGuard rollbackGuard) {
     /** A node that has stepped aside names no sender, so its requests are refused and it cannot go on leading. */
     RaftRpcRequestProto address(RaftRpcRequestProto header) {
         long sender = incarnations.claimed();
         return header.toBuilder()
-                .addRepliedCallIds(incarnations.hasJoined() && !gate.isAside() ? sender : NodeIncarnationTable.NONE)
+                .addRepliedCallIds(
+                        incarnations.hasJoined() && !rollbackGuard.isAside() ? sender : NodeIncarnationTable.NONE)
                 .addRepliedCallIds(incarnations.of(header.getReplyId().toStringUtf8()))
                 .build();
     }

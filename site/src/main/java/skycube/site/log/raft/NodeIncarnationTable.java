@@ -24,16 +24,16 @@ public final class NodeIncarnationTable {
     private static final int RANDOM_BITS = 20;
 
     private final String self;
-    private final SharedMemoryMark hint;
+    private final SharedMemoryMark memoryMark;
     private final Map<String, Long> peers = new HashMap<>();
     private long recalled;
     private long claimed = NONE;
     private volatile boolean hasJoined;
 
-    public NodeIncarnationTable(String self, SharedMemoryMark hint) {
+    public NodeIncarnationTable(String self, SharedMemoryMark memoryMark) {
         this.self = self;
-        this.hint = hint;
-        peers.putAll(hint.recallIncarnations());
+        this.memoryMark = memoryMark;
+        peers.putAll(memoryMark.recallIncarnations());
         recalled = peers.containsKey(self) ? peers.remove(self) : NONE;
         save();
     }
@@ -103,7 +103,7 @@ public final class NodeIncarnationTable {
     private void save() {
         Map<String, Long> all = ofPeers();
         all.put(self, hasJoined ? claimed : recalled);
-        hint.write(all);
+        memoryMark.write(all);
     }
 
     public static void write(Map<String, Long> byNode, ByteWriter out) {

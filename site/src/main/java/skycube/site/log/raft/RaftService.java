@@ -16,7 +16,9 @@ import skycube.site.log.port.PeerSocket;
  * Answers the other nodes' Raft requests. Each must pass the {@link RollbackGuard} and its {@link IncarnationHeader}, and then goes to the
  * {@link AppendAcknowledgementGuard}. Ratis's client and admin requests have no way in.
  */
-record RaftService(IncarnationHeader envelope, AppendAcknowledgementGuard confirmations) implements LogPort.Service {
+record RaftService(
+        IncarnationHeader incarnationHeader, AppendAcknowledgementGuard acknowledgementGuard, LeaderHangUpWatch hangUps)
+        implements LogPort.Service {
     // The kinds of request. Each payload is Ratis's own message.
     static final int APPEND = 0;
     static final int VOTE = 1;
@@ -26,16 +28,24 @@ record RaftService(IncarnationHeader envelope, AppendAcknowledgementGuard confir
         MessageLite make() throws IOException;
     }
 
-    static boolean admits(RollbackGuard gate, RequestVoteRequestProto vote) {
+    static boolean admits(RollbackGuard rollbackGuard, RequestVoteRequestProto vote) {
         var last = vote.getCandidateLastEntry();
-        return gate.admitsCandidate(
+        return rollbackGuard.admitsCandidate(
                 vote.getCandidateTerm(), new EntryId(last.getTerm(), last.getIndex()), vote.getPreVote());
     }
 
     @Override
     public void serve(PeerSocket socket) throws IOException {
-        while (true) {
-            socket.write(replyTo(socket.read()));
+        try {
+            while (true) {
+                NodeMessage request = socket.read();
+                if (request.kind() != VOTE) {
+                    hangUps.onLeaderHeard(socket);
+                }
+                socket.write(replyTo(request));
+            }
+        } finally {
+            hangUps.onEnded(socket);
         }
     }
 
@@ -48,37 +58,40 @@ record RaftService(IncarnationHeader envelope, AppendAcknowledgementGuard confir
     }
 
     private MessageLite answer(NodeMessage request) throws IOException {
-        RollbackGuard gate = envelope.gate();
+        RollbackGuard rollbackGuard = incarnationHeader.rollbackGuard();
         var in = UnsafeByteOperations.unsafeWrap(request.payload()).newCodedInput();
         in.enableAliasing(true); // The entries share the payload, which nobody writes to.
         return switch (request.kind()) {
             case APPEND -> {
                 var append = AppendEntriesRequestProto.parseFrom(in);
                 yield answerIf(
-                        gate.admitsLeader(append.getLeaderTerm()),
+                        rollbackGuard.admitsLeader(append.getLeaderTerm()),
                         append.getServerRequest(),
-                        () -> confirmations.appendEntries(append));
+                        () -> acknowledgementGuard.appendEntries(append));
             }
             case VOTE -> {
                 var vote = RequestVoteRequestProto.parseFrom(in);
-                yield answerIf(admits(gate, vote), vote.getServerRequest(), () -> confirmations.requestVote(vote));
+                yield answerIf(
+                        admits(rollbackGuard, vote),
+                        vote.getServerRequest(),
+                        () -> acknowledgementGuard.requestVote(vote));
             }
             case INSTALL -> {
                 var install = InstallSnapshotRequestProto.parseFrom(in);
                 yield answerIf(
-                        gate.admitsLeader(install.getLeaderTerm()),
+                        rollbackGuard.admitsLeader(install.getLeaderTerm()),
                         install.getServerRequest(),
-                        () -> confirmations.installSnapshot(install));
+                        () -> acknowledgementGuard.installSnapshot(install));
             }
             default -> throw new ProtocolException("there is no request of kind " + request.kind());
         };
     }
 
     private MessageLite answerIf(boolean isAdmitted, RaftRpcRequestProto header, Answer answer) throws IOException {
-        if (isAdmitted && envelope.isCurrent(header)) {
+        if (isAdmitted && incarnationHeader.isCurrent(header)) {
             MessageLite reply = answer.make();
             // The sender's successor may have been told this node's mark while the request was under way.
-            if (envelope.isCurrent(header)) {
+            if (incarnationHeader.isCurrent(header)) {
                 return reply;
             }
         }

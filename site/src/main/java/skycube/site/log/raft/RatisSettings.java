@@ -16,7 +16,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
-/** Where Ratis's defaults do not fit. */
+/** The settings in which a site's log differs from Ratis's defaults. */
 final class RatisSettings {
     static final RaftGroupId GROUP = RaftGroupId.valueOf(UUID.fromString("00000000-0000-4000-8000-000000000001"));
 

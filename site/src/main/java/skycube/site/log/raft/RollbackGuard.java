@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a node to the promises of its former self, which its disk may have forgotten.
+ * Keeps a node from breaking the promises that it made to Raft before a restart, even if its disk has lost them.
  *
  * <p>Raft is safe because a node never votes twice in a term, never follows a leader older than a term it has seen, and
  * never votes for a log that lacks what it has acknowledged. An old, empty or damaged disk breaks all three, and an old
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Safe for any thread.
  */
 public final class RollbackGuard {
-    private final SharedMemoryMark hint;
+    private final SharedMemoryMark memoryMark;
     private final BooleanSupplier hasAllRecords;
     private volatile @Nullable ProgressMark floor;
     private volatile boolean isAside;
@@ -28,8 +28,8 @@ public final class RollbackGuard {
     private ProgressMark shown = ProgressMark.NONE;
 
     /** @param hasAllRecords while it is false, the node follows a leader but has no part in elections or commits */
-    public RollbackGuard(SharedMemoryMark hint, BooleanSupplier hasAllRecords) {
-        this.hint = hint;
+    public RollbackGuard(SharedMemoryMark memoryMark, BooleanSupplier hasAllRecords) {
+        this.memoryMark = memoryMark;
         this.hasAllRecords = hasAllRecords;
     }
 
@@ -39,14 +39,14 @@ public final class RollbackGuard {
 
     /** Call it whenever Ratis is about to read the disk anew. */
     public synchronized void beforeStart() throws IOException {
-        Optional<ProgressMark> known = floor == null ? hint.recall() : Optional.of(shown);
+        Optional<ProgressMark> known = floor == null ? memoryMark.recall() : Optional.of(shown);
         if (known.isPresent()) {
             setFloor(known.get());
         }
     }
 
     public synchronized void setFloor(ProgressMark newFloor) throws IOException {
-        hint.begin(newFloor);
+        memoryMark.begin(newFloor);
         shown = newFloor;
         floor = newFloor;
     }
@@ -78,7 +78,7 @@ public final class RollbackGuard {
     synchronized void willShow(ProgressMark mark) {
         ProgressMark raised = shown.max(mark);
         if (floor != null && !raised.equals(shown)) {
-            hint.write(raised);
+            memoryMark.write(raised);
             shown = raised;
         }
     }

@@ -50,7 +50,7 @@ public final class RunningRatisServer implements Closeable {
             List<Member> members,
             Path folder,
             NodeTls tls,
-            RollbackGuard gate,
+            RollbackGuard rollbackGuard,
             NodeIncarnationTable incarnations,
             LogPort port,
             LogPort.Service calls,
@@ -66,12 +66,13 @@ public final class RunningRatisServer implements Closeable {
     private final ElectionWatch elections = new ElectionWatch();
     private final SlowVoteTimeoutPolicy votes = new SlowVoteTimeoutPolicy();
     private final User user;
-    private final RollbackGuard gate;
+    private final RollbackGuard rollbackGuard;
     private final RaftFolder folder;
     private final StateMachineAdapter machine;
     private final RatisCacheEvictionFix segmentCache = new RatisCacheEvictionFix();
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final LeaderHangUpWatch hangUps;
 
     /** Repairs the folder. Nothing runs before {@link #start}. */
     public RunningRatisServer(Parts parts, EntryId checkpoint) throws IOException {
@@ -83,9 +84,9 @@ public final class RunningRatisServer implements Closeable {
 
         this.folder = folder;
         user = parts.user();
-        gate = parts.gate();
-        gate.beforeStart();
-        folder.prepare(checkpoint, gate.floor().map(ProgressMark::term).orElse(0L));
+        rollbackGuard = parts.rollbackGuard();
+        rollbackGuard.beforeStart();
+        folder.prepare(checkpoint, rollbackGuard.floor().map(ProgressMark::term).orElse(0L));
         machine = new StateMachineAdapter(
                 user, folder, checkpoint, this::recordMark, () -> elections.requireWon(term()), this::allowEviction);
         server = RaftServer.newBuilder()
@@ -100,6 +101,7 @@ public final class RunningRatisServer implements Closeable {
                 .build();
         division = server.getDivision(RatisSettings.GROUP);
         ElectionTimeouts.install(division, votes);
+        hangUps = new LeaderHangUpWatch(division, votes);
     }
 
     /** Deletes all entries in that folder, on which no server may be running. */
@@ -161,6 +163,11 @@ public final class RunningRatisServer implements Closeable {
 
     public Optional<String> leader() {
         return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+    }
+
+    /** Whether the connection of the {@link #leader} has just ended, so that an election is near. */
+    public boolean hasLeaderHungUp() {
+        return hangUps.hasLeaderHungUp();
     }
 
     public long term() {
@@ -236,10 +243,10 @@ public final class RunningRatisServer implements Closeable {
 
     private Parameters parameters(Parts parts) {
         var parameters = new Parameters();
-        var envelope = new IncarnationHeader(parts.incarnations(), gate);
+        var incarnationHeader = new IncarnationHeader(parts.incarnations(), rollbackGuard);
         parameters.put(
                 Transport.GUARD,
-                new Transport.Guard(parts, envelope, elections, votes, this::recordMark),
+                new Transport.Guard(parts, incarnationHeader, elections, votes, () -> hangUps, this::recordMark),
                 Transport.Guard.class);
 
         return parameters;
@@ -258,7 +265,7 @@ public final class RunningRatisServer implements Closeable {
             }
             throw new UncheckedIOException(e);
         }
-        gate.willShow(new ProgressMark(term, flushed.max(machine.checkpoint())));
+        rollbackGuard.willShow(new ProgressMark(term, flushed.max(machine.checkpoint())));
     }
 
     /** A leader may be heard before {@link #start} returns, and entries may be read before any is heard. */

@@ -22,10 +22,11 @@ import skycube.cube.FileOperations;
 import skycube.cube.SharedMemoryFolder;
 
 /**
- * The highest {@link ProgressMark} that a node has shown, kept where it outlives the process but not the machine: in shared
- * memory. Losing it costs only time. It counts only beside a data folder that the same run has stamped, so a folder
- * that has been in use elsewhere since, or belongs to a new site at the same path, is not misled by it. An old copy of
- * the folder may still fit an old hint, so a peer must confirm the hint too: see {@link NodeIncarnationTable}.
+ * Keeps the highest {@link ProgressMark} that a node has shown in shared memory, which outlives the process but not the
+ * machine. This <em>hint</em> may be lost at the cost only of time. It counts only beside a data folder that the same
+ * run has stamped, so it cannot mislead a folder that has been in use elsewhere since, or a new site's at the same
+ * path. An old copy of the folder may still fit an old hint, so a peer must confirm the hint too: see {@link
+ * NodeIncarnationTable}.
  *
  * <pre>
  * version:1 run:8 term:8 lastTerm:8 lastIndex:8 folder count (node incarnation:8)* checksum:8

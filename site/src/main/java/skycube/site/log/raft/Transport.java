@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -48,9 +49,10 @@ final class Transport implements RaftServerRpc {
     /** @param beforeSend stores the node's term, and records its mark with the gate */
     record Guard(
             RunningRatisServer.Parts parts,
-            IncarnationHeader envelope,
+            IncarnationHeader incarnationHeader,
             ElectionWatch elections,
             SlowVoteTimeoutPolicy votes,
+            Supplier<LeaderHangUpWatch> hangUps,
             Runnable beforeSend) {}
 
     /** Ratis makes it by name. */
@@ -80,15 +82,14 @@ final class Transport implements RaftServerRpc {
     }
 
     private final Guard guard;
-    private final RaftService service;
+    private final AppendAcknowledgementGuard acknowledgementGuard;
     private final Map<String, RaftCaller> callers;
     private final AtomicBoolean isOffered = new AtomicBoolean();
 
     private Transport(RaftServer server, Guard guard) {
         this.guard = guard;
-        service = new RaftService(
-                guard.envelope(),
-                new AppendAcknowledgementGuard(server, guard.envelope().gate(), guard.votes(), guard.beforeSend()));
+        acknowledgementGuard = new AppendAcknowledgementGuard(
+                server, guard.incarnationHeader().rollbackGuard(), guard.votes(), guard.beforeSend());
         callers = guard.parts().members().stream()
                 .collect(Collectors.toMap(
                         LogConfig.Member::name,
@@ -98,8 +99,8 @@ final class Transport implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         guard.elections().onAsking();
-        if (!guard.envelope().incarnations().hasJoined()
-                || !RaftService.admits(guard.envelope().gate(), request)
+        if (!guard.incarnationHeader().incarnations().hasJoined()
+                || !RaftService.admits(guard.incarnationHeader().rollbackGuard(), request)
                 || request.getPreVote() && !guard.votes().mayStand()) {
             return RequestVoteReplyProto.newBuilder()
                     .setServerReply(RaftRpcReplyProto.newBuilder()
@@ -175,6 +176,8 @@ final class Transport implements RaftServerRpc {
     @Override
     public void start() {
         isOffered.set(true);
+        var service = new RaftService(
+                guard.incarnationHeader(), acknowledgementGuard, guard.hangUps().get());
         guard.parts().port().offer(ConnectionPurpose.RAFT, service);
         guard.parts().port().offer(ConnectionPurpose.CALLS, guard.parts().calls());
     }
@@ -202,6 +205,8 @@ final class Transport implements RaftServerRpc {
             throw new IOException("the topology has no node " + peer);
         }
         return caller.call(
-                kind, withHeader.apply(guard.envelope().address(header)).build(), patience);
+                kind,
+                withHeader.apply(guard.incarnationHeader().address(header)).build(),
+                patience);
     }
 }

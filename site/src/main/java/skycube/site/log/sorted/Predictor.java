@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.ZigZag;
 
 /**
  * Turns a run of numbers into small ones that are not negative, and back.
@@ -71,7 +72,7 @@ record Predictor(Kind kind, long least, long range) {
             case DIFFERENCE -> {
                 long value = least;
                 for (int i = 0; i < residuals.length; i++) {
-                    value += residuals[i] >>> 1 ^ -(residuals[i] & 1);
+                    value += ZigZag.decode(residuals[i]);
                     residuals[i] = value;
                 }
             }
@@ -88,7 +89,7 @@ record Predictor(Kind kind, long least, long range) {
     private long residualOf(long value, long before) {
         return switch (kind) {
             case OFFSET -> value - least;
-            case DIFFERENCE -> (value - before) << 1 ^ (value - before) >> 63;
+            case DIFFERENCE -> ZigZag.encode(value - before);
             case RISE -> wrapped(value - before);
         };
     }

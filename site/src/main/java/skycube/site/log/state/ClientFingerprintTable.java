@@ -5,8 +5,9 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
 /**
- * Names that clients have asked the site to remember. A shipper marks each file whose lines it sends, so that it can
- * notice a lost state. Marks are kept apart from producers, so any number of them costs no producer its place.
+ * Remembers the fingerprints that clients have given the site. A shipper gives one for each file whose lines it sends,
+ * so that it can notice when it has lost its own state. They are kept apart from the producers' names, so no number of
+ * them crowds out a producer.
  */
 final class ClientFingerprintTable {
     /** At most 12 MB, with the longest names. Beyond this many, the oldest mark is forgotten early. */

@@ -9,7 +9,7 @@ import skycube.wire.VoteRequest;
 
 /** What a log entry can ask for. */
 public sealed interface Command {
-    /** @param encoded the batch as it travelled, which the archive stores as it is */
+    /** @param encoded the batch as it travelled, which the segments store unchanged */
     record Save(SiteLog.Submission submission, byte[] encoded) implements Command {}
 
     /**
@@ -42,7 +42,7 @@ public sealed interface Command {
     /** A hub asks the site as a voter. {@link LogState#vote} gives the reply. */
     record Vote(VoteRequest request) implements Command {}
 
-    record NoteFleetNews(FactsFromHubs news) implements Command {}
+    record NoteFleetNews(HubCheckResults hubChecks) implements Command {}
 
     /**
      * A leader's first command in its term. See {@link LogHistory}.

@@ -27,7 +27,7 @@ import skycube.wire.SignedEntry;
  * 6 like 3, for an epoch that begins on folders that may be old
  * 7 before keepFrom neededFrom
  * 8 asOf keepFrom neededFrom
- * 9 news     see {@link FactsFromHubs}
+ * 9 news     see {@link HubCheckResults}
  * 10 count digest:8*
  * 11 request     see {@link ControlMessageCodec}
  * 20 request     see {@link LeaseRequestCodec}
@@ -64,7 +64,7 @@ public final class CommandCodec {
             }
             case Command.Forget(List<Long> digests) -> out.oneByte(10).list(digests, out::fixed);
             case Command.Vote(var request) -> out.oneByte(11).bytes(ControlMessageCodec.encode(request));
-            case Command.NoteFleetNews(FactsFromHubs news) -> news.write(out.oneByte(9));
+            case Command.NoteFleetNews(HubCheckResults hubChecks) -> hubChecks.write(out.oneByte(9));
             case Command.BeginEpoch(long term, long id, long startMillis, Folders folders, boolean endsSegment) ->
                 out.oneByte(kindOfEpochOn(folders))
                         .varint(term)
@@ -94,7 +94,7 @@ public final class CommandCodec {
             case 40 -> readEpoch(Folders.COPIED, in);
             case 7 -> new Command.Seal(in.varint(), in.varint(), in.varint());
             case 8 -> new Command.Expire(in.varint(), in.varint(), in.varint());
-            case 9 -> new Command.NoteFleetNews(FactsFromHubs.read(in));
+            case 9 -> new Command.NoteFleetNews(HubCheckResults.read(in));
             case 11 -> new Command.Vote(ControlMessageCodec.decodeRequest(in.bytes()));
             case 10 -> new Command.Forget(in.list(in::fixed));
             case 20 -> new Command.ChangeLease(LeaseRequestCodec.read(in));

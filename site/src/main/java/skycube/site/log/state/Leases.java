@@ -28,7 +28,7 @@ final class Leases {
     /** A producer renews every few seconds, and may spend 10 s on a node that has failed. */
     static final long SILENT_AFTER_MILLIS = 15_000;
 
-    /** How far a producer had got when its lease ended. A request that is no further is an old one. */
+    /** How far a producer had got when its lease ended. A request that has got no further is outdated. */
     private record Ending(long sequence, long sentThrough) {
         boolean isPassedBy(LeaseRequest.Renew request) {
             return request.sequence() > sequence || (request.sequence() == sequence && credited(request) > sentThrough);
@@ -40,7 +40,10 @@ final class Leases {
     /** How many leases hold the seal at each time. */
     private final TreeMap<Long, Integer> holds = new TreeMap<>();
 
-    /** The oldest first. Beyond {@link #MAX_LEASES} it is forgotten, long after any request was on its way. */
+    /**
+     * The leases that have ended, oldest first. Beyond {@link #MAX_LEASES} the oldest is forgotten, long after any of
+     * its requests was on its way.
+     */
     private final LinkedHashMap<String, Ending> endings = new LinkedHashMap<>();
 
     private final ProducerWaitTimer wait = new ProducerWaitTimer();
@@ -66,7 +69,7 @@ final class Leases {
         return held.size() < MAX_LEASES || held.containsKey(producer);
     }
 
-    /** The same object until it changes. */
+    /** Returns the same object until the silent producers change. */
     SilentProducers silence() {
         return silence;
     }

@@ -31,8 +31,9 @@ import skycube.wire.VoterState;
 import skycube.wire.vote.SealDigest;
 
 /**
- * The replicated state: the same commands in the same order give the same positions, receipts and archive on every
- * node. Position 1 is always a seal, so no receipt lacks a sealed time. Not safe for several threads.
+ * The state machine that Raft replicates. The same commands in the same order give the same positions, receipts and
+ * stored records on every node. Position 1 is always a seal, so every receipt has a sealed time. Not safe for several
+ * threads.
  */
 public final class LogState {
     private static final int FIRST_VERSION_WITH_MARKS = 5;
@@ -50,16 +51,16 @@ public final class LogState {
             "the site has " + Leases.MAX_LEASES
                     + " leases, and no room for another; end those of servers that are gone");
 
-    private final RecordWriter archive;
+    private final RecordWriter recordWriter;
     private final ProducerDeduplicationTable producers = new ProducerDeduplicationTable();
-    private final ClientFingerprintTable marks = new ClientFingerprintTable();
+    private final ClientFingerprintTable fingerprints = new ClientFingerprintTable();
     private final LogDigests digests = new LogDigests();
     private VoterState votes = new VoterState();
     private final Leases leases = new Leases();
     private final RecentBodyDigests bodies = new RecentBodyDigests();
     private SiteLog.@Nullable Listener listener;
     private Catalog catalog = Catalog.EMPTY;
-    private FactsFromHubs fleetNews = FactsFromHubs.NONE;
+    private HubCheckResults hubCheckResults = HubCheckResults.NONE;
     private LogHistory history = LogHistory.EMPTY;
     private long epochTerm;
     private SiteSettings settings = SiteSettings.INITIAL;
@@ -67,8 +68,8 @@ public final class LogState {
     private long position;
     private long sealedBefore;
 
-    public LogState(RecordWriter archive) {
-        this.archive = archive;
+    public LogState(RecordWriter recordWriter) {
+        this.recordWriter = recordWriter;
     }
 
     /** Resets the listener to the present position, and from now on tells it of each batch and seal. */
@@ -95,7 +96,7 @@ public final class LogState {
             case Command.Expire(long asOf, long keepFrom, long neededFrom) -> expire(asOf, keepFrom, neededFrom);
             case Command.Remember(List<SignedEntry> entries, long clockMillis) -> remember(entries, clockMillis);
             case Command.Forget(List<Long> digests) -> catalog = catalog.without(digests);
-            case Command.NoteFleetNews(FactsFromHubs news) -> fleetNews = fleetNews.with(news);
+            case Command.NoteFleetNews(HubCheckResults hubChecks) -> hubCheckResults = hubCheckResults.with(hubChecks);
             case Command.Vote(var request) -> vote(request);
             case Command.BeginEpoch epoch -> begin(epoch);
             case Command.Configure(SiteSettings changes) -> configure(settings.with(changes));
@@ -105,7 +106,7 @@ public final class LogState {
 
     /** Call it after the commands of each entry. */
     public void endEntry() {
-        archive.flush();
+        recordWriter.flush();
     }
 
     /** Applies a {@link Command.Vote}. */
@@ -149,11 +150,11 @@ public final class LogState {
         return catalog;
     }
 
-    public FactsFromHubs fleetNews() {
-        return fleetNews;
+    public HubCheckResults hubCheckResults() {
+        return hubCheckResults;
     }
 
-    /** The same object until an epoch begins. */
+    /** Returns the same object until an epoch begins. */
     public LogHistory history() {
         return history;
     }
@@ -171,28 +172,28 @@ public final class LogState {
         return settingHistory;
     }
 
-    /** Writes all but the archive. */
+    /** Writes the whole state except the stored records. */
     public void write(ByteWriter out) {
         out.varint(position).varint(sealedBefore);
         settingHistory.write(settings.write(out));
         producers.write(out);
         SignedEntry.write(catalog.signedEntries(), out);
         history.write(out.varint(epochTerm));
-        marks.write(out);
-        fleetNews.write(out);
+        fingerprints.write(out);
+        hubCheckResults.write(out);
         votes.write(out);
         digests.write(out);
         leases.write(out);
         bodies.write(out);
     }
 
-    public static LogState read(ByteReader in, RecordWriter archive) {
-        return read(in, archive, FormatVersions.CHECKPOINT.newest());
+    public static LogState read(ByteReader in, RecordWriter recordWriter) {
+        return read(in, recordWriter, FormatVersions.CHECKPOINT.newest());
     }
 
     /** @param version one of {@link FormatVersions#CHECKPOINT} */
-    public static LogState read(ByteReader in, RecordWriter archive, int version) {
-        var state = new LogState(archive);
+    public static LogState read(ByteReader in, RecordWriter recordWriter, int version) {
+        var state = new LogState(recordWriter);
         state.position = in.varint();
         state.sealedBefore = in.varint();
         state.settings = state.settings.with(SiteSettings.read(in));
@@ -206,10 +207,10 @@ public final class LogState {
         state.epochTerm = in.varint();
         state.history = LogHistory.read(in);
         if (version >= FIRST_VERSION_WITH_MARKS) {
-            state.marks.read(in);
+            state.fingerprints.read(in);
         }
         if (version >= FIRST_VERSION_WITH_FLEET_NEWS) {
-            state.fleetNews = FactsFromHubs.read(in);
+            state.hubCheckResults = HubCheckResults.read(in);
         }
         if (version >= FIRST_VERSION_WITH_VOTES) {
             state.votes = VoterState.read(in);
@@ -224,7 +225,9 @@ public final class LogState {
 
     private void remember(List<SignedEntry> entries, long clockMillis) {
         catalog = catalog.with(entries);
-        catalog.fleet().ifPresent(fleet -> fleetNews = fleetNews.keeping(fleet.schema(), clockMillis + SPREAD_MILLIS));
+        catalog.fleet()
+                .ifPresent(fleet ->
+                        hubCheckResults = hubCheckResults.keeping(fleet.schema(), clockMillis + SPREAD_MILLIS));
     }
 
     /** The initial settings were never in force if they are replaced before the first seal. */
@@ -243,7 +246,7 @@ public final class LogState {
             epochTerm = epoch.term();
             digests.onEpoch(history.newest());
             if (epoch.endsSegment()) {
-                archive.endSegment();
+                recordWriter.endSegment();
             }
         }
     }
@@ -256,7 +259,7 @@ public final class LogState {
         });
     }
 
-    /** Says why the log cannot take a batch, or that request with it or alone, if it cannot. */
+    /** Says why the log cannot take a batch or the lease request. Empty if it can. */
     private Optional<Outcome> refusalOf(@Nullable LeaseRequest request) {
         if (position == 0) {
             return Optional.of(BEGINNING);
@@ -269,7 +272,7 @@ public final class LogState {
     private Outcome saveAndRenew(Submission submission, byte[] encoded) {
         Outcome outcome = refusalOf(submission.renewal())
                 .or(() -> recall(submission))
-                .or(() -> fleetNews.copyCheck().refusalOf(submission.batch(), history))
+                .or(() -> hubCheckResults.copyCheck().refusalOf(submission.batch(), history))
                 .orElseGet(() -> submission.batch().size() == 0 ? takeEmpty(submission) : save(submission, encoded));
         if (outcome instanceof Receipt && submission.renewal() instanceof LeaseRequest renewal) {
             leases.apply(renewal, sealedBefore + settings.latenessMillis());
@@ -289,10 +292,10 @@ public final class LogState {
         if (submission.sender() instanceof Sender sender && sender.isMark()) {
             // Sequence 0 asks for the mark, and any other sets it.
             if (sender.sequence() > 0) {
-                marks.set(
+                fingerprints.set(
                         sender.producer(),
                         Math.max(sealedBefore, submission.context().clockMillis()));
-            } else if (marks.contains(sender.producer())) {
+            } else if (fingerprints.contains(sender.producer())) {
                 return new Conflict(1);
             }
         }
@@ -319,7 +322,7 @@ public final class LogState {
             bodies.record(attempt, receipt, submission.context().clockMillis());
         }
         var booked = new PositionedBatch(++position, sealedBefore, batch);
-        archive.add(booked, encoded);
+        recordWriter.add(booked, encoded);
         digests.onBatch(batch, encoded);
         if (listener != null) {
             listener.onBatch(booked);
@@ -337,10 +340,11 @@ public final class LogState {
 
     private void expire(long asOf, long keepFrom, long neededFrom) {
         if (position > 0) {
-            archive.seal(
+            recordWriter.seal(
                     position,
                     sealedBefore,
-                    archive.horizon()
+                    recordWriter
+                            .horizon()
                             .afterSeal(asOf, Math.min(keepFrom, sealedBefore), neededFrom, settings.retention()));
         }
     }
@@ -362,11 +366,12 @@ public final class LogState {
         sealedBefore = before;
         bodies.forgetOld(before);
         producers.forgetSilent(before);
-        marks.forgetOld(before);
-        RetentionHorizon horizon = archive.horizon()
+        fingerprints.forgetOld(before);
+        RetentionHorizon horizon = recordWriter
+                .horizon()
                 .afterSeal(before, Math.min(keepFrom, before), Math.min(neededFrom, before), settings.retention());
-        archive.seal(++position, before, horizon);
-        digests.onSeal(before, archive.keptFrom());
+        recordWriter.seal(++position, before, horizon);
+        digests.onSeal(before, recordWriter.keptFrom());
         if (listener != null) {
             listener.onSeal(position, before);
         }

@@ -8,16 +8,16 @@ import skycube.cube.PositionedBatch;
 import skycube.cube.Span;
 import skycube.site.RetentionHorizon;
 
-/** An archive on the heap, for simulations and as the plain model of the one on disk. */
+/** Keeps the committed records on the heap, for simulations and as the plain model of the store on disk. */
 public final class MemoryRecords implements RecordWriter {
-    private record Kept(PositionedBatch booked, BatchSlices footprint) {}
+    private record Kept(PositionedBatch booked, BatchSlices batchSlices) {}
 
     private final List<Kept> batches = new ArrayList<>();
     private final SealHistory seals = new SealHistory();
 
     public synchronized void add(PositionedBatch batch) {
         batches.add(new Kept(batch, BatchSlices.of(batch)));
-        seals.countLate(batches.getLast().footprint().late());
+        seals.countLate(batches.getLast().batchSlices().late());
     }
 
     @Override
@@ -29,7 +29,7 @@ public final class MemoryRecords implements RecordWriter {
     public synchronized void seal(long position, long sealedBefore, RetentionHorizon horizon) {
         long keptFrom = horizon.recordsFrom();
         if (keptFrom > keptFrom()) {
-            batches.removeIf(kept -> !kept.footprint().touches(new Span(keptFrom, Long.MAX_VALUE)));
+            batches.removeIf(kept -> !kept.batchSlices().touches(new Span(keptFrom, Long.MAX_VALUE)));
         }
         seals.add(position, sealedBefore, horizon);
     }
@@ -50,14 +50,14 @@ public final class MemoryRecords implements RecordWriter {
         return seals.expiredLate(span)
                 + touching(unexpired, throughPosition).stream()
                         .filter(kept -> unexpired.contains(kept.booked().sealedBefore()))
-                        .mapToLong(kept -> kept.footprint().late())
+                        .mapToLong(kept -> kept.batchSlices().late())
                         .sum();
     }
 
     @Override
     public long[] slices(Span span) {
         return touching(span, Long.MAX_VALUE).stream()
-                .flatMapToLong(kept -> Arrays.stream(kept.footprint().slices()))
+                .flatMapToLong(kept -> Arrays.stream(kept.batchSlices().slices()))
                 .filter(span::contains)
                 .distinct()
                 .sorted()
@@ -72,7 +72,7 @@ public final class MemoryRecords implements RecordWriter {
     private synchronized List<Kept> touching(Span span, long throughPosition) {
         return batches.stream()
                 .filter(kept -> kept.booked().position() <= throughPosition
-                        && kept.footprint().touches(span))
+                        && kept.batchSlices().touches(span))
                 .toList();
     }
 }

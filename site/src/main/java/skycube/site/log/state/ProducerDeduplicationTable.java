@@ -29,8 +29,8 @@ final class ProducerDeduplicationTable {
     static final long MEMORY_MILLIS = Duration.ofDays(8).toMillis();
 
     /**
-     * At about 100 bytes of heap and 40 of checkpoint each, these take 50 MB and 20 MB. To forget one early would break
-     * a promise, so at this bound new names are refused.
+     * A name takes about 100 bytes of heap and 40 in a checkpoint, so this many take 50 MB and 20 MB. Forgetting one
+     * early could save a retry twice, so new names are refused at this limit.
      */
     static final int MAX_NAMES = 500_000;
 
@@ -65,7 +65,7 @@ final class ProducerDeduplicationTable {
         }
     }
 
-    /** The longest silent first. */
+    /** Ordered by when each producer last sent, oldest first. */
     private final Long2ObjectLinkedOpenHashMap<byte[]> byName = new Long2ObjectLinkedOpenHashMap<>();
 
     private final RecentRejections rejections = new RecentRejections();
@@ -74,7 +74,7 @@ final class ProducerDeduplicationTable {
         return byName.size();
     }
 
-    /** The answer to a batch that is not news: its receipt again, or a conflict. */
+    /** The outcome of a batch whose number was seen before: its receipt again, or a conflict. Empty for a new batch. */
     Optional<Outcome> recall(Sender sender) {
         long name = Digest.of(sender.producer());
         return Optional.ofNullable(byName.get(name))

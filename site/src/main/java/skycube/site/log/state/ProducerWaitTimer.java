@@ -17,7 +17,7 @@ final class ProducerWaitTimer {
     /** The leader notes this often that the site serves. */
     static final long NOTE_MILLIS = 1_000;
 
-    /** Two notes that are further apart had an outage between them, or a clock that leapt. */
+    /** If two notes are further apart than this, the site was down between them or its clock jumped. */
     private static final long LONGEST_GAP_MILLIS = 5_000;
 
     /** The spans in which the site has served since {@link #runOutBefore}, the oldest first. None is empty. */

@@ -25,7 +25,7 @@ final class RecentBodyDigests {
     /** At about 90 bytes of heap and 40 of checkpoint each. Beyond this many, the oldest is forgotten early. */
     static final int MAX_DIGESTS = 200_000;
 
-    /** Of one digest, only so many are remembered, the newest. */
+    /** Only this many copies with one digest are remembered, the newest. */
     static final int MAX_COPIES = 16;
 
     /** @param attempt the request that is to hand over its receipt */

@@ -1,6 +1,9 @@
 package skycube.site.log.state;
 
-/** How far two nodes hold what must outlive the records. {@link RollUpQuorum} gives each of the two times. */
+/**
+ * How far at least two nodes hold the totals that must outlive the records. {@link RollUpQuorum} gives each of the two
+ * times.
+ */
 public record RollUpProgress(long rolledUpBefore, long retainedBefore) {
     /** Records must stay until they are rolled up, and those that a hub needs until their totals are retained too. */
     public long keepFrom(long neededFrom) {

@@ -85,10 +85,6 @@ public final class SealHistory {
         }
     }
 
-    public static SealHistory read(ByteReader in) {
-        return read(in, true);
-    }
-
     /** @param hasRetained false for the bytes of a release whose horizon had only its first five times */
     public static SealHistory read(ByteReader in, boolean hasRetained) {
         var seals = new SealHistory();

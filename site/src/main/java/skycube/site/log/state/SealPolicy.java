@@ -31,7 +31,7 @@ import skycube.cube.Span;
  * Not safe for several threads.
  */
 public final class SealPolicy {
-    /** For a record that was sent just in time to reach a node. */
+    /** Gives a record that was sent just in time this long to reach a node. */
     static final long MARGIN_MILLIS = 250;
 
     /** A producer tries another node at least every 10 s, and may need two tries to find one that is up. */
@@ -42,16 +42,22 @@ public final class SealPolicy {
     /** The 10 s that a producer may spend on one node, and one for the next to get its batch. */
     private static final long RETRY_MILLIS = 11_000;
 
-    /** A stranger's first hold is shorter by what it lags beyond this, or a chain of them could hold a slice for 34 s. */
+    /**
+     * An unknown producer's first hold is shortened by however much it lags beyond this. Otherwise a series of new
+     * producers could hold a slice for 34 s.
+     */
     private static final long STRANGER_LAG_MILLIS = 8_000;
 
     /** The policy is polled many times a second, so a longer gap means that this node was paused. */
     private static final long PAUSE_MILLIS = 1_500;
 
-    /** Within one term, a shorter loss of the quorum counts as a node's failure: no producer has gone far in it. */
+    /** Within one term, a loss of the quorum that is shorter than this counts only as one node's failure. */
     private static final long BLIP_MILLIS = 5_000;
 
-    /** Slow receipts excuse no longer a standstill, or a producer that has stopped could hold the seal through a whole overload. */
+    /**
+     * Slow receipts excuse a producer's standstill for at most this long. Otherwise one that has stopped could hold the
+     * seal through a whole overload.
+     */
     private static final long MAX_EXCUSED_MILLIS = 120_000;
 
     private static final int SAMPLE_SIZE = 64;
@@ -147,7 +153,7 @@ public final class SealPolicy {
         boolean excused = !holds.isEmpty() || isQuorumNew(now);
         boolean wasKeptWaiting = now.since(receiptsWaitedAt) < PAUSE_MILLIS
                 && now.wall() - reached < MAX_EXCUSED_MILLIS + unappliedMillis;
-        // A stranger that is far behind holds nothing, or a stream of new names could hold the seal for ever.
+        // An unknown producer that is far behind holds nothing, or a stream of new names could hold the seal for ever.
         if (excused || wasKeptWaiting || known != null || now.wall() - reached <= latenessMillis + HOLD_MILLIS) {
             Progress progress = producers.computeIfAbsent(producer, _ -> new Progress());
             progress.advance(reached, latenessMillis, excused, now);
@@ -228,7 +234,10 @@ public final class SealPolicy {
     private static final class Progress {
         private static final long GAIN_MILLIS = 1_000;
 
-        /** Receipts may be too slow for it to gain, so for this long after a failure it need only advance. */
+        /**
+         * Receipts may be too slow for a producer to gain on the clock, so for this long after a failure it need only
+         * advance.
+         */
         private static final long RECOVERY_MILLIS = 300_000;
 
         private static final int STRAY_BATCHES = 3;
@@ -240,10 +249,13 @@ public final class SealPolicy {
         private long heardAt;
         private long advancedAt;
         private long putBehindAt = Now.LONG_AGO;
-        /** Since it was last heard. */
+        /** How long it has waited for receipts since it was last heard. */
         private long receiptWaitMillis;
 
-        /** A few batches from the future may be strays amid a backlog. A run of them is a clock that is ahead. */
+        /**
+         * A few batches dated in the future may be outliers amid a backlog. Many in a row mean that the producer's
+         * clock is ahead.
+         */
         boolean takesForStrays(boolean isFromFuture, Now now) {
             heardAt = now.elapsed();
             futureBatches = isFromFuture ? Math.min(futureBatches, STRAY_BATCHES) + 1 : 0;

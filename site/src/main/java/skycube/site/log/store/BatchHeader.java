@@ -29,14 +29,14 @@ record BatchHeader(
     static final byte[] FILE_HEAD = {'S', 'K', 'Y', 'R', 'E', 'C', 0, 1};
     static final int HEAD_BYTES = 48;
 
-    static BatchHeader of(PositionedBatch booked, BatchSlices footprint, byte[] encoded) {
-        long[] slices = footprint.slices();
+    static BatchHeader of(PositionedBatch booked, BatchSlices batchSlices, byte[] encoded) {
+        long[] slices = batchSlices.slices();
         return new BatchHeader(
                 booked.position(),
                 booked.sealedBefore(),
                 slices[0],
                 slices[slices.length - 1],
-                footprint.late(),
+                batchSlices.late(),
                 encoded.length,
                 FileOperations.checksum(encoded, 0, encoded.length));
     }

@@ -23,11 +23,11 @@ public record Checkpoint(long term, long index, SegmentCatalog records, LogState
     private static final int FIRST_VERSION_WITH_RETAINED = 7;
 
     /** The state before any entry. */
-    public static Checkpoint origin(RecordWriter archive) {
-        return new Checkpoint(0, -1, new SegmentCatalog(), new LogState(archive));
+    public static Checkpoint origin(RecordWriter recordWriter) {
+        return new Checkpoint(0, -1, new SegmentCatalog(), new LogState(recordWriter));
     }
 
-    public static Checkpoint decode(byte[] bytes, RecordWriter archive) {
+    public static Checkpoint decode(byte[] bytes, RecordWriter recordWriter) {
         int end = bytes.length - 4;
         if (end < HEAD.length || ByteBuffer.wrap(bytes).getInt(end) != FileOperations.checksum(bytes, 0, end)) {
             throw new CorruptException("expected a checkpoint that fits its checksum, in " + bytes.length + " bytes");
@@ -42,7 +42,7 @@ public record Checkpoint(long term, long index, SegmentCatalog records, LogState
                 in.varint(),
                 in.varint(),
                 SegmentCatalog.read(in, version >= FIRST_VERSION_WITH_RETAINED),
-                LogState.read(in, archive, version));
+                LogState.read(in, recordWriter, version));
     }
 
     static ByteWriter begin(long term, long index) {

@@ -7,27 +7,27 @@ import skycube.cube.BatchCodec;
 import skycube.cube.PositionedBatch;
 
 /** One batch of a plain segment file. */
-record PlainBatch(SegmentFile file, long plainStart, BatchHeader frame) implements SegmentSection {
+record PlainBatch(SegmentFile file, long plainStart, BatchHeader header) implements SegmentSection {
     static PlainBatch read(SegmentFile file, long offset) throws IOException {
-        BatchHeader frame = BatchHeader.read(file.read(offset, BatchHeader.HEAD_BYTES))
+        BatchHeader header = BatchHeader.read(file.read(offset, BatchHeader.HEAD_BYTES))
                 .orElseThrow(() -> file.flaw(offset, "a head that fits its checksum"));
-        return new PlainBatch(file, offset, frame);
+        return new PlainBatch(file, offset, header);
     }
 
     @Override
     public long plainEnd() {
-        return plainStart + frame.bytes();
+        return plainStart + header.bytes();
     }
 
     @Override
-    public List<BatchHeader> frames() {
-        return List.of(frame);
+    public List<BatchHeader> headers() {
+        return List.of(header);
     }
 
     @Override
     public Stream<PositionedBatch> records(SegmentScanRequest scan) throws IOException {
-        return scan.wants(frame, plainStart)
-                ? frame.bookedIfIn(scan.span(), BatchCodec.decodeOnDemand(scan.schema(), encoded())).stream()
+        return scan.wants(header, plainStart)
+                ? header.bookedIfIn(scan.span(), BatchCodec.decodeOnDemand(scan.schema(), encoded())).stream()
                 : Stream.empty();
     }
 
@@ -42,6 +42,6 @@ record PlainBatch(SegmentFile file, long plainStart, BatchHeader frame) implemen
     }
 
     byte[] encoded() throws IOException {
-        return file.read(plainStart + BatchHeader.HEAD_BYTES, frame.batchBytes(), frame.batchChecksum());
+        return file.read(plainStart + BatchHeader.HEAD_BYTES, header.batchBytes(), header.batchChecksum());
     }
 }

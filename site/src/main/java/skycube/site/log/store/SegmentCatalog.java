@@ -14,8 +14,8 @@ import skycube.site.log.state.BatchSlices;
 import skycube.site.log.state.SealHistory;
 
 /**
- * All that is known of the records without reading them: the segments, and the seals. A question about a span costs the
- * same however many other segments there are. Not safe for several threads.
+ * Indexes a node's segments and seals, so that a span can be found without reading any records. That costs the same
+ * however many other segments there are. Not safe for several threads.
  */
 public final class SegmentCatalog {
     final SealHistory seals;
@@ -46,11 +46,11 @@ public final class SegmentCatalog {
     }
 
     /** Adds a batch to the newest segment, or to a new one that follows it. */
-    void add(SegmentIndex segment, BatchHeader frame, BatchSlices footprint) {
+    void add(SegmentIndex segment, BatchHeader header, BatchSlices batchSlices) {
         boolean isNew = byName.put(segment.content().name(), segment) == null;
-        bytes += frame.bytes() + (isNew ? segment.content().length() : 0);
-        segment.add(frame, footprint);
-        for (long slice : footprint.slices()) {
+        bytes += header.bytes() + (isNew ? segment.content().length() : 0);
+        segment.add(header, batchSlices);
+        for (long slice : batchSlices.slices()) {
             link(slice, segment);
         }
     }

@@ -51,8 +51,8 @@ final class SegmentFile implements Closeable {
             var found = SegmentIndex.Content.empty(content.name());
             for (SegmentSection section = file.sectionAt(found.length()); ; section = section.next()) {
                 section.verify();
-                for (BatchHeader frame : section.frames()) {
-                    found = found.length() < content.length() ? found.with(frame) : found;
+                for (BatchHeader header : section.headers()) {
+                    found = found.length() < content.length() ? found.with(header) : found;
                 }
                 if (section.plainEnd() >= content.length()) {
                     break;

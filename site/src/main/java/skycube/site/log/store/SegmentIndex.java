@@ -21,8 +21,8 @@ final class SegmentIndex {
             return new Content(name, BatchHeader.FILE_HEAD.length, 0);
         }
 
-        Content with(BatchHeader frame) {
-            return new Content(name, length + frame.bytes(), frame.extend(digest));
+        Content with(BatchHeader header) {
+            return new Content(name, length + header.bytes(), header.extend(digest));
         }
     }
 
@@ -51,14 +51,14 @@ final class SegmentIndex {
         this.content = Content.empty(name);
     }
 
-    void add(BatchHeader frame, BatchSlices footprint) {
+    void add(BatchHeader header, BatchSlices batchSlices) {
         encoded = null;
         long from = content.length();
-        content = content.with(frame);
-        for (long slice : footprint.slices()) {
-            int late = slice == frame.sealedBefore() ? frame.late() : 0;
+        content = content.with(header);
+        for (long slice : batchSlices.slices()) {
+            int late = slice == header.sealedBefore() ? header.late() : 0;
             bySlice.merge(
-                    slice, new Stretch(from, content.length(), late, late > 0 ? frame.position() : 0), Stretch::and);
+                    slice, new Stretch(from, content.length(), late, late > 0 ? header.position() : 0), Stretch::and);
         }
     }
 

@@ -57,7 +57,7 @@ final class SegmentRangeReader {
     }
 
     private boolean hasPassedPosition() {
-        return last != null && last.frames().getLast().position() >= rest.throughPosition();
+        return last != null && last.headers().getLast().position() >= rest.throughPosition();
     }
 
     private <T> T nextOrRepaired(Extractor<T> extractor) throws IOException, InterruptedException {

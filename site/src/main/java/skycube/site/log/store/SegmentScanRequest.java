@@ -19,11 +19,11 @@ record SegmentScanRequest(
     }
 
     /** Whether the batch at that offset may be handed over. */
-    boolean admits(BatchHeader frame, long offset) {
-        return offset >= from && offset < to && frame.position() <= throughPosition;
+    boolean admits(BatchHeader header, long offset) {
+        return offset >= from && offset < to && header.position() <= throughPosition;
     }
 
-    boolean wants(BatchHeader frame, long offset) {
-        return admits(frame, offset) && frame.mayTouch(span);
+    boolean wants(BatchHeader header, long offset) {
+        return admits(header, offset) && header.mayTouch(span);
     }
 }

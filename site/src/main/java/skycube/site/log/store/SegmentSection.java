@@ -12,7 +12,7 @@ sealed interface SegmentSection permits PlainBatch, SortedBatchGroup {
 
     long plainEnd();
 
-    List<BatchHeader> frames();
+    List<BatchHeader> headers();
 
     /** Reads and checks all the bytes that are needed before it returns, so damage never leaves a reader with half of a section. */
     Stream<PositionedBatch> records(SegmentScanRequest scan) throws IOException;
@@ -21,9 +21,9 @@ sealed interface SegmentSection permits PlainBatch, SortedBatchGroup {
     default long late(SegmentScanRequest scan) {
         long late = 0;
         long offset = plainStart();
-        for (BatchHeader frame : frames()) {
-            late += scan.admits(frame, offset) && scan.span().contains(frame.sealedBefore()) ? frame.late() : 0;
-            offset += frame.bytes();
+        for (BatchHeader header : headers()) {
+            late += scan.admits(header, offset) && scan.span().contains(header.sealedBefore()) ? header.late() : 0;
+            offset += header.bytes();
         }
         return late;
     }

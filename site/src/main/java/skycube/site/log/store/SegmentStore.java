@@ -25,9 +25,10 @@ import skycube.site.log.state.RecordWriter;
 import skycube.site.log.store.SegmentIndex.Stretch;
 
 /**
- * The records on disk, in the bytes in which they travelled until the {@link SegmentSorter} replaces them. A batch is written at the offset that the index gives,
- * whatever the file holds, so a replay after a crash and a repair of the same file both just write the same bytes
- * again. A reader that meets damage waits for the {@link SegmentRepairer}, and goes on.
+ * Stores a site's records in segment files. They keep the encoding that they had in the log until the {@link
+ * SegmentSorter} replaces the file. A batch is always written at the offset that the index gives, so a replay after a
+ * crash and a repair both just write the same bytes again. A reader that meets damage waits for the {@link
+ * SegmentRepairer}, and goes on.
  */
 public final class SegmentStore implements RecordWriter {
     /** A segment ends at this size or age. Both are part of the format, because every node must cut alike. */
@@ -48,7 +49,7 @@ public final class SegmentStore implements RecordWriter {
     /** The segments that the index has dropped, and that the last checkpoint may still name. */
     private final NavigableSet<Long> expired = new TreeSet<>();
 
-    /** By the name of each segment that the sorter has seen to, how much smaller its file is than the plain form. */
+    /** By the name of each segment that the sorter has handled, how much smaller its file is than the plain form. */
     private final Map<Long, Long> savedBySorting = new HashMap<>();
 
     private long savedBytes;
@@ -72,18 +73,18 @@ public final class SegmentStore implements RecordWriter {
 
     @Override
     public void add(PositionedBatch booked, byte[] encoded) {
-        var footprint = BatchSlices.of(booked);
-        var frame = BatchHeader.of(booked, footprint, encoded);
+        var batchSlices = BatchSlices.of(booked);
+        var header = BatchHeader.of(booked, batchSlices, encoded);
         SegmentIndex segment = segmentFor(booked);
         SegmentIndex.Content before = segment.content();
         if (before.name() == booked.position()) {
             appender.write(before.name(), 0, BatchHeader.FILE_HEAD);
         }
-        appender.write(before.name(), before.length(), frame.head());
+        appender.write(before.name(), before.length(), header.head());
         appender.write(before.name(), before.length() + BatchHeader.HEAD_BYTES, encoded);
         synchronized (this) {
-            index.add(segment, frame, footprint);
-            index.seals.countLate(frame.late());
+            index.add(segment, header, batchSlices);
+            index.seals.countLate(header.late());
             index.position = booked.position();
         }
     }
@@ -121,8 +122,8 @@ public final class SegmentStore implements RecordWriter {
                 .toList();
     }
 
-    private static void scan(SegmentRangeReader stretch, Consumer<PositionedBatch> reader) {
-        stretch.forEach(SegmentSection::records, batches -> batches.forEachOrdered(reader));
+    private static void scan(SegmentRangeReader rangeReader, Consumer<PositionedBatch> reader) {
+        rangeReader.forEach(SegmentSection::records, batches -> batches.forEachOrdered(reader));
     }
 
     @Override
@@ -179,8 +180,8 @@ public final class SegmentStore implements RecordWriter {
     }
 
     /**
-     * The oldest segment that the sorter has not seen to, if a later one had begun by that sealed time. The last checkpoint names
-     * that later one, so no replay will write to this.
+     * The oldest segment that the sorter has not handled, if a later one had begun by that sealed time. The last
+     * checkpoint names that later one, so no replay will write to the returned one.
      */
     synchronized Optional<SegmentIndex.Content> dueForSorting(long endedBy, Set<Long> excepted) {
         SegmentIndex before = null;
@@ -196,7 +197,7 @@ public final class SegmentStore implements RecordWriter {
         return Optional.empty();
     }
 
-    /** Notes that the sorter has seen to a segment, whose file now has that size. */
+    /** Notes that the sorter has handled a segment, whose file now has that size. */
     synchronized void noteSorted(SegmentIndex.Content content, long fileBytes) {
         if (index.segments().containsKey(content.name())
                 && savedBySorting.putIfAbsent(content.name(), content.length() - fileBytes) == null) {

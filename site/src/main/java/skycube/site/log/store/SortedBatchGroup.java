@@ -71,19 +71,19 @@ record SortedBatchGroup(SegmentFile file, long bodyStart, long plainStart, Sorte
     public long plainEnd() {
         return plainStart
                 + head.batches().stream()
-                        .mapToLong(batch -> batch.frame().bytes())
+                        .mapToLong(batch -> batch.header().bytes())
                         .sum();
     }
 
     @Override
-    public List<BatchHeader> frames() {
-        return head.batches().stream().map(BatchEntry::frame).toList();
+    public List<BatchHeader> headers() {
+        return head.batches().stream().map(BatchEntry::header).toList();
     }
 
     @Override
     public Stream<PositionedBatch> records(SegmentScanRequest scan) throws IOException {
-        BatchHeader last = head.batches().getLast().frame();
-        boolean admitsAll = scan.admits(head.batches().getFirst().frame(), plainStart)
+        BatchHeader last = head.batches().getLast().header();
+        boolean admitsAll = scan.admits(head.batches().getFirst().header(), plainStart)
                 && scan.admits(last, plainEnd() - last.bytes());
         return admitsAll && scan.interest().isPresent()
                 ? inSortedOrder(scan, scan.interest().get())
@@ -106,7 +106,7 @@ record SortedBatchGroup(SegmentFile file, long bodyStart, long plainStart, Sorte
         List<SortedRecordBlock> blocks =
                 readBlocks(block -> scan.span().contains(block.slice()) && block.mayPass(interest.filter()));
         long[] allTimes = interest.needsTimes() && !blocks.isEmpty() ? readTimes() : new long[0];
-        long position = head.batches().getLast().frame().position();
+        long position = head.batches().getLast().header().position();
         return blocks.stream().map(block -> {
             SortedRecordBlock.Summary summary = block.summary();
             long[] times =
@@ -121,11 +121,11 @@ record SortedBatchGroup(SegmentFile file, long bodyStart, long plainStart, Sorte
             return Stream.empty();
         }
         long firstSlice = wanted.stream()
-                .mapToLong(one -> one.batch.frame().firstSlice())
+                .mapToLong(one -> one.batch.header().firstSlice())
                 .min()
                 .orElseThrow();
         long lastSlice = wanted.stream()
-                .mapToLong(one -> one.batch.frame().lastSlice())
+                .mapToLong(one -> one.batch.header().lastSlice())
                 .max()
                 .orElseThrow();
         var restorer = new LogOrderRestorer(
@@ -133,7 +133,7 @@ record SortedBatchGroup(SegmentFile file, long bodyStart, long plainStart, Sorte
         return wanted.stream()
                 .flatMap(one -> one
                         .batch
-                        .frame()
+                        .header()
                         .bookedIfIn(scan.span(), restorer.batch(one.firstRecord, one.firstRecord + one.batch.size()))
                         .stream());
     }
@@ -143,10 +143,10 @@ record SortedBatchGroup(SegmentFile file, long bodyStart, long plainStart, Sorte
         long offset = plainStart;
         int record = 0;
         for (BatchEntry batch : head.batches()) {
-            if (scan.wants(batch.frame(), offset)) {
+            if (scan.wants(batch.header(), offset)) {
                 wanted.add(new Wanted(batch, record));
             }
-            offset += batch.frame().bytes();
+            offset += batch.header().bytes();
             record += batch.size();
         }
         return wanted;

@@ -47,15 +47,15 @@ record SortedFileWriter(Schema schema, long groupBytes) {
             bytes += batch.memoryBytes() + batch.textBytes();
             if (bytes > groupBytes
                     || batch.columns().size() != group.columnCount
-                    || next.frame().sealedBefore() - first.frame().sealedBefore() >= GROUP_MILLIS) {
+                    || next.header().sealedBefore() - first.header().sealedBefore() >= GROUP_MILLIS) {
                 break;
             }
-            group.batches.add(new BatchEntry(next.frame(), batch.size()));
+            group.batches.add(new BatchEntry(next.header(), batch.size()));
             offset = next.plainEnd();
         }
         if (group.batches.isEmpty()) {
             throw new IllegalStateException(
-                    "the batch at position " + first.frame().position() + " is too large for this heap");
+                    "the batch at position " + first.header().position() + " is too large for this heap");
         }
         return group;
     }
@@ -66,9 +66,9 @@ record SortedFileWriter(Schema schema, long groupBytes) {
                 schema, group.batches.stream().mapToInt(BatchEntry::size).sum(), group.columnCount);
         long offset = group.first.plainStart();
         for (BatchEntry entry : group.batches) {
-            var plain = new PlainBatch(group.first.file(), offset, entry.frame());
-            sorter.add(
-                    new PositionedBatch(entry.frame().position(), entry.frame().sealedBefore(), decode(plain)));
+            var plain = new PlainBatch(group.first.file(), offset, entry.header());
+            sorter.add(new PositionedBatch(
+                    entry.header().position(), entry.header().sealedBefore(), decode(plain)));
             offset = plain.plainEnd();
         }
         SortedBatchGroup.write(group.batches, sorter.sort(), out);

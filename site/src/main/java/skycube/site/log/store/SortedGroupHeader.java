@@ -20,17 +20,17 @@ import skycube.site.log.sorted.SortedRecordBlock;
  */
 record SortedGroupHeader(List<BatchEntry> batches, Extent times, List<BlockEntry> blocks) {
     private static final List<ToLongFunction<BatchEntry>> COLUMNS = List.of(
-            batch -> batch.frame.position(),
-            batch -> batch.frame.sealedBefore(),
-            batch -> batch.frame.firstSlice(),
-            batch -> batch.frame.lastSlice(),
-            batch -> batch.frame.late(),
-            batch -> batch.frame.batchBytes(),
-            batch -> batch.frame.batchChecksum(),
+            batch -> batch.header.position(),
+            batch -> batch.header.sealedBefore(),
+            batch -> batch.header.firstSlice(),
+            batch -> batch.header.lastSlice(),
+            batch -> batch.header.late(),
+            batch -> batch.header.batchBytes(),
+            batch -> batch.header.batchChecksum(),
             BatchEntry::size);
 
-    /** @param frame as it was in the plain form, so that the file can still be checked against the index */
-    record BatchEntry(BatchHeader frame, int size) {}
+    /** @param header as it was in the plain form, so that the file can still be checked against the index */
+    record BatchEntry(BatchHeader header, int size) {}
 
     record BlockEntry(SortedRecordBlock.Summary summary, Extent extent) {}
 
@@ -83,7 +83,7 @@ record SortedGroupHeader(List<BatchEntry> batches, Extent times, List<BlockEntry
     }
 
     private static BatchEntry entryOf(long[][] columns, int batch) {
-        var frame = new BatchHeader(
+        var header = new BatchHeader(
                 columns[0][batch],
                 columns[1][batch],
                 columns[2][batch],
@@ -91,6 +91,6 @@ record SortedGroupHeader(List<BatchEntry> batches, Extent times, List<BlockEntry
                 (int) columns[4][batch],
                 (int) columns[5][batch],
                 (int) columns[6][batch]);
-        return new BatchEntry(frame, (int) columns[7][batch]);
+        return new BatchEntry(header, (int) columns[7][batch]);
     }
 }

@@ -48,7 +48,7 @@ final class LoneFollower implements RunningRatisServer.User, Closeable {
     volatile boolean hasAllRecords = true;
 
     private final ServerSocket peers = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-    private final SharedMemoryMark hint;
+    private final SharedMemoryMark memoryMark;
     private final NodeIncarnationTable incarnations;
     private final LogPort port;
     private final PeerDialer dialer;
@@ -92,6 +92,10 @@ final class LoneFollower implements RunningRatisServer.User, Closeable {
             return reply.map(AppendEntriesReplyProto::getMatchIndex).orElse(-1L);
         }
 
+        void hangUp() {
+            socket.close();
+        }
+
         boolean hasConfirmed() {
             return replies.stream().flatMap(Optional::stream).anyMatch(reply -> reply.getMatchIndex() >= 0);
         }
@@ -109,10 +113,10 @@ final class LoneFollower implements RunningRatisServer.User, Closeable {
     }
 
     LoneFollower(Path folder, TestKeys keys) throws IOException {
-        hint = new SharedMemoryMark(folder.resolve("hints"), folder);
-        var gate = new RollbackGuard(hint, () -> hasAllRecords);
-        gate.setFloor(ProgressMark.NONE);
-        incarnations = new NodeIncarnationTable("self", hint);
+        memoryMark = new SharedMemoryMark(folder.resolve("hints"), folder);
+        var rollbackGuard = new RollbackGuard(memoryMark, () -> hasAllRecords);
+        rollbackGuard.setFloor(ProgressMark.NONE);
+        incarnations = new NodeIncarnationTable("self", memoryMark);
         incarnations.record("a", PEERS_INCARNATION);
         incarnations.record("b", PEERS_INCARNATION);
         incarnations.claimAfter(0, 1);
@@ -122,7 +126,15 @@ final class LoneFollower implements RunningRatisServer.User, Closeable {
         port = new LogPort(tls, self.name());
         port.open(self.host(), self.port());
         var parts = new RunningRatisServer.Parts(
-                self, List.of(self, peer("a"), peer("b")), folder, tls, gate, incarnations, port, _ -> {}, this);
+                self,
+                List.of(self, peer("a"), peer("b")),
+                folder,
+                tls,
+                rollbackGuard,
+                incarnations,
+                port,
+                _ -> {},
+                this);
         raft = new RunningRatisServer(parts, EntryId.NONE, new RaftFolder(folder) {
             @Override
             void syncIfSegmentIsNew() throws IOException {
@@ -173,7 +185,7 @@ final class LoneFollower implements RunningRatisServer.User, Closeable {
 
     @Override
     public void close() throws IOException {
-        try (hint;
+        try (memoryMark;
                 port;
                 raft;
                 peers) {

@@ -20,36 +20,36 @@ class RollbackGuardTest {
 
     @Test
     void withoutAFloorItAdmitsNobody() throws IOException {
-        RollbackGuard gate = start();
-        assertThat(gate.admitsLeader(9)).isFalse();
-        assertThat(gate.admitsCandidate(9, new EntryId(8, 900), true)).isFalse();
+        RollbackGuard rollbackGuard = start();
+        assertThat(rollbackGuard.admitsLeader(9)).isFalse();
+        assertThat(rollbackGuard.admitsCandidate(9, new EntryId(8, 900), true)).isFalse();
     }
 
     @Test
     void afterARestartItKeepsEveryPromiseThatWasShown() throws IOException {
         showAndRestart();
-        RollbackGuard gate = start();
+        RollbackGuard rollbackGuard = start();
 
-        assertThat(gate.admitsLeader(4)).as("a deposed leader").isFalse();
-        assertThat(gate.admitsLeader(5)).isTrue();
-        assertThat(gate.admitsCandidate(5, LAST, false))
+        assertThat(rollbackGuard.admitsLeader(4)).as("a deposed leader").isFalse();
+        assertThat(rollbackGuard.admitsLeader(5)).isTrue();
+        assertThat(rollbackGuard.admitsCandidate(5, LAST, false))
                 .as("a second vote in a term")
                 .isFalse();
-        assertThat(gate.admitsCandidate(6, new EntryId(4, 99), false))
+        assertThat(rollbackGuard.admitsCandidate(6, new EntryId(4, 99), false))
                 .as("a shorter log")
                 .isFalse();
-        assertThat(gate.admitsCandidate(6, new EntryId(3, 200), false))
+        assertThat(rollbackGuard.admitsCandidate(6, new EntryId(3, 200), false))
                 .as("an older log")
                 .isFalse();
-        assertThat(gate.admitsCandidate(6, LAST, false)).isTrue();
+        assertThat(rollbackGuard.admitsCandidate(6, LAST, false)).isTrue();
     }
 
     @Test
     void aNodeThatLacksRecordsFollowsButDoesNotVote() throws IOException {
-        RollbackGuard gate = showAndRestart();
+        RollbackGuard rollbackGuard = showAndRestart();
         hasAllRecords = false;
-        assertThat(gate.admitsLeader(5)).isTrue();
-        assertThat(gate.admitsCandidate(6, LAST, false)).isFalse();
+        assertThat(rollbackGuard.admitsLeader(5)).isTrue();
+        assertThat(rollbackGuard.admitsCandidate(6, LAST, false)).isFalse();
     }
 
     @Test
@@ -77,8 +77,9 @@ class RollbackGuardTest {
     }
 
     private RollbackGuard start() throws IOException {
-        var gate = new RollbackGuard(new SharedMemoryMark(folder.resolve("hints"), folder), () -> hasAllRecords);
-        gate.beforeStart();
-        return gate;
+        var rollbackGuard =
+                new RollbackGuard(new SharedMemoryMark(folder.resolve("hints"), folder), () -> hasAllRecords);
+        rollbackGuard.beforeStart();
+        return rollbackGuard;
     }
 }

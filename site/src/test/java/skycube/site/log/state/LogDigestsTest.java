@@ -28,7 +28,9 @@ class LogDigestsTest {
         saveAndSeal(second, 9, 2);
 
         assertThat(second.position()).isEqualTo(first.position());
-        assertThat(read(second, shared, lost).found().marks()).contains(shared).doesNotContain(lost);
+        assertThat(read(second, shared, lost).found().sealDigests())
+                .contains(shared)
+                .doesNotContain(lost);
         assertThat(saveAndSeal(second, 5, 3)).isNotEqualTo(saveAndSeal(first, 5, 3));
     }
 
@@ -74,8 +76,9 @@ class LogDigestsTest {
         return new ByteReader(out.toArray());
     }
 
-    private static VoteReply.LogRead read(LogState state, SealDigest... marks) {
-        List<Long> times = List.of(marks).stream().map(SealDigest::sealedBefore).toList();
+    private static VoteReply.LogRead read(LogState state, SealDigest... sealDigests) {
+        List<Long> times =
+                List.of(sealDigests).stream().map(SealDigest::sealedBefore).toList();
         return (VoteReply.LogRead) state.vote(new VoteRequest.ReadLog(1, times));
     }
 

@@ -25,7 +25,7 @@ class SealHistoryTest {
     @Test
     void everySpanThatCanBeAnsweredKeepsItsSealAndItsLateCountThroughACheckpoint() {
         live(14 * HOUR_MILLIS, 30);
-        SealHistory read = SealHistory.read(new ByteReader(bytes()));
+        SealHistory read = SealHistory.read(new ByteReader(bytes()), true);
 
         long keptFrom = read.horizon().recordsFrom();
         int known = 0;

@@ -19,7 +19,7 @@ import skycube.outer.tree.Builtins;
 import skycube.outer.tree.Trees;
 
 /** Knows how the values of one SELECT change as records arrive. It goes by the last part of each name, and in doubt says unknown. */
-final class ValueTrendAnalyzer {
+final class MonotonicityAnalyzer {
     /** A value that is made of several has the last of their kinds, unless its operator is known to do better. */
     enum Kind {
         /** A constant, a key, a ratio, a mean, an extreme or a percentile. */
@@ -40,7 +40,7 @@ final class ValueTrendAnalyzer {
 
     private final Map<String, Kind> aliases = new HashMap<>();
 
-    ValueTrendAnalyzer(JsonNode select) {
+    MonotonicityAnalyzer(JsonNode select) {
         this(elements(select.path("select_list")), new HashMap<>(Map.of("", Kind.STEADY)));
         addColumns(select.path("from_table"));
         for (JsonNode item : items) {
@@ -48,21 +48,21 @@ final class ValueTrendAnalyzer {
                     ? namesOf(item).getLast()
                     : aliasOf(item);
             if (!name.isEmpty()) {
-                aliases.merge(lower(name), of(item), ValueTrendAnalyzer::later);
+                aliases.merge(lower(name), of(item), MonotonicityAnalyzer::later);
             }
         }
     }
 
-    private ValueTrendAnalyzer(List<JsonNode> items, Map<String, Kind> columns) {
+    private MonotonicityAnalyzer(List<JsonNode> items, Map<String, Kind> columns) {
         this.items = items;
         this.columns = columns;
     }
 
     /** The WHERE of an aggregation cannot mean an aggregate, even if one has a column's name. */
-    ValueTrendAnalyzer in(String clause) {
+    MonotonicityAnalyzer in(String clause) {
         return clause.equals("where_clause")
                         && items.stream().anyMatch(item -> Trees.containsOwn(item, Builtins::isAggregate))
-                ? new ValueTrendAnalyzer(List.of(), columns)
+                ? new MonotonicityAnalyzer(List.of(), columns)
                 : this;
     }
 
@@ -80,7 +80,7 @@ final class ValueTrendAnalyzer {
             String name = lower(namesOf(node).getLast());
             Kind column = name.contains("(") ? Kind.UNKNOWN : columns.getOrDefault(name, Kind.STEADY);
             return Stream.of(column, columns.getOrDefault("", column), aliases.getOrDefault(name, column))
-                    .reduce(column, ValueTrendAnalyzer::later);
+                    .reduce(column, MonotonicityAnalyzer::later);
         }
         if (isSubquery(node)) {
             return ofSubquery(node);
@@ -96,7 +96,7 @@ final class ValueTrendAnalyzer {
             return unlessSteady(of(node.path("child")));
         }
         return node.get("subquery_type").asText().equals("SCALAR") && is(query, "SELECT_NODE")
-                ? asYardstick(new ValueTrendAnalyzer(query).of(query.at("/select_list/0")))
+                ? asYardstick(new MonotonicityAnalyzer(query).of(query.at("/select_list/0")))
                 : Kind.UNKNOWN;
     }
 
@@ -117,11 +117,12 @@ final class ValueTrendAnalyzer {
         List<Kind> operands = childrenOf(node).stream().map(this::of).toList();
         Kind all = operands.isEmpty()
                 ? ofAll(node.valueStream())
-                : operands.stream().reduce(Kind.STEADY, ValueTrendAnalyzer::later);
+                : operands.stream().reduce(Kind.STEADY, MonotonicityAnalyzer::later);
         return switch (lower(
                 node.path(is(node, "FUNCTION") ? "function_name" : "type").asText())) {
             case "+", "round", "floor", "ceil", "greatest", "least", "operator_cast", "operator_coalesce" -> all;
-            case "*" -> childrenOf(node).stream().anyMatch(ValueTrendAnalyzer::mayBeNegative) ? unlessSteady(all) : all;
+            case "*" ->
+                childrenOf(node).stream().anyMatch(MonotonicityAnalyzer::mayBeNegative) ? unlessSteady(all) : all;
             case "/", "//" ->
                 mayBeNegative(childrenOf(node).getLast())
                         ? unlessSteady(all)
@@ -162,13 +163,13 @@ final class ValueTrendAnalyzer {
             addColumns(table.get("left"));
             addColumns(table.get("right"));
         } else if (is(query, "SELECT_NODE") && table.path("column_name_alias").isEmpty() && !hasRenamingStar(query)) {
-            var inner = new ValueTrendAnalyzer(query);
+            var inner = new MonotonicityAnalyzer(query);
             boolean isOneRow = RecordQueryFinder.aggregates(query)
                     && query.get("select_list").valueStream().allMatch(item -> contains(item, Builtins::isAggregate))
                     && query.get("group_sets").isEmpty();
             Stream.of(inner.columns, inner.aliases)
                     .forEach(names -> names.forEach((name, kind) ->
-                            columns.merge(name, isOneRow ? asYardstick(kind) : kind, ValueTrendAnalyzer::later)));
+                            columns.merge(name, isOneRow ? asYardstick(kind) : kind, MonotonicityAnalyzer::later)));
         } else if (!Normalizer.isRecords(table) && contains(table, Normalizer::isRecords)) {
             columns.put("", Kind.UNKNOWN);
         }
@@ -182,7 +183,7 @@ final class ValueTrendAnalyzer {
     }
 
     private Kind ofAll(Stream<JsonNode> nodes) {
-        return nodes.map(this::of).reduce(Kind.STEADY, ValueTrendAnalyzer::later);
+        return nodes.map(this::of).reduce(Kind.STEADY, MonotonicityAnalyzer::later);
     }
 
     private static Kind later(Kind one, Kind other) {

@@ -30,7 +30,7 @@ import skycube.wire.Session;
  * 'c'     the time of the newest loss of a hub's disk since which every site has replied
  * </pre>
  */
-final class CatalogQuorum {
+final class CatalogUpToDateCheck {
     /** The sites are asked too if the other hub, which seems to be connected, has not replied within this time. */
     private static final long PEER_REPLY_MILLIS = 1_000;
 
@@ -49,7 +49,7 @@ final class CatalogQuorum {
     private long requestAfterLoss;
     private long checkedAt = Now.LONG_AGO;
 
-    CatalogQuorum(Store store, LinkComponents links, Supplier<Now> polledAt) {
+    CatalogUpToDateCheck(Store store, LinkComponents links, Supplier<Now> polledAt) {
         this.store = store;
         madeUpLoss = store.get(KEY) instanceof byte[] stored ? new ByteReader(stored).signed() : Long.MIN_VALUE;
         this.links = links;

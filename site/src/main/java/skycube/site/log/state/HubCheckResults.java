@@ -4,7 +4,7 @@ import java.util.Optional;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
-import skycube.wire.KeptFrom;
+import skycube.wire.AddedFieldStartTimes;
 
 /**
  * What the site's leaders have learnt from the hubs that the fleet itself does not say. It is kept in the log, so that every
@@ -18,26 +18,26 @@ import skycube.wire.KeptFrom;
  * @param schemaConflict why no hub could count the site's records, if a hub has shown another schema
  * @param checkedEpoch see {@link skycube.wire.FrameMessage.Origin#checkedEpoch}
  */
-public record FactsFromHubs(
+public record HubCheckResults(
         long regionsKnownThrough,
         Optional<String> schemaConflict,
         long checkedEpoch,
         RestoredLogVerdict copyCheck,
-        KeptFrom keptFrom) {
-    public static final FactsFromHubs NONE = new FactsFromHubs(0, Optional.empty(), 0, RestoredLogVerdict.NONE);
+        AddedFieldStartTimes keptFrom) {
+    public static final HubCheckResults NONE = new HubCheckResults(0, Optional.empty(), 0, RestoredLogVerdict.NONE);
 
     /** For what the uplink has learnt. The log itself notes from when it keeps a field. */
-    public FactsFromHubs(
+    public HubCheckResults(
             long regionsKnownThrough,
             Optional<String> schemaConflict,
             long checkedEpoch,
             RestoredLogVerdict copyCheck) {
-        this(regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, KeptFrom.NONE);
+        this(regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, AddedFieldStartTimes.NONE);
     }
 
     /** Notes that time for each added field that has none yet. */
-    FactsFromHubs keeping(Schema schema, long fromMillis) {
-        return new FactsFromHubs(
+    HubCheckResults keeping(Schema schema, long fromMillis) {
+        return new HubCheckResults(
                 regionsKnownThrough,
                 schemaConflict,
                 checkedEpoch,
@@ -46,8 +46,8 @@ public record FactsFromHubs(
     }
 
     /** All that either of the two says. */
-    public FactsFromHubs with(FactsFromHubs later) {
-        return new FactsFromHubs(
+    public HubCheckResults with(HubCheckResults later) {
+        return new HubCheckResults(
                 Math.max(regionsKnownThrough, later.regionsKnownThrough),
                 later.schemaConflict.or(() -> schemaConflict),
                 later.checkedEpoch == 0 ? checkedEpoch : later.checkedEpoch,
@@ -74,14 +74,14 @@ public record FactsFromHubs(
         }
     }
 
-    static FactsFromHubs read(ByteReader in) {
+    static HubCheckResults read(ByteReader in) {
         long regionsKnownThrough = in.varint();
         int flags = in.below(16);
-        return new FactsFromHubs(
+        return new HubCheckResults(
                 regionsKnownThrough,
                 (flags & 1) == 0 ? Optional.empty() : Optional.of(in.text()),
                 (flags & 2) == 0 ? 0 : in.fixed(),
                 (flags & 4) == 0 ? RestoredLogVerdict.NONE : new RestoredLogVerdict(in.fixed(), in.varint()),
-                (flags & 8) == 0 ? KeptFrom.NONE : KeptFrom.read(in));
+                (flags & 8) == 0 ? AddedFieldStartTimes.NONE : AddedFieldStartTimes.read(in));
     }
 }

@@ -21,7 +21,7 @@ import skycube.app.security.Identity;
         synopsisSubcommandLabel = "COMMAND",
         description =
                 "Replace the certificate authority: add, use, retire. A step is refused until every node has the files of the last.")
-public final class AuthorityCommand implements Subcommand {
+public final class CertificateAuthorityCommand implements Subcommand {
     /** Word of a file that was just copied takes a few seconds to reach a hub. */
     private static final Duration PATIENCE = Duration.ofSeconds(8);
 

@@ -13,12 +13,12 @@ import skycube.cube.NumberedKeySet;
 import skycube.cube.ScalarExpression;
 
 /** The groups of a {@link ComputedColumnProjection}'s source, each with its own columns and the computed ones. A value is coded as in a {@link GroupKeyBuilder}. */
-final class ProjectedGroupColumns {
+final class ComputedColumnTable {
     private final NumberedKeySet keys;
     private final List<Column.Type> keyTypes;
     private final List<Column> columns;
     private final int[] newKey;
-    /** By row, and then by column. */
+    /** The values, by row and then by column. */
     private final byte[][][] rows;
 
     private final GroupKeyBuilder buffer = new GroupKeyBuilder();
@@ -27,7 +27,7 @@ final class ProjectedGroupColumns {
      * @param keyColumns the keys hold so many of the columns. The others are to be computed
      * @param newKey the columns of {@link #keyOf}
      */
-    ProjectedGroupColumns(NumberedKeySet keys, int keyColumns, List<Column> columns, List<Column> newKey) {
+    ComputedColumnTable(NumberedKeySet keys, int keyColumns, List<Column> columns, List<Column> newKey) {
         this.keys = keys;
         this.columns = columns;
         this.newKey = placesOf(newKey);

@@ -2,13 +2,13 @@ package skycube.sql;
 
 import java.math.BigInteger;
 
-enum Operator {
+enum ArithmeticOperator {
     ADD,
     SUBTRACT,
     MULTIPLY,
     DIVIDE;
 
-    static Operator of(String symbol) {
+    static ArithmeticOperator of(String symbol) {
         return values()["+-*/".indexOf(symbol)];
     }
 

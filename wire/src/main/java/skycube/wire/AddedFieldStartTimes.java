@@ -16,10 +16,10 @@ import skycube.cube.Schema;
  * count (name millis)*
  * </pre>
  */
-public record KeptFrom(SortedMap<String, Long> millisByField) {
-    public static final KeptFrom NONE = new KeptFrom(new TreeMap<>());
+public record AddedFieldStartTimes(SortedMap<String, Long> millisByField) {
+    public static final AddedFieldStartTimes NONE = new AddedFieldStartTimes(new TreeMap<>());
 
-    public KeptFrom {
+    public AddedFieldStartTimes {
         millisByField = Collections.unmodifiableSortedMap(new TreeMap<>(millisByField));
     }
 
@@ -32,26 +32,26 @@ public record KeptFrom(SortedMap<String, Long> millisByField) {
     }
 
     /** The schema's added fields that have no time yet get that one. */
-    public KeptFrom withFieldsOf(Schema schema, long millis) {
+    public AddedFieldStartTimes withFieldsOf(Schema schema, long millis) {
         var times = new TreeMap<>(millisByField);
         schema.fields().stream().filter(schema::isAdded).forEach(field -> times.putIfAbsent(field.name(), millis));
-        return new KeptFrom(times);
+        return new AddedFieldStartTimes(times);
     }
 
     /** The fields of both. Where they differ, this one's time stays. */
-    public KeptFrom with(KeptFrom other) {
+    public AddedFieldStartTimes with(AddedFieldStartTimes other) {
         var times = new TreeMap<>(other.millisByField);
         times.putAll(millisByField);
-        return new KeptFrom(times);
+        return new AddedFieldStartTimes(times);
     }
 
-    public KeptFrom only(Set<String> fields) {
+    public AddedFieldStartTimes only(Set<String> fields) {
         if (Collections.disjoint(fields, millisByField.keySet())) {
             return NONE;
         }
         var times = new TreeMap<>(millisByField);
         times.keySet().retainAll(fields);
-        return new KeptFrom(times);
+        return new AddedFieldStartTimes(times);
     }
 
     public void write(ByteWriter out) {
@@ -59,11 +59,11 @@ public record KeptFrom(SortedMap<String, Long> millisByField) {
         millisByField.forEach((field, millis) -> out.text(field).signed(millis));
     }
 
-    public static KeptFrom read(ByteReader in) {
+    public static AddedFieldStartTimes read(ByteReader in) {
         var times = new TreeMap<String, Long>();
         for (int left = in.count(); left > 0; left--) {
             times.put(in.text(), in.signed());
         }
-        return new KeptFrom(times);
+        return new AddedFieldStartTimes(times);
     }
 }

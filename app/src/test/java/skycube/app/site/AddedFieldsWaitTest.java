@@ -1,0 +1,29 @@
+package skycube.app.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Schema;
+
+class AddedFieldsWaitTest {
+    private Schema inLog = new Schema("requests", Schema.CDN.fields().subList(0, 2), List.of());
+    private long millis = 60_000;
+    private final AddedFieldsWait wait = new AddedFieldsWait(Schema.CDN, () -> inLog, () -> millis);
+
+    @Test
+    void itEndsWhenTheLogHasTheFieldsOfTheHub() {
+        assertThat(wait.isOver()).isFalse();
+        inLog = Schema.CDN;
+        assertThat(wait.isOver()).isTrue();
+    }
+
+    @Test
+    void aSiteThatHearsNoMoreOfTheHubsGoesOnWithoutThem() {
+        assertThat(wait.isOver()).isFalse();
+        millis += AddedFieldsWait.LIMIT_MILLIS - 1;
+        assertThat(wait.isOver()).isFalse();
+        millis++;
+        assertThat(wait.isOver()).isTrue();
+    }
+}

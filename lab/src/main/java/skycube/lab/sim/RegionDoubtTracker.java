@@ -1,0 +1,113 @@
+package skycube.lab.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import skycube.cube.Span;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.world.Network;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.World;
+import skycube.wire.Fleet;
+import skycube.wire.FleetMessage;
+import skycube.wire.FleetSite;
+import skycube.wire.MessageCodec;
+
+/**
+ * Knows when one hub cannot tell the sites' regions. The promises then exempt its answers that use {@code region} from the time limits.
+ * It goes by the machines and the messages between the hubs, and not by what the hub says of itself.
+ */
+final class RegionDoubtTracker implements Network.Tap {
+    private static final long LOOK_MILLIS = 100;
+
+    /** Hubs that have heard each other for this long have the same fleet, and have asked the voters about its successor. */
+    private static final long MEETING_MILLIS = 5_000;
+
+    /** A new region for one site, which a hub has proposed for the successor of that version. */
+    private static final class ProposedRegion {
+        final String site;
+        final long from;
+        final long baseVersion;
+        final long digest;
+        long undecidedAt;
+
+        ProposedRegion(FleetSite moved, long baseVersion, long digest) {
+            this.digest = digest;
+            site = moved.name();
+            from = moved.regionChanges().getLast().from();
+            this.baseVersion = baseVersion;
+        }
+    }
+
+    private final World world;
+    private final SimulatedHub hub;
+    private final List<ProposedRegion> proposals = new ArrayList<>();
+    private long apartAt;
+    private int lifeOfMeeting = -1;
+    private long unconfirmedAt;
+
+    RegionDoubtTracker(World world, SimulatedHub hub) {
+        this.world = world;
+        this.hub = hub;
+        world.timeline().every(LOOK_MILLIS, this::look);
+    }
+
+    /** Whether the hub has lately run on a disk that may be old, and had not met the other hub since its start. */
+    boolean mayHaveMissedChange() {
+        return isRecent(unconfirmedAt);
+    }
+
+    /** Whether the site's totals for that window have lately depended on a vote whose outcome the hub did not have. */
+    boolean awaitsVote(String site, Span window, QueryModel question) {
+        return proposals.stream()
+                .filter(proposal -> isRecent(proposal.undecidedAt) && window.start() >= proposal.from)
+                .anyMatch(
+                        proposal -> proposal.site.equals(site) ? question.usesRegion() : question.testsRegionAtSites());
+    }
+
+    @Override
+    public void onSend(String from, String to, byte[] message, long now) {
+        if (fleetAt(to).isPresent() && fleetAt(from).orElse(null) instanceof Fleet base) {
+            switch (MessageCodec.decode(message)) {
+                case FleetMessage.Proposal proposal -> onProposal(base, proposal.next());
+                case FleetMessage.Rejection rejection ->
+                    proposals.removeIf(proposal -> proposal.digest == rejection.proposed());
+                default -> {}
+            }
+        }
+    }
+
+    private void onProposal(Fleet base, Fleet next) {
+        next.sites().stream()
+                .filter(site -> !base.site(site.name()).orElse(site).place().equals(site.place()))
+                .forEach(moved -> proposals.add(new ProposedRegion(moved, base.version(), next.digest())));
+    }
+
+    private void look() {
+        long now = world.timeline().now();
+        if (hub.serving().isEmpty() || !world.hubs().stream().allMatch(SimulatedHub::hearsOtherHub)) {
+            apartAt = now;
+        } else if (now - apartAt >= MEETING_MILLIS) {
+            lifeOfMeeting = hub.machine().life();
+        }
+        if (!hub.disk().isKnownCurrent() && lifeOfMeeting != hub.machine().life()) {
+            unconfirmedAt = now;
+        }
+        long version = hub.fleet().map(Fleet::version).orElse(Long.MAX_VALUE);
+        proposals.stream()
+                .filter(proposal -> version <= proposal.baseVersion)
+                .forEach(proposal -> proposal.undecidedAt = now);
+    }
+
+    private boolean isRecent(long time) {
+        return time >= world.timeline().now() - DeadlineExemptions.GRACE_MILLIS;
+    }
+
+    /** Empty for a site. */
+    private Optional<Fleet> fleetAt(String node) {
+        return world.hubs().stream()
+                .filter(one -> one.name().equals(node))
+                .findFirst()
+                .flatMap(SimulatedHub::fleet);
+    }
+}
