@@ -93,7 +93,7 @@ public final class DuckDbPool implements AutoCloseable {
     }
 
     /** Starts the first child in the background, unless there is one. */
-    private void prestart() {
+    public void prestart() {
         if (runningChildren() == 0) {
             startChild();
         }

@@ -46,12 +46,17 @@ public final class OneTimeSqlRunner {
         this.catalog = catalog;
     }
 
+    /** The same with those tables too. They come first. */
+    public OneTimeSqlRunner offering(TableCatalog tables) {
+        return new OneTimeSqlRunner(schema, pool, source, tables.or(catalog), scope);
+    }
+
     /** How the question would be run, and its columns. It asks no site, and needs no limit on {@code ts}. */
     public CutQuery describe(OneTimeQuestion question, BooleanSupplier isAbandoned) throws InterruptedException {
         Optional<Plan> plan = SiteDialectCheck.planOf(schema, question.sql());
         CutQuery cut = plan.isPresent()
                 ? CutQuery.of(plan.get())
-                : cut(question, question.to().orElseGet(source::newestSealed), List.of(), isAbandoned)
+                : cut(question, question.to().orElseGet(source::newestSealed), isAbandoned)
                         .cut();
         return scope.restrict(cut, schema);
     }
@@ -61,33 +66,28 @@ public final class OneTimeSqlRunner {
         long to = question.to().orElseGet(source::newestSealed);
         Optional<Plan> plan = SiteDialectCheck.planOf(schema, question.sql());
         QueryCutter.Result result = plan.isPresent() && question.from().isPresent()
-                ? new QueryCutter.Result(CutQuery.of(plan.get()), List.of(), 0, true, Long.MIN_VALUE, Long.MAX_VALUE)
-                : cut(question, to, List.of(), isAbandoned);
+                ? new QueryCutter.Result(
+                        CutQuery.of(plan.get()), List.of(), List.of(Optional.empty()), Long.MIN_VALUE, Long.MAX_VALUE)
+                : cut(question, to, isAbandoned);
+        CutQuery cut = scope.restrict(plan.map(CutQuery::of).orElse(result.cut()), schema);
         Span span = spanOf(question, result, to);
-        QueryPartFetcher.Fetched fetched = new QueryPartFetcher(
-                        source,
-                        cut -> compile(plan.map(CutQuery::of).orElse(cut)),
+        List<Plan> plans =
+                cut.parts().stream().map(sql -> Plan.compile(schema, sql)).toList();
+        List<Answer> parts = new QueryPartFetcher(schema, pool, source, new OuterSqlRunner(cut, plans), isAbandoned)
+                .answer(
+                        result.keyLists(),
                         question.to().isPresent() ? span : narrowed(span, result),
-                        question.timeoutMillis(),
-                        isAbandoned)
-                .fetch(result, answered -> cut(question, to, answered, isAbandoned));
-        CutQuery cut = fetched.sql().cut();
+                        question.timeoutMillis());
         if (!cut.hasOuter()) {
-            return new TypedAnswer(fetched.parts().getFirst().withWindow(span), cut.typedColumns());
+            return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns());
         }
         try (DuckDbSession session = pool.open(SiteDialectCheck.outerMillis(question.timeoutMillis()), isAbandoned)) {
             result.tables().forEach(use -> session.load(tableOf(use, question)));
-            Answer answer = fetched.sql().answer(session, span, fetched.parts());
+            Answer answer = new OuterSqlRunner(cut, plans).answer(session, span, parts);
             boolean areTablesFinal =
                     result.tables().stream().allMatch(use -> use.table().isFinal());
             return new TypedAnswer(areTablesFinal ? answer : answer.notFinal(), cut.typedColumns());
         }
-    }
-
-    private OuterSqlRunner compile(CutQuery written) {
-        CutQuery cut = scope.restrict(written, schema);
-        return new OuterSqlRunner(
-                cut, cut.parts().stream().map(sql -> Plan.compile(schema, sql)).toList());
     }
 
     private static Table tableOf(QueryCutter.TableUse use, OneTimeQuestion question) {
@@ -100,10 +100,10 @@ public final class OneTimeSqlRunner {
                                 .min());
     }
 
-    private QueryCutter.Result cut(OneTimeQuestion question, long to, List<Table> answered, BooleanSupplier isAbandoned)
+    private QueryCutter.Result cut(OneTimeQuestion question, long to, BooleanSupplier isAbandoned)
             throws InterruptedException {
         try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, isAbandoned)) {
-            return QueryCutter.oneTime(session, schema, catalog, question.sql(), question.from(), to, answered);
+            return QueryCutter.oneTime(session, schema, catalog, question.sql(), question.from(), to);
         }
     }
 

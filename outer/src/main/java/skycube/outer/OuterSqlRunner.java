@@ -84,10 +84,10 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
         return coverOnePosition(parts) && parts.stream().allMatch(Answer::exact);
     }
 
-    Table tableOf(int part, Answer answer) {
+    void load(DuckDbSession session, int part, Answer answer) {
         Iterable<List<?>> values =
                 () -> new PartRows(answer.rows(), cut.merges().get(part));
-        return new Table("", CutQuery.tableOfPart(part), CutQuery.columnsOfPart(plans.get(part)), values);
+        session.load(new Table("", CutQuery.tableOfPart(part), CutQuery.columnsOfPart(plans.get(part)), values));
     }
 
     private Answer mainOf(List<Answer> parts) {
@@ -103,7 +103,7 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
                     List.of(List.of(window.end()))));
         }
         for (int part = 0; part < parts.size(); part++) {
-            session.load(tableOf(part, parts.get(part)));
+            load(session, part, parts.get(part));
             if (sql.contains(CutQuery.tableOfWithheld(part))) {
                 // A part that is behind the others says nothing of the records that it has yet to cover.
                 session.load(new Table(

@@ -1,108 +1,67 @@
 package skycube.outer;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import static java.util.stream.Collectors.joining;
+
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbException;
-import skycube.duckdb.Table;
+import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.Quoting;
+import skycube.duckdb.ResultTable;
 import skycube.hub.model.Answer;
 import skycube.hub.model.MissingReason;
-import skycube.outer.cut.CutQuery;
-import skycube.outer.cut.QueryCutter;
+import skycube.outer.cut.SemiJoinKeyFilter;
+import skycube.sql.Plan;
+import skycube.sql.RowLevelAccessFilter;
 import skycube.sql.SqlException;
 
 /**
- * Asks for the parts of one question. If some of them pick the records of others, it asks for those first and has the question cut again with
- * their rows, so that the sites send only what was picked. An instance is used once.
+ * Asks for the parts of one question. A part with a {@link SemiJoinKeyFilter} waits for the others, and is then asked only for the keys that they have
+ * picked. Its other rows would not pass the outer SQL.
  */
-final class QueryPartFetcher {
-    /** Cuts the question, given the tables of its first parts. */
-    interface Cutter {
-        QueryCutter.Result cut(List<Table> answered) throws InterruptedException;
-    }
+record QueryPartFetcher(
+        Schema schema, DuckDbPool pool, PartAnswerSource source, OuterSqlRunner sql, BooleanSupplier isAbandoned) {
+    private static final int MAX_KEYS = 1_000;
+    private static final int MAX_CHARACTERS = 16_000;
 
-    /** @param sql that of the last cut, to which the answers belong */
-    record Fetched(OuterSqlRunner sql, List<Answer> parts) {}
-
-    private final PartAnswerSource source;
-    private final Function<CutQuery, OuterSqlRunner> compiler;
-    private final Span span;
-    private final long timeoutMillis;
-    private final BooleanSupplier isAbandoned;
-    private final long beganNanos = System.nanoTime();
-    private final List<Answer> answers = new ArrayList<>();
-
-    QueryPartFetcher(
-            PartAnswerSource source,
-            Function<CutQuery, OuterSqlRunner> compiler,
-            Span span,
-            long timeoutMillis,
-            BooleanSupplier isAbandoned) {
-        this.source = source;
-        this.compiler = compiler;
-        this.span = span;
-        this.timeoutMillis = timeoutMillis;
-        this.isAbandoned = isAbandoned;
-    }
-
-    Fetched fetch(QueryCutter.Result result, Cutter cutter) throws InterruptedException {
-        OuterSqlRunner sql = compiler.apply(result.cut());
-        // Only a sealed span has the same records in every round.
-        boolean takesAnotherRound =
-                result.awaitedParts() > 0 && (!result.isUsable() || span.end() <= source.newestSealed());
-        if (takesAnotherRound && nextCut(result, sql, cutter).orElse(null) instanceof QueryCutter.Result next) {
-            return fetch(next, cutter);
-        }
-        return new Fetched(sql, answersOfFirst(sql.plans().size(), sql, leftMillis()));
-    }
-
-    /** It is empty if the present cut is to be used after all. */
-    private Optional<QueryCutter.Result> nextCut(QueryCutter.Result result, OuterSqlRunner sql, Cutter cutter)
+    List<Answer> answer(List<Optional<SemiJoinKeyFilter>> keyLists, Span span, long timeoutMillis)
             throws InterruptedException {
-        int count = result.awaitedParts();
-        List<Answer> first = answersOfFirst(count, sql, leftMillis() / 2);
-        if (result.isUsable() && !first.stream().allMatch(QueryPartFetcher::isSettled)) {
-            return Optional.empty();
+        List<Integer> waiting = IntStream.range(0, keyLists.size())
+                .filter(part -> keyLists.get(part).isPresent())
+                .boxed()
+                .toList();
+        // Only a sealed span has the same records in both rounds.
+        if (waiting.isEmpty() || span.end() > source.newestSealed()) {
+            return sql.plans().isEmpty() ? List.of() : source.answer(sql.plans(), span, timeoutMillis, isAbandoned);
         }
-        try {
-            QueryCutter.Result next = cutter.cut(IntStream.range(0, count)
-                    .mapToObj(part -> sql.tableOf(part, first.get(part)))
-                    .toList());
-            if (Collections.indexOfSubList(
-                            next.cut().parts(), result.cut().parts().subList(0, count))
-                    != 0) {
-                throw new SqlException(
-                        "with its subqueries' values, the question is too large for the sites; ask for those first",
-                        1,
-                        1);
-            }
-            answers.addAll(first.subList(answers.size(), count));
-            return Optional.of(next);
-        } catch (DuckDbException | SqlException e) {
-            if (!result.isUsable()) {
-                throw e;
-            }
-            return Optional.empty();
+        long began = System.nanoTime();
+        var plans = new TreeMap<Integer, Plan>();
+        IntStream.range(0, keyLists.size())
+                .filter(part -> !waiting.contains(part))
+                .forEach(part -> plans.put(part, sql.plans().get(part)));
+        SortedMap<Integer, Answer> answers = ask(plans, span, timeoutMillis / 2);
+        LongSupplier leftMillis =
+                () -> Math.max(0, timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began));
+        if (!answers.values().stream().allMatch(QueryPartFetcher::isSettled)) {
+            return source.answer(sql.plans(), span, leftMillis.getAsLong(), isAbandoned);
         }
-    }
-
-    /** Asks for those of the first so many parts that earlier rounds have not answered. */
-    private List<Answer> answersOfFirst(int count, OuterSqlRunner sql, long millis) throws InterruptedException {
-        var all = new ArrayList<>(answers);
-        if (count > all.size()) {
-            all.addAll(source.answer(sql.plans().subList(all.size(), count), span, millis, isAbandoned));
+        plans.clear();
+        for (int part : waiting) {
+            plans.put(part, restricted(sql.plans().get(part), keyLists.get(part).orElseThrow(), answers));
         }
-        return all;
-    }
-
-    private long leftMillis() {
-        return Math.max(0, timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
+        answers.putAll(ask(plans, span, leftMillis.getAsLong()));
+        return List.copyOf(answers.values());
     }
 
     /** Whether more time would not change it. */
@@ -110,5 +69,37 @@ final class QueryPartFetcher {
         return part.exact()
                 && part.sites().stream().allMatch(Answer.Coverage::complete)
                 && !part.missingBecause().containsValue(MissingReason.TIMEOUT);
+    }
+
+    private SortedMap<Integer, Answer> ask(SortedMap<Integer, Plan> plans, Span span, long timeoutMillis)
+            throws InterruptedException {
+        Iterator<Answer> replies = source.answer(List.copyOf(plans.values()), span, timeoutMillis, isAbandoned)
+                .iterator();
+        var answers = new TreeMap<Integer, Answer>();
+        plans.keySet().forEach(part -> answers.put(part, replies.next()));
+        return answers;
+    }
+
+    /** The plan stays as it is if the keys are many, or need a part that has not been asked for. */
+    private Plan restricted(Plan plan, SemiJoinKeyFilter keys, Map<Integer, Answer> known) throws InterruptedException {
+        try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, isAbandoned)) {
+            known.forEach((part, answer) -> sql.load(session, part, answer));
+            // The empty text keeps the list from being empty.
+            ResultTable values = session.query("SELECT coalesce(#1, '') FROM (" + keys.sql()
+                    + ") UNION SELECT '' ORDER BY 1 LIMIT " + (MAX_KEYS + 1));
+            String list = values.stream()
+                    .map(row -> Quoting.literal(String.valueOf(row.getFirst())))
+                    .collect(joining(", "));
+            return values.size() > MAX_KEYS || list.length() > MAX_CHARACTERS
+                    ? plan
+                    : Plan.compile(
+                            schema,
+                            RowLevelAccessFilter.of(
+                                            schema,
+                                            Quoting.identifier(keys.column().name()) + " IN (" + list + ")")
+                                    .restrict(plan.sql()));
+        } catch (DuckDbException | SqlException _) {
+            return plan;
+        }
     }
 }

@@ -158,9 +158,6 @@ public final class Oracle {
         List<Plan> plans =
                 cut.parts().stream().map(part -> Plan.compile(schema, part)).toList();
         boolean isOrdered = oracleSql.matches("(?s).* ORDER BY [^()]*(\\([^()]*\\)[^()]*)*");
-        if (plans.size() > 1) {
-            checkExact(rowsOf(answer(sql)), truth, isOrdered, about); // It may take several rounds.
-        }
         for (int seed = 0; seed < 3; seed++) {
             sites.blur = seed == 0 ? null : new SplittableRandom(seed);
             try (var session = POOL.open(TIMEOUT_MILLIS, () -> false)) {

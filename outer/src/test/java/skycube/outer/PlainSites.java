@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Column;
@@ -20,7 +19,6 @@ import skycube.cube.Fold;
 import skycube.cube.GroupKeyBuilder;
 import skycube.cube.NullText;
 import skycube.cube.NumberedKeySet;
-import skycube.cube.ScalarExpression;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
@@ -161,42 +159,28 @@ public final class PlainSites implements PartAnswerSource {
         List<Map<String, Object>> wider =
                 records.stream().<Map<String, Object>>map(HashMap::new).toList();
         for (Column.Computed computed : view.computedColumns().toList()) {
-            var values = valuesOf(computed.scalar()).iterator();
-            wider.forEach(record -> record.put(computed.name(), values.next()));
+            List<Column> read = computed.scalar().columns();
+            try (var session = Oracle.POOL.open(60_000, () -> false)) {
+                session.load(new Table(
+                        "",
+                        "arguments",
+                        read.stream()
+                                .map(column -> new TypedColumn(column.name(), column.sqlType()))
+                                .toList(),
+                        records.stream()
+                                .map(record -> read.stream()
+                                        .map(column -> record.get(column.name()))
+                                        .toList())
+                                .toList()));
+                var values = session.query("SELECT " + computed.scalar().sql() + " FROM arguments")
+                        .iterator();
+                wider.forEach(
+                        record -> record.put(computed.name(), values.next().getFirst()));
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
         }
-        return view.listsRecords() ? asLines(wider, view.listing().conditions()) : wider;
-    }
-
-    /** Each record is a line of its own, even if it equals another. */
-    private List<Map<String, Object>> asLines(List<Map<String, Object>> all, List<ScalarExpression> conditions) {
-        List<List<Object>> outcomes = conditions.stream().map(this::valuesOf).toList();
-        IntStream.range(0, all.size()).forEach(line -> all.get(line).put(Column.Arrival.LINE.name(), (long) line));
-        return IntStream.range(0, all.size())
-                .filter(line -> outcomes.stream().allMatch(values -> Boolean.TRUE.equals(values.get(line))))
-                .mapToObj(all::get)
-                .toList();
-    }
-
-    private List<Object> valuesOf(ScalarExpression scalar) {
-        List<Column> read = scalar.columns();
-        try (var session = Oracle.POOL.open(60_000, () -> false)) {
-            session.load(new Table(
-                    "",
-                    "arguments",
-                    read.stream()
-                            .map(column -> new TypedColumn(column.name(), column.sqlType()))
-                            .toList(),
-                    records.stream()
-                            .map(record -> read.stream()
-                                    .map(column -> record.get(column.name()))
-                                    .toList())
-                            .toList()));
-            return session.query("SELECT " + scalar.sql() + " FROM arguments").stream()
-                    .map(List::getFirst)
-                    .toList();
-        } catch (InterruptedException e) {
-            throw new IllegalStateException(e);
-        }
+        return wider;
     }
 
     /** Some groups have withheld a part of their counts and sums, or all. */

@@ -27,7 +27,7 @@ class RefusalsTest {
             SELECT count(*) FROM requests WHERE ts ^> 1799000000000 | epoch_ms(
             SELECT path, ^row_number() OVER (ORDER BY ts) FROM requests LIMIT 5 | Apply it to totals
             SELECT count(*) FROM requests a JOIN ^requests b USING (path) | Aggregate one side
-            SELECT count(*) FROM owners ^POSITIONAL JOIN requests | in a subquery, and join that
+            SELECT count(*) FROM owners ^ANTI JOIN requests USING (domain) | in a subquery, and join that
             SELECT count(*) FROM (SELECT path FROM ^requests UNION ALL SELECT domain FROM requests) | Aggregate on each side
             SELECT count(*) FROM (SELECT ^unnest(string_split(path, '/')) FROM requests) | unnest above
             SELECT max(^COLUMNS('bytes')) FROM requests | name the columns
@@ -47,21 +47,9 @@ class RefusalsTest {
             SELECT path FROM requests WHERE ^duckdb('random() < 0.5', path) LIMIT 1 | does not exist
             ^SELECT 1; SELECT 2 | one SELECT
             ^COPY requests TO 'out.csv' | one SELECT
-            SELECT date_trunc('^minuet', ts), count(*) FROM requests GROUP BY 1 | not recognized
             SELECT ts ^AT TIME ZONE 'Europe/Berlim', count(*) FROM requests GROUP BY 1 | Europe/Berlin
             SELECT count(*) FROM requests WHERE ts > now() ^- INTERVAL '1 huor' | fails for every record
             SELECT max(^left(path, 'x')) FROM requests | fails for every record
-            SELECT to_char(ts, 'HH24'), sum(^byts) FROM requests GROUP BY 1 | there is no column byts
-            SELECT ^to_char(ts, 'Month'), count(*) FROM requests GROUP BY 1 | Month is not served
-            SELECT ^to_char(count(*), '999') FROM requests | for a number
-            SELECT count(*) FROM requests WHERE ^$__timeFilter(ts) | fills in its macros
-            SELECT ^quantile(0.95)(latency_us) FROM requests | quantile_disc(x, 0.95)
-            SELECT count(*) FROM requests WHERE path ^LIKE ANY (ARRAY['a', 'b']) | OR x LIKE
-            SELECT count(*) FROM requests WHERE status ^LIKE '5%' | x::VARCHAR LIKE
-            SELECT count(*) FROM requests WHERE domain::^inet <<= '10.0.0.0/8' | Test the text
-            SELECT ^format_bytes(sum(bytes)) FROM requests | sum(x)::BIGINT
-            ^EXPLAIN SELECT count(*) FROM requests | POST /v1/explain
-            FROM (^PIVOT meanings ON status) | needs its values
             ^INSTALL httpfs | one SELECT
             SELECT 'é', ^stauts, count() FROM requests GROUP BY ALL | there is no column stauts; the records' columns are ts,
             SELECT 'é', count() FROM requests GROUP ^domain | syntax error

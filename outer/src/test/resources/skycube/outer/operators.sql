@@ -72,25 +72,3 @@ SELECT sum(n), count(*) FROM (SELECT path, count(*) AS n FROM requests GROUP BY 
 SELECT sum(n) FROM (SELECT path, count(*) AS n FROM requests GROUP BY 1) WHERE n > 43
 SELECT site, sum(n), sum(sum(n)) OVER () FROM (SELECT site, path, countif(status = 200) AS n FROM requests GROUP BY ALL) GROUP BY ROLLUP (site)
 SELECT sum(n) FROM (SELECT path, count(DISTINCT status) AS n FROM requests GROUP BY 1)
--- The first record of each key, and joins that only ask whether there is one
-SELECT DISTINCT ON (site) site, ts, path FROM requests ORDER BY site, ts DESC, path
-SELECT DISTINCT ON (1) upper(domain), bytes, status, 'x' FROM requests ORDER BY bytes DESC NULLS FIRST, status, 1 LIMIT 4
-SELECT DISTINCT ON (meaning, region) path, latency_us / 1000 FROM requests LEFT JOIN meanings USING (status) ORDER BY latency_us, path
-SELECT DISTINCT ON (status) status, path FROM (FROM requests ORDER BY latency_us DESC, path) WHERE status IN (200, 404) AND (true)
-SELECT site, any_value(region), count(*) FROM requests GROUP BY site
-SELECT status, any_value(meaning), sum(bytes) FROM requests JOIN meanings USING (status) GROUP BY status
-SELECT status FROM meanings ANTI JOIN requests USING (status)
-SELECT owner FROM owners o SEMI JOIN requests r ON r.domain = o.domain AND status = 503
-SELECT count(*) FROM requests ANTI JOIN (SELECT path FROM requests WHERE latency_us < 40) AS quick USING (path)
-SELECT site, unnest(percentile_cont(ARRAY[0.5, 0.95]) WITHIN GROUP (ORDER BY latency_us)) FROM requests GROUP BY 1
--- Log lines that a lookup picks
-SELECT ts, status FROM requests ANTI JOIN meanings USING (status) ORDER BY ALL LIMIT 40
-SELECT ts, r.status FROM requests r SEMI JOIN meanings m ON m.status = r.status AND meaning = 'fine' ORDER BY ALL LIMIT 40
-SELECT ts, status FROM requests r WHERE NOT EXISTS (FROM meanings m WHERE m.status = r.status AND meaning IS NULL) ORDER BY ALL LIMIT 40
-SELECT ts, status FROM requests WHERE status = 500 OR status + 4 IN (SELECT status FROM meanings) ORDER BY ALL LIMIT 40
-SELECT count(*) FROM requests WHERE (status NOT IN (SELECT nullif(status, 404) FROM meanings)) IS NULL
-SELECT count(*) FROM requests WHERE status NOT IN (SELECT status FROM meanings WHERE status < 0)
-WITH limits AS (SELECT 1500.5 AS slow) SELECT ts, slow FROM requests, limits WHERE latency_us > slow ORDER BY ts LIMIT 40
-SELECT domain, count(*), max(m) FROM requests, (SELECT avg(latency_us) AS m FROM requests) WHERE latency_us > m GROUP BY 1
--- A chart's filter over a grouped data set
-SELECT site, max(n), median(n) FROM (SELECT date_trunc('minute', ts) AS t, site, count(*) AS n FROM requests GROUP BY ALL) AS v WHERE v.t >= now() - INTERVAL 2 MINUTE AND n > 30 GROUP BY 1

@@ -57,7 +57,6 @@ public final class PostgresServer implements AutoCloseable {
         listener.bind(address, BACKLOG);
         Thread.ofPlatform().name("postgres-accept").daemon().start(this::acceptAll);
         Thread.ofPlatform().name("postgres-deadlines").daemon().start(this::closeOverdue);
-        Thread.startVirtualThread(ProtocolWarmUp::run);
     }
 
     public int port() {

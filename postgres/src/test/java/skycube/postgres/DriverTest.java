@@ -169,6 +169,10 @@ class DriverTest {
                     "0A000", "try()", () -> lines(connection, "SELECT try(ifnull(relname::INT, 0)) FROM pg_class"));
 
             assertThat(connection.isValid(10)).isTrue();
+            assertThat(lines(
+                            connection,
+                            "SELECT to_timestamp('2027-01-08 12:00:01.000000', 'YYYY-MM-DD HH24:MI:SS.US')"))
+                    .containsExactly("2027-01-08 12:00:01");
         }
     }
 

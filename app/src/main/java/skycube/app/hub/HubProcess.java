@@ -69,7 +69,7 @@ record HubProcess(HttpServer http) {
                 hub::schema,
                 Runtime.getRuntime().maxMemory() / 4,
                 node.data().path().resolve("cursors"));
-        SqlWarmUp.start(sql, pages, addresses.postgres().isPresent());
+        SqlWarmUp.start(sql, addresses.postgres().isPresent());
         var http = node.serve(HubRoutes.of(node, sql, pages, alerts.reports(), directory::byPeer));
         LOG.info(
                 "Hub {} takes links on {} and serves {}",

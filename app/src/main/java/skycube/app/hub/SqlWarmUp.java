@@ -1,7 +1,5 @@
 package skycube.app.hub;
 
-import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -10,8 +8,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.app.answers.AnswerPages;
-import skycube.app.answers.PageRequest;
 import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 import skycube.duckdb.Quoting;
@@ -23,9 +19,8 @@ import skycube.sql.Plan;
 import skycube.wire.QueryDefinition;
 
 /**
- * Starts DuckDB's child processes and has the JVM compile the code that answers a chart, which would cost the first
- * real chart two seconds. It waits until charts are likely: the hub has a PostgreSQL port, or a standing query has a
- * history. It reads only stored finals, and so asks no site.
+ * Starts the children and has the JVM compile a chart's way, which would cost the first real chart two seconds. It waits until charts are
+ * likely: the hub has a PostgreSQL port, or a standing query has a history. It reads only stored finals, and so asks no site.
  */
 final class SqlWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(SqlWarmUp.class);
@@ -36,24 +31,22 @@ final class SqlWarmUp {
     private static final int MAX_ROWS = 20_000;
 
     private final OuterSqlComponents sql;
-    private final AnswerPages pages;
 
-    private SqlWarmUp(OuterSqlComponents sql, AnswerPages pages) {
-        this.pages = pages;
+    private SqlWarmUp(OuterSqlComponents sql) {
         this.sql = sql;
     }
 
-    static void start(OuterSqlComponents sql, AnswerPages pages, boolean servesDashboards) {
+    static void start(OuterSqlComponents sql, boolean servesDashboards) {
         Thread.startVirtualThread(() -> {
             try {
-                new SqlWarmUp(sql, pages).run(servesDashboards);
-            } catch (IOException | InterruptedException | RuntimeException e) {
+                new SqlWarmUp(sql).run(servesDashboards);
+            } catch (InterruptedException | RuntimeException e) {
                 LOG.debug("The warm-up of SQL has ended early. A question that meets the same trouble reports it", e);
             }
         });
     }
 
-    private void run(boolean servesDashboards) throws IOException, InterruptedException {
+    private void run(boolean servesDashboards) throws InterruptedException {
         if (!servesDashboards) {
             awaitHistory();
         }
@@ -92,20 +85,15 @@ final class SqlWarmUp {
         }
     }
 
-    private void rehearseChart(QueryDefinition query) throws IOException, InterruptedException {
+    private void rehearseChart(QueryDefinition query) throws InterruptedException {
         if (query.hasOuterSql()) {
-            sql.standing().warmUp();
+            sql.standing().prestart();
         }
         String chart = "SELECT window_start, count(*) FROM answers." + Quoting.identifier(query.name())
                 + " WHERE window_start >= now() - INTERVAL 1 DAY GROUP BY 1 ORDER BY 1";
         Optional<Span> starts = recentFinalsOf(query);
         for (int round = 0; round < ROUNDS && starts.isPresent(); round++) {
-            Answer answer = sql.oneTime(ReaderScope.EVERYTHING)
-                    .answer(new OneTimeQuestion(chart, starts.get(), 0), () -> false)
-                    .answer();
-            pages.first(null, answer, PageRequest.first(MAX_WINDOWS))
-                    .orElseThrow()
-                    .writeTo(OutputStream.nullOutputStream());
+            sql.oneTime(ReaderScope.EVERYTHING).answer(new OneTimeQuestion(chart, starts.get(), 0), () -> false);
         }
     }
 

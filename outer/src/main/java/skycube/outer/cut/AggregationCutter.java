@@ -28,11 +28,11 @@ final class AggregationCutter {
     private final DuckDbSyntaxService syntax;
     private final SiteQueryCollector parts;
     private final UnaryOperator<JsonNode> cutSubqueries;
-    private final RecordPredicateTranslator predicates;
+    private final RecordPredicateTranslator tests;
     /** The conditions on records that are left to the hub. */
     private final List<JsonNode> filters;
 
-    private final AggregationPartPlanner partPlanner;
+    private final AggregationPartPlanner layout;
     private final Selection selection;
     private final PartKeys keys;
     private final boolean isAligned;
@@ -49,14 +49,13 @@ final class AggregationCutter {
         this.parts = parts;
         this.cutSubqueries = cutSubqueries;
         syntax = read.syntax();
-        predicates = new RecordPredicateTranslator(read);
+        tests = new RecordPredicateTranslator(read);
         filters = read.records().filters();
 
-        partPlanner =
-                new AggregationPartPlanner(read, predicates, withGrandTotalsApart(written, pushdown), parts.spare());
-        isAligned = partPlanner.isMainPartAligned();
-        selection = partPlanner.selection();
-        keys = partPlanner.shares().getFirst().keys();
+        layout = new AggregationPartPlanner(read, tests, withGrandTotalsApart(written, pushdown), parts.spare());
+        isAligned = layout.isMainPartAligned();
+        selection = layout.selection();
+        keys = layout.shares().getFirst().keys();
         plainPart = SiteQueryDraft.plain(read.columns().schema(), pushdown.where(), keys);
         printer = new GroupExpressionPrinter(
                 syntax, keys, value -> plainPart.takes(value, List.of()), test -> plainPart.takes("1", List.of(test)));
@@ -64,19 +63,17 @@ final class AggregationCutter {
 
     /** @param names the columns' names if the selection is the whole query */
     OuterSqlFragment cut(Optional<List<String>> names) {
-        ClausePushdown clausePushdown = isAligned && partPlanner.shares().size() == 1
+        ClausePushdown folding = isAligned && layout.shares().size() == 1
                 ? ClausePushdown.of(plainPart, selection, printer, dropsGroups())
                 : ClausePushdown.none(plainPart, selection.having());
-        Optional<List<String>> whole =
-                names.filter(_ -> !parts.usesAnswers()).flatMap(known -> outputsOfWhole(clausePushdown, known));
+        Optional<List<String>> whole = names.flatMap(known -> outputsOfWhole(folding, known));
         if (whole.isPresent()) {
-            parts.add(clausePushdown.part(), whole.get(), read.records().place());
+            parts.add(folding.part(), whole.get(), read.records().place());
             return new OuterSqlFragment(Optional.empty(), List.of(), CutQuery.Membership.UNKNOWN);
         }
         // Without keys there is nothing to prune, and the outer SQL would make a row of no rows.
         return withOuterSql(
-                keys.all().isEmpty() ? ClausePushdown.none(plainPart, selection.having()) : clausePushdown,
-                names.isPresent());
+                keys.all().isEmpty() ? ClausePushdown.none(plainPart, selection.having()) : folding, names.isPresent());
     }
 
     /** A top list takes a total of all groups from a part without keys, and so needs only its own groups. */
@@ -107,13 +104,13 @@ final class AggregationCutter {
     }
 
     /** The part's outputs, if it can be the whole query. */
-    private Optional<List<String>> outputsOfWhole(ClausePushdown clausePushdown, List<String> names) {
-        boolean isAllFolded = clausePushdown.isOrdered()
-                && clausePushdown.having().isEmpty()
+    private Optional<List<String>> outputsOfWhole(ClausePushdown folding, List<String> names) {
+        boolean isAllFolded = folding.isOrdered()
+                && folding.having().isEmpty()
                 && !dropsGroups()
                 && selection.treatsGroupsApart()
                 && selection.laterOrder().isEmpty()
-                && (selection.limit().isEmpty() || keepsPartsRows(clausePushdown));
+                && (selection.limit().isEmpty() || keepsPartsRows(folding));
         return !isAllFolded
                 ? Optional.empty()
                 : Lists.eachOrNone(Field.values(selection.items()), printer::value)
@@ -121,8 +118,7 @@ final class AggregationCutter {
                                 .mapToObj(place -> values.get(place) + " AS " + Quoting.identifier(names.get(place)))
                                 .toList())
                         .filter(outputs -> !hidesKey(outputs, names))
-                        .filter(outputs ->
-                                clausePushdown.part().compile(outputs).isPresent());
+                        .filter(outputs -> folding.part().compile(outputs).isPresent());
     }
 
     /** Whether another value has a key's name, and so would be taken for that key in ORDER BY. */
@@ -133,26 +129,26 @@ final class AggregationCutter {
                                 && !outputs.get(place).startsWith(key.sql() + " AS ")));
     }
 
-    private boolean keepsPartsRows(ClausePushdown clausePushdown) {
-        return clausePushdown.part().limit().isPresent()
+    private boolean keepsPartsRows(ClausePushdown folding) {
+        return folding.part().limit().isPresent()
                 && !selection.limit().orElseThrow().hasNonNull("offset");
     }
 
-    private OuterSqlFragment withOuterSql(ClausePushdown clausePushdown, boolean isWhole) {
-        var tables = new GroupTableUnion(read, predicates, partPlanner, cutSubqueries);
+    private OuterSqlFragment withOuterSql(ClausePushdown folding, boolean isWhole) {
+        var tables = new GroupTableUnion(read, tests, layout, cutSubqueries);
         var writer = new OuterAggregationWriter(syntax, tables, selection, cutSubqueries);
         selection.calls().forEach(call -> warnOf(call, tables.repeatRowsFor(call)));
         boolean hasBounds = isWhole && !dependsOnOtherReads();
         boolean hasRowColumn = hasBounds && isAligned && selection.distinct().isEmpty();
-        boolean dropsLimit = hasRowColumn && keepsPartsRows(clausePushdown);
+        boolean dropsLimit = hasRowColumn && keepsPartsRows(folding);
         List<JsonNode> items = isWhole ? Field.values(selection.items()) : List.of();
         var bounds = new ArrayList<>(items.stream()
                 .map(item -> boundsOf(item, hasRowColumn, tables.mainTable()))
                 .toList());
-        JsonNode draft = writer.draft(clausePushdown, dropsLimit, hasRowColumn);
+        JsonNode draft = writer.draft(folding, dropsLimit, hasRowColumn);
         JsonNode table = tables.finish(
                 own -> own.equals(keys)
-                        ? clausePushdown.part()
+                        ? folding.part()
                         : SiteQueryDraft.plain(plainPart.schema(), plainPart.where(), own),
                 parts);
         List<JsonNode> ends = hasBounds ? addEnds(bounds, items.size() + (hasRowColumn ? 1 : 0), tables) : List.of();
@@ -163,7 +159,7 @@ final class AggregationCutter {
                 new CutQuery.Membership(
                         tables.mainTable().partNumber(),
                         hasRowColumn,
-                        hasBounds && followsPart(clausePushdown, dropsLimit),
+                        hasBounds && followsPart(folding, dropsLimit),
                         true));
     }
 
@@ -177,23 +173,22 @@ final class AggregationCutter {
 
     /** Whether another read decides which records count, or how. The totals of this one then bound nothing. */
     private boolean dependsOnOtherReads() {
-        return parts.usesAnswers()
-                || Stream.of(
-                                filters,
-                                read.records().joins().stream()
-                                        .map(join -> join.node().get("right"))
-                                        .toList(),
-                                read.records().joins().stream()
-                                        .map(join -> join.node().path("condition"))
-                                        .toList(),
-                                selection.groups(),
-                                selection.calls())
-                        .anyMatch(trees -> contains(array(trees), Normalizer::isRecords));
+        return Stream.of(
+                        filters,
+                        read.records().joins().stream()
+                                .map(join -> join.node().get("right"))
+                                .toList(),
+                        read.records().joins().stream()
+                                .map(join -> join.node().path("condition"))
+                                .toList(),
+                        selection.groups(),
+                        selection.calls())
+                .anyMatch(trees -> contains(array(trees), Normalizer::isRecords));
     }
 
-    private boolean followsPart(ClausePushdown clausePushdown, boolean dropsLimit) {
+    private boolean followsPart(ClausePushdown folding, boolean dropsLimit) {
         return !read.records().areOptional()
-                && clausePushdown.having().stream().allMatch(BoundsSqlWriter::isOfKeysOnly)
+                && folding.having().stream().allMatch(BoundsSqlWriter::isOfKeysOnly)
                 && selection.qualify().isEmpty()
                 && selection.distinct().isEmpty()
                 && (selection.limit().isEmpty() || dropsLimit)

@@ -1,81 +1,29 @@
 package skycube.outer.cut;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skycube.duckdb.TypedColumn;
-import skycube.outer.tree.UnsupportedQueryException;
 
 /** Rewrites DuckDB's complaints about a query, so that they name something that works here. */
 final class ErrorMessageRewriter {
     /** By the functions of PostgreSQL, Athena and ClickHouse that CDNs' manuals use, how DuckDB says the same. */
     private static final Map<String, String> EQUIVALENTS = Map.of(
-            "tostartof\\w+|time_bucket_gapfill", "time_bucket(INTERVAL 5 MINUTE, ts)",
+            "date_bin|tostartof\\w+|time_bucket_gapfill", "time_bucket(INTERVAL 5 MINUTE, ts)",
             "to_char|date_format|format_?datetime", "strftime(ts, '%Y-%m-%d %H:%M')",
             "from_unixtime|todatetime", "to_timestamp(seconds)",
             "to_?unix_?time(stamp)?|unix_timestamp", "epoch(ts)",
             "uniq(exact)?|approx_distinct|dcount", "count(DISTINCT x)",
             "approx_percentile|percentile(_approx)?", "quantile_disc(x, 0.95)",
             "(sum|avg|min|max)if", "sum(x) FILTER (WHERE condition)",
-            "url_extract_\\w+|extracturlparameter|regexp_(match|substr)",
-                    "regexp_extract(path, '[?&]name=([^&]*)', 1)");
-
-    /**
-     * A construct that DuckDB gives no place for, or advice that is of no use here.
-     *
-     * @param complaint a part of what DuckDB says
-     * @param written a regular expression that finds the construct in the query
-     */
-    private record Construct(String complaint, String written, String advice) {}
-
-    private static final List<Construct> CONSTRUCTS = List.of(
-            new Construct(
-                    "syntax error",
-                    "\\$__\\w+|\\$\\{|\\{\\{",
-                    "a dashboard fills in its macros and variables before it sends a query. Write the value here, as in ts >= now() - INTERVAL 1 HOUR"),
-            new Construct(
-                    "syntax error",
-                    "\\bquantile\\w*\\([\\d., ]+\\)\\(",
-                    "a percentile is written as in quantile_disc(x, 0.95)"),
-            new Construct(
-                    "for ANY/ALL",
-                    "I?LIKE\\s+(ANY|ALL)\\b",
-                    "LIKE takes no ANY or ALL. Write x LIKE 'a%' OR x LIKE 'b%'"),
-            new Construct(
-                    "one SELECT", "\\bEXPLAIN\\b", "EXPLAIN is not served. POST /v1/explain shows what runs where"),
-            new Construct(
-                    "one SELECT",
-                    "\\bPIVOT\\b",
-                    "a PIVOT needs its values, since they are the answer's columns. Write them as in ON status IN (200, 404)"),
-            new Construct(
-                    "inet extension",
-                    "<<=|>>=|\\binet\\b|\\b(host|netmask|network)\\(",
-                    "there is no type for addresses. Test the text, as in client_ip LIKE '10.9.%'"),
-            new Construct(
-                    "(HUGEINT)'",
-                    "\\bformat_?(bytes|readable\\w+)\\(",
-                    "a sum is a HUGEINT, which this function does not take. Write sum(x)::BIGINT"));
+            "width_bucket", "floor(x / width)");
 
     private static final Pattern NO_COLUMN = Pattern.compile("(?s)Referenced column \"(.*?)\" (was )?not found.*");
     private static final Pattern NO_FUNCTION = Pattern.compile("(?s)Scalar Function with name (\\w+) does not exist.*");
 
     private ErrorMessageRewriter() {}
-
-    static Optional<UnsupportedQueryException> ofKnownConstruct(String sql, String complaint) {
-        return CONSTRUCTS.stream()
-                .filter(known -> complaint.contains(known.complaint))
-                .flatMap(known -> Pattern.compile(known.written, Pattern.CASE_INSENSITIVE)
-                        .matcher(sql)
-                        .results()
-                        .map(found -> new UnsupportedQueryException(
-                                sql.substring(0, found.start()).getBytes(UTF_8).length, known.advice)))
-                .findFirst();
-    }
 
     static String on(String complaint, RecordColumns columns) {
         if (NO_COLUMN.matcher(complaint) instanceof Matcher column && column.matches()) {
@@ -91,10 +39,6 @@ final class ErrorMessageRewriter {
                     .orElse(complaint);
         }
         return complaint
-                .replaceFirst("(?s)\\s*Please try installing.*", " No extension can be loaded here")
-                .replaceFirst(
-                        "(?s)^No function matches [^']*'!?~~\\*?\\((\\w+), STRING_LITERAL.*",
-                        "LIKE takes a text, and not a $1. Write x::VARCHAR LIKE '5%', or a range")
                 .replaceFirst("use \"ANY_VALUE\\(", "use \"min(")
                 .replaceFirst(
                         "^(Cannot \\w+ values of type TIMESTAMP and (type )?(INTEGER|BIGINT).*)",

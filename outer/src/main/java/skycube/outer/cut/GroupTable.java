@@ -141,6 +141,7 @@ final class GroupTable {
                 part,
                 SiteQueryDraft.numbered(outputs.stream().map(PartOutput::sql).toList()),
                 merges(),
+                SemiJoinKeyFilter.of(read, cutSubqueries),
                 read.records().place());
         rows.put(
                 "table_name",

@@ -1,11 +1,8 @@
 package skycube.outer.cut;
 
 import static skycube.outer.tree.NodeFactory.ascending;
-import static skycube.outer.tree.NodeFactory.columnRef;
 import static skycube.outer.tree.NodeFactory.integer;
 import static skycube.outer.tree.NodeFactory.orderBy;
-import static skycube.outer.tree.NodeFactory.selectFrom;
-import static skycube.outer.tree.NodeFactory.subqueryTable;
 import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.conjuncts;
@@ -19,10 +16,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import skycube.duckdb.TypedColumn;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
-import skycube.outer.tree.Trees;
 
 /** Writes out the clauses that change no meaning, but show that a query needs no single record or order of records. */
 final class ImpliedClauseWriter {
@@ -48,27 +43,6 @@ final class ImpliedClauseWriter {
         }
         UnaryOperator<JsonNode> side = select -> canBeDistinct(select) ? distinct(select) : select;
         return with(with(query, "left", side.apply(query.get("left"))), "right", side.apply(query.get("right")));
-    }
-
-    /** So do SEMI and ANTI joins, of their right side. Of the records' own table they need only the columns that they name. */
-    static JsonNode withDistinctRight(JsonNode join, List<TypedColumn> columnsOfRecords) {
-        JsonNode right = join.get("right");
-        if (!join.get("join_type").asText().matches("SEMI|ANTI")
-                || !join.get("ref_type").asText().equals("REGULAR")
-                || !right.path("column_name_alias").isEmpty()) {
-            return join;
-        }
-        var names = new ArrayList<>(Trees.texts(join.get("using_columns")));
-        Trees.visit(join.path("condition"), node -> names.addAll(Trees.namesOf(node)));
-        List<JsonNode> named = columnsOfRecords.stream()
-                .filter(column -> names.stream().anyMatch(column.name()::equalsIgnoreCase))
-                .map(column -> columnRef(column.name()))
-                .toList();
-        JsonNode select =
-                Normalizer.isRecords(right) && !named.isEmpty() ? selectFrom(named, right) : right.at("/subquery/node");
-        return canBeDistinct(select)
-                ? with(join, "right", subqueryTable(distinct(select), Trees.tableAliasOf(right), List.of()))
-                : join;
     }
 
     private static boolean canBeDistinct(JsonNode select) {

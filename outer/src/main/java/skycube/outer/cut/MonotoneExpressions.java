@@ -107,7 +107,6 @@ record MonotoneExpressions(RecordsRead read) {
             case "*" -> true;
             case "+", "-" -> arguments.stream().noneMatch(this::hasMonths);
             case "date_trunc", "datetrunc", "time_bucket" -> place == 1;
-            case "date_diff", "datediff" -> place > 0;
             case "timezone" -> place == 1 && textOf(arguments.getFirst()).equals("utc");
             case "date_part", "datepart" ->
                 place == 1 && textOf(arguments.getFirst()).matches("epoch|years?");

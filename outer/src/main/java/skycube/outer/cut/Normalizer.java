@@ -126,9 +126,6 @@ final class Normalizer {
             }
             return switch (node.path("type").asText()) {
                 case "BASE_TABLE" -> table(node, named);
-                case "JOIN" ->
-                    ImpliedClauseWriter.withDistinctRight(
-                            rewriteChildren(node, child -> normalize(child, named)), new RecordColumns(schema).typed());
                 case "TABLE_FUNCTION" -> tableFunction(node, named);
                 case "FUNCTION" -> call(rewriteChildren(node, child -> normalize(child, named)));
                 case "COLUMN_REF" -> timeKeyword(withoutSchema(node));
@@ -149,8 +146,7 @@ final class Normalizer {
         }
         if (is(node, "SHOW_REF") || node.hasNonNull("at_clause")) {
             throw new UnsupportedQueryException(
-                    node,
-                    "DESCRIBE, SHOW, SUMMARIZE and AT are not served. SELECT * FROM the table with LIMIT 0 gives its columns, and POST /v1/explain those of a query");
+                    node, "DESCRIBE, SHOW, SUMMARIZE and AT are not served. POST /v1/explain gives a query's columns");
         }
         if (is(node, "VALUE_PARAMETER")) {
             throw new UnsupportedQueryException(node, "this parameter has no value; write the value in its place");

@@ -38,7 +38,7 @@ record Percentile(JsonNode value, List<BigDecimal> fractions, boolean isList, bo
             return Optional.empty();
         }
         JsonNode given = arguments.getLast();
-        boolean isList = functionOf(given).equals("list_value") || is(given, "ARRAY_CONSTRUCTOR");
+        boolean isList = functionOf(given).equals("list_value");
         return Lists.eachOrNone(
                         isList ? childrenOf(given) : List.of(given), fraction -> fractionOf(fraction, read.syntax()))
                 .filter(fractions -> !fractions.isEmpty())

@@ -18,29 +18,30 @@ import skycube.outer.cut.RecordsRelation.Records;
  */
 record PredicatePushdown(RecordPredicate where, RecordsRead read) {
     static PredicatePushdown of(RecordsRead read) {
-        var predicates = new RecordPredicateTranslator(read);
+        var tests = new RecordPredicateTranslator(read);
         Records records = read.records();
         var where = new ArrayList<RecordPredicate>();
         var filters = new ArrayList<JsonNode>();
         for (JsonNode term : records.filters()) {
-            predicates.passingOnlyRecords(term).ifPresentOrElse(where::add, () -> filters.add(term));
+            tests.passingOnlyRecords(term).ifPresentOrElse(where::add, () -> filters.add(term));
         }
         if (records.areOptional() && !where.isEmpty()) {
             // The join would otherwise bring back, without a record, a row whose records the sites have left out.
             filters.add(records.isPresent(read.syntax()));
         }
         List<Join> joins = records.joins().stream()
-                .map(join -> join.isRightJoin() ? withoutTestsOfSites(join, predicates, where, read) : join)
+                .map(join -> join.isRightJoin() ? withoutTestsOfSites(join, tests, where, read) : join)
                 .toList();
-        return new PredicatePushdown(RecordPredicate.allOf(where), read.of(records.pickedBy(filters, joins)));
+        var left = new Records(records.alias(), records.fields(), filters, joins, records.order(), records.place());
+        return new PredicatePushdown(RecordPredicate.allOf(where), read.of(left));
     }
 
     /** @param where it gains the terms of the join's condition that sites can test */
     private static Join withoutTestsOfSites(
-            Join join, RecordPredicateTranslator predicates, List<RecordPredicate> where, RecordsRead read) {
+            Join join, RecordPredicateTranslator tests, List<RecordPredicate> where, RecordsRead read) {
         var left = new ArrayList<>(List.of(read.syntax().template("true")));
         conjuncts(join.node().get("condition"))
-                .forEach(term -> predicates.passing(term).ifPresentOrElse(where::add, () -> left.add(term)));
+                .forEach(term -> tests.passing(term).ifPresentOrElse(where::add, () -> left.add(term)));
         return new Join(with(join.node(), "condition", allOf(left)), join.matchesOnce());
     }
 }

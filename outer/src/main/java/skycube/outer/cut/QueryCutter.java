@@ -10,18 +10,19 @@ import static skycube.outer.tree.Trees.visit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import skycube.cube.Schema;
 import skycube.cube.View;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbSession;
-import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.outer.cut.OuterSqlFragment.ColumnBounds;
 import skycube.outer.cut.RecordsRelation.Records;
@@ -31,23 +32,22 @@ import skycube.outer.tree.UnsupportedQueryException;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
 
-/**
- * Cuts one query into <em>parts</em>, which the sites can total, and <em>outer SQL</em> over their rows. An instance is
- * used once.
- */
+/** Cuts one query. An instance is used once. */
 public final class QueryCutter {
     /**
      * @param tables those of {@link CutQuery#tables}, as they were when the query was cut
-     * @param awaitedParts the question gets a better cut once its first so many parts are answered. It is 0 if there is no better one
-     * @param isUsable whether this cut gives the right rows too. If not, it only tells the columns and the times
+     * @param keyLists one for each part
      * @param from no record that is booked earlier can matter. Likewise none from {@code to} on
      */
-    public record Result(CutQuery cut, List<TableUse> tables, int awaitedParts, boolean isUsable, long from, long to) {}
+    public record Result(
+            CutQuery cut, List<TableUse> tables, List<Optional<SemiJoinKeyFilter>> keyLists, long from, long to) {}
 
     /** @param from no row with an earlier time is needed. Likewise none from {@code to} on */
     public record TableUse(TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to) {}
 
     private static final int MAX_CHARACTERS = 65_536;
+    private static final Set<String> RESERVED_NAMES = Set.of("_bounds", "_maybe");
+
     private static final String UNSERVED =
             "this form of query is not served. Aggregate the records in a plain subquery, and write the rest above it";
 
@@ -57,21 +57,13 @@ public final class QueryCutter {
     private final RecordPredicate.Times span;
     private final boolean isStanding;
     private final Normalizer normalizer;
-    private final RecordQueryFinder finder;
-    private final List<Table> answered;
+    private final RecordQueryFinder analyzer;
     private SiteQueryCollector parts;
-    private PickingSubqueries pickers;
     private boolean sitesCompute;
 
     private QueryCutter(
-            DuckDbSession session,
-            Schema schema,
-            TableCatalog catalog,
-            OptionalLong from,
-            OptionalLong to,
-            List<Table> answered) {
+            DuckDbSession session, Schema schema, TableCatalog catalog, OptionalLong from, OptionalLong to) {
         this.session = session;
-        this.answered = answered;
         syntax = new DuckDbSyntaxService(session);
         columns = new RecordColumns(schema);
         span = new RecordPredicate.Times(from.orElse(Long.MIN_VALUE), to.orElse(Long.MAX_VALUE));
@@ -80,9 +72,8 @@ public final class QueryCutter {
                 ? syntax.template("(FROM " + CutQuery.NOW_TABLE + ")")
                 : syntax.template("epoch_ms(" + to.getAsLong() + ")");
         normalizer = new Normalizer(syntax, schema, catalog, now);
-        finder = new RecordQueryFinder(syntax, columns, normalizer.tables());
+        analyzer = new RecordQueryFinder(syntax, columns, normalizer.tables());
         parts = new SiteQueryCollector(schema);
-        pickers = new PickingSubqueries(session, syntax, parts, answered);
     }
 
     /**
@@ -91,23 +82,13 @@ public final class QueryCutter {
      */
     public static Result standing(
             DuckDbSession session, Schema schema, TableCatalog catalog, String sql, Predicate<List<View>> hasRoom) {
-        return new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty(), List.of())
-                .cut(sql, hasRoom);
+        return new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty()).cut(sql, hasRoom);
     }
 
-    /**
-     * @param answered the tables of the parts that earlier cuts of the question have awaited
-     * @throws SqlException if it is refused
-     */
+    /** @throws SqlException if it is refused */
     public static Result oneTime(
-            DuckDbSession session,
-            Schema schema,
-            TableCatalog catalog,
-            String sql,
-            OptionalLong from,
-            long to,
-            List<Table> answered) {
-        return new QueryCutter(session, schema, catalog, from, OptionalLong.of(to), answered).cut(sql, _ -> true);
+            DuckDbSession session, Schema schema, TableCatalog catalog, String sql, OptionalLong from, long to) {
+        return new QueryCutter(session, schema, catalog, from, OptionalLong.of(to)).cut(sql, _ -> true);
     }
 
     private Result cut(String sql, Predicate<List<View>> hasRoom) {
@@ -116,18 +97,16 @@ public final class QueryCutter {
                 throw new UnsupportedQueryException(
                         0, "a query may have " + MAX_CHARACTERS + " characters at most, and no NUL");
             }
-            WrittenQuery written = WrittenQuery.parse(sql, syntax);
-            JsonNode query = normalizer.normalize(written.tree());
+            JsonNode query = normalizer.normalize(syntax.parse(sql));
             createEmptyTables();
-            List<String> names = written.columnNames(session, columns);
+            List<String> names = describe(sql);
             CutQuery cut = cutForSitesToCompute(query, names, hasRoom).orElseGet(() -> cutWhole(query, names, false));
             return new Result(
                     cut,
                     normalizer.tables().entrySet().stream()
                             .map(table -> useOf(table.getKey(), table.getValue(), query))
                             .toList(),
-                    pickers.awaitedParts(),
-                    pickers.isCutUsable(),
+                    parts.keyLists(),
                     parts.times().from(),
                     parts.times().to());
         } catch (UnsupportedQueryException refusal) {
@@ -158,6 +137,23 @@ public final class QueryCutter {
         session.declare(name.schema(), name.name(), typed);
     }
 
+    /** DuckDB's own binder checks the names and types, and says what the columns are called. */
+    private List<String> describe(String sql) {
+        try {
+            var taken = new HashSet<>(RESERVED_NAMES);
+            return session.describe(sql).stream()
+                    .map(column -> CutQuery.freeName(column.name(), taken))
+                    .toList();
+        } catch (DuckDbException e) {
+            if (e.kind() != DuckDbException.Kind.INVALID) {
+                throw e;
+            }
+            throw new UnsupportedQueryException(
+                    e.position().orElse(0),
+                    ErrorMessageRewriter.on(String.valueOf(e.getMessage()).strip(), columns));
+        }
+    }
+
     /** It is empty if that gives the sites more expressions than they take. */
     private Optional<CutQuery> cutForSitesToCompute(JsonNode query, List<String> names, Predicate<List<View>> hasRoom) {
         try {
@@ -178,12 +174,11 @@ public final class QueryCutter {
     private CutQuery cutWhole(JsonNode query, List<String> names, boolean withSiteExpressions) {
         sitesCompute = withSiteExpressions;
         parts = new SiteQueryCollector(columns.schema());
-        pickers = new PickingSubqueries(session, syntax, parts, answered);
 
         if (!sitesCompute) {
             parts.warn("the sites have no room for this query's expressions, so their arguments cross as further keys");
         }
-        OuterSqlFragment whole = finder.query(query)
+        OuterSqlFragment whole = analyzer.query(query)
                 .map(relation -> replace(relation, Optional.of(names)))
                 .orElse(null);
         List<TypedColumn> typed =
@@ -265,7 +260,7 @@ public final class QueryCutter {
                 tree,
                 node -> !isQuery(node)
                         ? null
-                        : finder.query(node)
+                        : analyzer.query(node)
                                 .map(relation -> replace(relation, Optional.empty())
                                         .query()
                                         .orElseThrow())
@@ -273,7 +268,7 @@ public final class QueryCutter {
     }
 
     private JsonNode cutWithin(JsonNode query) {
-        return rewriteChildren(finder.withWhereInSubquery(query), child -> isQuery(child) ? cutQueries(child) : null);
+        return rewriteChildren(query, child -> isQuery(child) ? cutQueries(child) : null);
     }
 
     /** Gives the query's tables their rows, if those can never change. Otherwise it returns false. */
@@ -284,7 +279,6 @@ public final class QueryCutter {
                 names.add(Normalizer.nameOf(node));
             }
         });
-        names.removeIf(pickers::hasLoaded);
         Map<TableName, TableCatalog.Entry> tables = normalizer.tables();
         if (!names.stream()
                 .allMatch(name -> tables.get(name) instanceof TableCatalog.Entry table
@@ -302,7 +296,16 @@ public final class QueryCutter {
         }
 
         Selection selection = new Simplifier(syntax).simplify(written);
-        RecordsRead read = readOf(selection);
+        var read = new RecordsRead(
+                syntax,
+                columns,
+                new LookupFilters(syntax, columns, this::loadLookups).applyTo(selection.records()),
+                span,
+                sitesCompute && selection.aggregates());
+        new FailingConstantCheck(read.of(selection.records())).check(selection);
+        if (isStanding) {
+            StandingQueryCheck.check(selection);
+        }
         Optional<Selection> inlined = InlinedLookups.of(selection, read, this::loadLookups);
         RecordsRead source = inlined.map(Selection::records).map(read::of).orElse(read);
         return selection.aggregates()
@@ -310,17 +313,5 @@ public final class QueryCutter {
                                 PredicatePushdown.of(source), inlined.orElse(selection), parts, this::cutQueries)
                         .cut(names)
                 : new RecordListingCutter(source, inlined.orElse(selection), this::cutQueries).cut(parts);
-    }
-
-    private RecordsRead readOf(Selection selection) {
-        var written =
-                new RecordsRead(syntax, columns, selection.records(), span, sitesCompute && selection.aggregates());
-        new FailingConstantCheck(written).check(selection);
-        if (isStanding) {
-            StandingQueryCheck.check(selection);
-        }
-        Records records =
-                isStanding ? selection.records() : pickers.applyTo(written, !selection.aggregates(), this::cutQueries);
-        return written.of(new LookupFilters(written.of(records), this::loadLookups).apply());
     }
 }

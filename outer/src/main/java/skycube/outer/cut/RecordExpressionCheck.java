@@ -19,7 +19,7 @@ final class RecordExpressionCheck {
         findOwn(tree, Trees::isWindow).ifPresent(window -> {
             throw new UnsupportedQueryException(
                     window,
-                    "a window function among records would haul them across the links. Apply it to totals, or to a subquery with a LIMIT. For the newest record of each key, write SELECT DISTINCT ON (key) … ORDER BY key, ts DESC");
+                    "a window function among records would haul them across the links. Apply it to totals, or to a subquery with a LIMIT");
         });
         findOwn(tree, Trees::isUnnest).ifPresent(unnest -> {
             throw new UnsupportedQueryException(unnest, RecordJoins.UNNEST_AMONG_RECORDS);

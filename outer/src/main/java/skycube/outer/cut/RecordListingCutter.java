@@ -92,9 +92,9 @@ final class RecordListingCutter {
                     read.records().place(),
                     "sites cannot tell which records this join keeps, so they cannot stop at the LIMIT. Join on one column with 1,000 values at most, or use LEFT JOIN and test only the records' columns");
         }
-        var predicates = new RecordPredicateTranslator(read);
+        var tests = new RecordPredicateTranslator(read);
         return RecordPredicate.allOf(read.records().filters().stream()
-                .map(term -> predicates.passing(term).orElseGet(() -> RecordPredicate.of(atSite(term))))
+                .map(term -> tests.passing(term).orElseGet(() -> RecordPredicate.of(atSite(term))))
                 .toList());
     }
 
@@ -115,7 +115,7 @@ final class RecordListingCutter {
         if (!read.needsOnlyTheRecord(expression)) {
             throw new UnsupportedQueryException(
                     expression,
-                    "sites must pick the records themselves, and can test only a column against 1,000 values of a lookup or subquery at most. Write the values out, as in domain IN ('a', 'b')");
+                    "sites must pick the records themselves, and can test only a column against 1,000 values of a lookup at most. Write the values out, as in domain IN ('a', 'b')");
         }
         return SiteExpression.spelled(SiteExpression.scalarOf(GroupTable.guarded(expression, read), read));
     }

@@ -8,11 +8,13 @@ import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.isExpression;
 import static skycube.outer.tree.Trees.isUnnest;
 import static skycube.outer.tree.Trees.isWindow;
 import static skycube.outer.tree.Trees.limitOf;
 import static skycube.outer.tree.Trees.member;
 import static skycube.outer.tree.Trees.modifier;
+import static skycube.outer.tree.Trees.same;
 import static skycube.outer.tree.Trees.sortsOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -29,7 +31,6 @@ import skycube.outer.cut.RecordsRelation.Selection;
 import skycube.outer.tree.Builtins;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
-import skycube.outer.tree.NodeFactory;
 import skycube.outer.tree.Trees;
 import skycube.outer.tree.UnsupportedQueryException;
 
@@ -62,22 +63,6 @@ final class RecordQueryFinder {
             known.put(query, relation);
         }
         return relation;
-    }
-
-    /** A query that cannot be merged with the aggregation below it may still hand its WHERE down, so that the sites test that. */
-    JsonNode withWhereInSubquery(JsonNode query) {
-        JsonNode from = query.path("from_table");
-        if (!query.hasNonNull("where_clause") || !is(from, "SUBQUERY")) {
-            return query;
-        }
-        JsonNode filtered = with(
-                NodeFactory.selectFrom(List.of(syntax.template("*")), from), "where_clause", query.get("where_clause"));
-        return table(from).isPresent()
-                        && syntax.describe(filtered).isPresent()
-                        && query(filtered).isPresent()
-                ? with(query, "from_table", NodeFactory.subqueryTable(filtered, Trees.aliasOf(from), List.of()))
-                        .putNull("where_clause")
-                : query;
     }
 
     private Optional<RecordsRelation> setOperation(JsonNode query) {
@@ -167,7 +152,7 @@ final class RecordQueryFinder {
         NameScope scope = NameScope.ofSelect(syntax, from.fields(), select);
         Records records = from.filteredBy(conditions(select, "where_clause", scope::bind));
         if (aggregates(select)) {
-            Selection selection = aggregation(select, records, scope).rewritten(RecordQueryFinder::withLeastForAny);
+            Selection selection = aggregation(select, records, scope);
             selection.expressions().forEach(RecordExpressionCheck::refuseUnordered);
             return selection;
         }
@@ -175,7 +160,7 @@ final class RecordQueryFinder {
                 array(List.of(select.get("select_list"), select.path("qualify"), select.get("modifiers"))));
         List<JsonNode> order = sortsOf(select).isEmpty() ? from.order() : scope.bindSorts(select, scope::bind);
         if (modifier(select, "DISTINCT_MODIFIER").orElse(null) instanceof JsonNode distinct) {
-            return distinctValues(select, distinct, records, scope, order);
+            return distinctValues(select, distinct, records, scope);
         }
         return limitOf(select).isEmpty()
                 ? new Records(
@@ -192,14 +177,6 @@ final class RecordQueryFinder {
                         order,
                         limitOf(select),
                         List.of());
-    }
-
-    /** Any value will do for {@code any_value(x)}, and the least is one on which both hubs agree. */
-    private static JsonNode withLeastForAny(JsonNode tree) {
-        return Trees.rewrite(tree, node -> {
-            boolean takesAny = Trees.functionOf(node).equals("any_value") && RecordExpressionCheck.needsOrder(node);
-            return takesAny ? with(node, "function_name", "min") : Trees.isQuery(node) ? node : null;
-        });
     }
 
     static boolean aggregates(JsonNode select) {
@@ -243,25 +220,27 @@ final class RecordQueryFinder {
         return !Constant.isConstant(item) && !containsOwn(item, node -> Builtins.isAggregate(node) || isWindow(node));
     }
 
-    private Selection distinctValues(
-            JsonNode select, JsonNode distinct, Records records, NameScope scope, List<JsonNode> order) {
-        List<JsonNode> terms = distinct.get("distinct_on_targets")
-                .valueStream()
-                .map(term -> scope.bindSortTerm(term, scope::bind))
-                .toList();
-        List<JsonNode> groups = terms.isEmpty() ? Field.values(scope.aliases()) : terms;
-        var firstOfEach = new DistinctRecords(
-                syntax, groups, scope.aliases(), terms.isEmpty() ? scope.bindSorts(select, scope::bind) : order);
+    private Selection distinctValues(JsonNode select, JsonNode distinct, Records records, NameScope scope) {
+        List<JsonNode> groups = Field.values(scope.aliases());
+        List<JsonNode> order = scope.bindSorts(select, scope::bind);
+        boolean sortsByOthers = order.stream()
+                .anyMatch(sort -> groups.stream()
+                        .noneMatch(group -> contains(sort, node -> isExpression(node) && same(node, group))));
+        if (!distinct.get("distinct_on_targets").isEmpty() || sortsByOthers) {
+            throw new UnsupportedQueryException(
+                    select,
+                    "DISTINCT among records takes no ON, and can be ordered only by its own columns. Use GROUP BY, with arg_max(x, ts) for the newest x");
+        }
         return new Selection(
                 records,
                 true,
-                firstOfEach.itemsOfGroups(),
+                scope.aliases(),
                 groups,
                 oneSetOf(groups),
                 List.of(),
                 Optional.empty(),
                 Optional.empty(),
-                firstOfEach.sortsOfGroups(),
+                order,
                 limitOf(select),
                 List.of());
     }

@@ -16,11 +16,9 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.outer.tree.Builtins;
 import skycube.outer.tree.DuckDbSyntaxService;
-import skycube.outer.tree.Trees;
 
 /** A table or query that reads the records directly. Each expression in it is spelled out over the records' own columns. */
 sealed interface RecordsRelation {
@@ -43,12 +41,14 @@ sealed interface RecordsRelation {
             return new Records(alias, others, filters, joins, order, place);
         }
 
-        Records pickedBy(List<JsonNode> otherFilters, List<Join> otherJoins) {
-            return new Records(alias, fields, otherFilters, otherJoins, order, place);
-        }
-
         Records filteredBy(List<JsonNode> more) {
-            return pickedBy(Lists.concat(filters, more), joins);
+            return new Records(
+                    alias,
+                    fields,
+                    Stream.concat(filters.stream(), more.stream()).toList(),
+                    joins,
+                    order,
+                    place);
         }
 
         /** Whether a join can give a row without a record, in which all their columns are null. */
@@ -88,22 +88,6 @@ sealed interface RecordsRelation {
      * @param matchesOnce whether no record finds more than one partner
      */
     record Join(JsonNode node, boolean matchesOnce) {
-        boolean isInner() {
-            return node.get("ref_type").asText().equals("CROSS");
-        }
-
-        /** Whether the node is a column of the joined table. */
-        boolean hasColumn(JsonNode column) {
-            List<String> names = Trees.namesOf(column);
-            return names.size() == 2 && names.getFirst().equals(Trees.aliasOf(node.get("right")));
-        }
-
-        Join asLeftJoinOn(@Nullable JsonNode condition) {
-            return new Join(
-                    with(node, "condition", condition).put("join_type", "LEFT").put("ref_type", "REGULAR"),
-                    matchesOnce);
-        }
-
         boolean keepsEveryRecord() {
             return node.get("join_type").asText().equals("LEFT");
         }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import skycube.cube.Column;
 import skycube.outer.cut.RecordsRelation.Selection;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
@@ -21,7 +20,7 @@ record Simplifier(DuckDbSyntaxService syntax) {
             return written;
         }
         Selection ranked = new RankingWindowFunctions(syntax, withoutNeedlessDistinct(written)).asOrderAndLimit();
-        return withKeyTestsInWhere(ranked);
+        return ranked.limit().isPresent() ? withKeyTestsInWhere(ranked) : ranked;
     }
 
     /** Rows that show all their group's terms are distinct anyway. */
@@ -37,17 +36,12 @@ record Simplifier(DuckDbSyntaxService syntax) {
                                 || !distinct.get("distinct_on_targets").isEmpty()));
     }
 
-    /** A test of a group's terms alone is one of each of its records, which the sites can make. It gives the query a view of its own, so it is moved only for a top list, or if it limits the time. */
+    /** A test of a group's terms alone is one of each of its records, which the sites can make. */
     private static Selection withKeyTestsInWhere(Selection selection) {
-        Map<Boolean, List<JsonNode>> terms = selection.having().stream()
-                .collect(Collectors.partitioningBy(term -> BoundsSqlWriter.isOfKeysOnly(term)
-                        && (selection.limit().isPresent() || readsBookedTime(term))));
+        Map<Boolean, List<JsonNode>> terms =
+                selection.having().stream().collect(Collectors.partitioningBy(BoundsSqlWriter::isOfKeysOnly));
         return selection
                 .withConditions(terms.getOrDefault(false, List.of()), selection.qualify(), selection.distinct())
                 .over(selection.records().filteredBy(terms.getOrDefault(true, List.of())), selection.groups());
-    }
-
-    private static boolean readsBookedTime(JsonNode term) {
-        return Trees.contains(term, node -> Trees.namesOf(node).contains(Column.Time.BOOKED.name()));
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import skycube.cube.Schema;
 import skycube.outer.tree.UnsupportedQueryException;
@@ -15,13 +16,12 @@ import skycube.wire.StoredQueryDecomposition;
 final class SiteQueryCollector {
     private static final int MAX_PARTS = StoredQueryDecomposition.MAX_PARTS;
 
-    private record Entry(String sql, List<OutputMergeRule> merges) {}
+    private record Entry(String sql, List<OutputMergeRule> merges, Optional<SemiJoinKeyFilter> keys) {}
 
     private final Schema schema;
     private final List<Entry> entries = new ArrayList<>();
     private final Set<String> warnings = new LinkedHashSet<>();
     private RecordPredicate.Times times = RecordPredicate.Times.NONE;
-    private boolean usesAnswers;
 
     SiteQueryCollector(Schema schema) {
         this.schema = schema;
@@ -29,7 +29,7 @@ final class SiteQueryCollector {
 
     /** Adds a part whose rows all reach the outer SQL as they are. */
     int add(SiteQueryDraft part, List<String> outputs, JsonNode place) {
-        return add(part, outputs, List.of(), place);
+        return add(part, outputs, List.of(), Optional.empty(), place);
     }
 
     /**
@@ -38,11 +38,19 @@ final class SiteQueryCollector {
      * @param merging see {@link CutQuery#merges}
      * @param place where the query reads the records
      */
-    int add(SiteQueryDraft part, List<String> outputs, List<OutputMergeRule> merging, JsonNode place) {
-
+    int add(
+            SiteQueryDraft part,
+            List<String> outputs,
+            List<OutputMergeRule> merging,
+            Optional<SemiJoinKeyFilter> keys,
+            JsonNode place) {
         String sql = part.sql(outputs);
         try {
-            warnings.addAll(CostWarnings.of(Plan.compile(schema, sql)));
+            List<String> ofPlan = CostWarnings.of(Plan.compile(schema, sql));
+            warnings.addAll(
+                    keys.map(list -> List.of("the sites are asked twice, the second time only for the values of "
+                                    + list.column().name() + " that the first has picked, if those are few"))
+                            .orElse(ofPlan));
         } catch (SqlException e) {
             if (e.isOverLimit()) {
                 throw e;
@@ -50,7 +58,7 @@ final class SiteQueryCollector {
             throw new UnsupportedQueryException(place, "the sites cannot serve this read: " + e.problem());
         }
         times = times.or(part.where().passing());
-        int number = Lists.placeOf(new Entry(sql, merging), entries);
+        int number = Lists.placeOf(new Entry(sql, merging, keys), entries);
         if (number >= MAX_PARTS) {
             throw new UnsupportedQueryException(
                     place, "a query may read the records in " + MAX_PARTS + " different ways at most; split it");
@@ -70,13 +78,8 @@ final class SiteQueryCollector {
         return entries.stream().map(Entry::merges).toList();
     }
 
-    void noteUseOfAnswers() {
-        usesAnswers = true;
-    }
-
-    /** Whether values from the answers of some parts may have been written into others. */
-    boolean usesAnswers() {
-        return usesAnswers;
+    List<Optional<SemiJoinKeyFilter>> keyLists() {
+        return entries.stream().map(Entry::keys).toList();
     }
 
     /** How many parts the next read may take to save bytes. The rest are kept for reads that need one. */

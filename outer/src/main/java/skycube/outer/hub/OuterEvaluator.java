@@ -13,8 +13,6 @@ import skycube.cube.Span;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
-import skycube.duckdb.Table;
-import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
 import skycube.hub.model.QuerySuspension;
 import skycube.outer.LookupTable;
@@ -59,7 +57,7 @@ final class OuterEvaluator {
     private final DuckDbPool pool;
     private final Lookups lookups;
     private final OuterResultCache results;
-    /** The states of deleted queries go unused, and then expire. */
+    /** Those of deleted queries go unused, and then expire. */
     private final Cache<Long, State> states = Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterAccess(Duration.ofDays(1))
@@ -71,12 +69,8 @@ final class OuterEvaluator {
         this.results = results;
     }
 
-    /** A child's first table loads many classes, and takes as long as a whole chart. */
-    void warmUp() throws InterruptedException {
-        try (DuckDbSession session = pool.open(RUN_MILLIS, () -> false)) {
-            session.load(new Table("", "numbers", List.of(new TypedColumn("n", "HUGEINT")), List.of(List.of(1L))));
-            var _ = session.query("SELECT n, sum(n) FROM numbers GROUP BY n ORDER BY n");
-        }
+    void prestart() {
+        pool.prestart();
     }
 
     Answer answer(CompiledQuery query, List<Answer> parts) throws InterruptedException {

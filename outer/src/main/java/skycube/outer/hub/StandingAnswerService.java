@@ -125,8 +125,8 @@ public final class StandingAnswerService {
     }
 
     /** Starts a child for the answers, so that their first reader need not wait for one. */
-    public void warmUp() throws InterruptedException {
-        evaluator.warmUp();
+    public void prestart() {
+        evaluator.prestart();
     }
 
     /** How a query was prepared when it was added. Its lookups may have changed since. */
