@@ -15,7 +15,6 @@ import skycube.hub.links.TailRoutes;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.WorkerPool;
 import skycube.hub.tails.TailFetcher;
-import skycube.hub.tails.TailId;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
@@ -231,7 +230,6 @@ public final class AnswerComponents implements AnswerMessageListener {
     /** A site has let a window's records go, so it can never be final unless the other hub has it. */
     @Override
     public void onGone(String site, WindowId windowId) {
-        largeFinals.onRefused(new TailId(site, windowId));
         sharedPlans.ofWindow(windowId).forEach(sharedPlan -> sharedPlan.onGone(site, windowId.window()));
     }
 
@@ -239,7 +237,6 @@ public final class AnswerComponents implements AnswerMessageListener {
     public void onTooCostly(String site, WindowId windowId, Now now) {
         if (!sharedPlans.ofView(windowId.view()).isEmpty()) {
             costly.note(site, windowId, now);
-            largeFinals.onRefused(new TailId(site, windowId));
         }
     }
 

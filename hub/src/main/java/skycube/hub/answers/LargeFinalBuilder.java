@@ -31,10 +31,6 @@ final class LargeFinalBuilder {
     /** A task holds its output, a few lots of groups and a page of every site, which is up to a quarter of this. */
     private static final long HEAP_BYTES_PER_TASK = 250_000_000;
 
-    /** A task also holds a page of each tail, about 120 kB. The pages of all tasks may take a sixth of the heap. */
-    private static final long HEAP_BYTES_PER_TAIL = 6 * 120_000;
-
-    private static final int MOST_TAILS_PER_SITE = 64;
     private static final int MOST_TASKS = 12;
     private static final int MOST_JOBS = 3;
     private static final long MAX_OUTPUT_BYTES = 64 << 20;
@@ -50,7 +46,6 @@ final class LargeFinalBuilder {
     private final WorkerPool workerPool;
     private final FinalAnswerStore finals;
     private final int tasksAtOnce;
-    private final long tailsAtOnce;
     private final long outputBytes;
     private final Predicate<PendingAnswer> isBlocked;
     private final Consumer<PendingAnswer> onFinal;
@@ -73,7 +68,6 @@ final class LargeFinalBuilder {
         this.isBlocked = isBlocked;
         this.onFinal = onFinal;
         tasksAtOnce = Math.clamp(heapBytes / HEAP_BYTES_PER_TASK, 2, MOST_TASKS);
-        tailsAtOnce = heapBytes / tasksAtOnce / HEAP_BYTES_PER_TAIL;
         outputBytes = Math.clamp(heapBytes / 256, LEAST_OUTPUT_BYTES, MAX_OUTPUT_BYTES);
     }
 
@@ -105,11 +99,6 @@ final class LargeFinalBuilder {
         } else if (mayBegin(pending)) {
             waitingToStore.add(pending);
         }
-    }
-
-    /** How many tails each of so many sites may have in one merge. */
-    int mostTailsOfEach(int sites) {
-        return Math.clamp(tailsAtOnce / sites, 1, MOST_TAILS_PER_SITE);
     }
 
     /** Takes the smallest of the answers that wait for a merge, if there is room for one. The caller considers it anew. */

@@ -6,8 +6,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import skycube.cube.Now;
-import skycube.cube.Span;
-import skycube.cube.WindowSeries;
 import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowId;
@@ -24,9 +22,6 @@ import skycube.wire.TailMessage.Declined;
 
 /** Decides which final answers go to the {@link LargeFinalBuilder}, and has the tails fetched that they need. */
 final class LargeFinals {
-    /** A tail is kept for the longer windows that end within this time after it. */
-    private static final long REUSE_MILLIS = 3_600_000;
-
     private final WindowStore windowStore;
     private final SharedPlans plans;
     private final WindowSitesFinder rollCall;
@@ -64,26 +59,19 @@ final class LargeFinals {
     }
 
     void poll(Now now) {
-        tails.poll(tail -> awaiting(tail).forEach(PendingAnswer::touch), now);
+        tails.poll(
+                tail -> pendingOf(tail.window())
+                        .filter(pending -> pending.merge().isNeeded())
+                        .forEach(PendingAnswer::touch),
+                now);
         builder.poll();
-    }
-
-    /** The site cannot give that tail. It may still have the whole of a longer window, as in its roll-up. */
-    void onRefused(TailId tail) {
-        for (PendingAnswer pending : awaiting(tail).toList()) {
-            pending.merge().chooseTails(tail.site(), List.of(tail.over(pending.window())));
-            pending.touch();
-        }
     }
 
     void tidy(Now now) {
         tails.tidy(
-                tail -> awaiting(tail).findAny().isPresent(),
-                id -> plans.needs(id)
-                        || enclosing(id).anyMatch(pending -> pending.merge().isNeeded()),
-                id -> enclosing(id)
-                        .anyMatch(
-                                pending -> pending.window().end() - id.window().end() <= REUSE_MILLIS),
+                tail -> pendingOf(tail.window())
+                        .anyMatch(pending -> pending.merge().awaitsTailOf(tail.site())),
+                plans::needs,
                 now);
     }
 
@@ -130,7 +118,7 @@ final class LargeFinals {
         var asks = new TreeMap<String, Ask>();
         roll.unheard().forEach(site -> asks.put(site, askFor(pending, true)));
         for (SiteContribution site : roll.contributions()) {
-            if (!site.isComplete() || lacksTails(pending, site, roll)) {
+            if (!site.isComplete() || lacksTail(pending, site)) {
                 asks.put(site.site(), askFor(pending, !site.isComplete()));
             }
         }
@@ -150,53 +138,20 @@ final class LargeFinals {
         return builder.nextToMerge();
     }
 
-    /** Returns whether the answer needs tails of that complete site which are not whole yet, and if so has them fetched. */
-    private boolean lacksTails(PendingAnswer pending, SiteContribution site, WindowSites roll) {
-        if (!MergeInput.needsTail(pending, site)) {
-            return false;
-        }
-        if (pending.merge().tailsOf(site.site()).isEmpty()) {
-            var whole = new TailId(site.site(), pending.mergedWindowId());
-            int mostTails = builder.mostTailsOfEach(
-                    roll.contributions().size() + roll.unheard().size());
-            pending.merge().chooseTails(site.site(), tails.tile(whole, slideOf(pending), mostTails));
-        }
-        List<TailId> chosen = pending.merge().tailsOf(site.site());
-        chosen.stream().filter(id -> hasOtherSeal(id, pending.window(), site)).forEach(tails::discard);
-        List<TailId> lacking =
-                chosen.stream().filter(id -> !tails.store().isWhole(id)).toList();
-        lacking.forEach(id -> tails.want(id, OpenWindowSteering.totalOf(site, 0)));
-        return !lacking.isEmpty();
-    }
-
-    /** Whether the tail names a seal that does not fit the one which the site has reported for the window. */
-    private boolean hasOtherSeal(TailId id, Span window, SiteContribution site) {
-        return tails.store()
+    /** Returns whether the answer needs a tail of that complete site which is not whole yet, and if so has it fetched. */
+    private boolean lacksTail(PendingAnswer pending, SiteContribution site) {
+        var id = new TailId(site.site(), pending.mergedWindowId());
+        if (tails.store()
                 .find(id)
-                .filter(tail -> id.span().end() == window.end()
-                        ? tail.sealedAt() != site.through()
-                        : tail.sealedAt() > site.through())
-                .isPresent();
-    }
-
-    private static long slideOf(PendingAnswer pending) {
-        return pending.sharedPlan().queries().stream()
-                .map(LiveQueryState::windows)
-                .filter(windows -> windows.has(pending.window()))
-                .mapToLong(WindowSeries::slide)
-                .reduce(pending.window().length(), Math::min);
-    }
-
-    private Stream<PendingAnswer> awaiting(TailId tail) {
-        return enclosing(tail.window()).filter(pending -> pending.merge().awaits(tail));
-    }
-
-    /** The answers into which a tail of that view and span could be merged. */
-    private Stream<PendingAnswer> enclosing(WindowId id) {
-        return plans.ofView(id.view()).stream()
-                .flatMap(plan -> plan.pendingAnswers().values().stream())
-                .filter(pending -> pending.window().encloses(id.window())
-                        && pending.mergedWindowId().view() == id.view());
+                .filter(tail -> tail.sealedAt() != site.through())
+                .isPresent()) {
+            tails.discard(id);
+        }
+        boolean isLacking = !MergeInput.hasAllOf(pending, site, tails.store());
+        if (isLacking) {
+            tails.want(id, OpenWindowSteering.totalOf(site, 0));
+        }
+        return isLacking;
     }
 
     /** A listing relies on every threshold, also at a hub that has left the asking to the other. */

@@ -27,7 +27,7 @@ import skycube.hub.tails.TailStore;
 import skycube.wire.pages.GroupSorter;
 
 /**
- * The runs that a final answer is merged from: the tails of each site that withholds groups, and the totals in memory of all
+ * The runs that a final answer is merged from: the tail of each site that withholds groups, and the totals in memory of all
  * others. It does not change with the window's totals.
  *
  * @param tails says whose tail each stored run is
@@ -47,10 +47,8 @@ record MergeInput(List<Panel> panels, Map<StoredPageRun, TailId> tails) {
     }
 
     static boolean hasAllOf(PendingAnswer pending, SiteContribution site, TailStore store) {
-        List<TailId> chosen = pending.merge().tailsOf(site.site());
         return site.isComplete()
-                && (!needsTail(pending, site)
-                        || (!chosen.isEmpty() && chosen.stream().allMatch(store::isWhole)));
+                && (!needsTail(pending, site) || store.isWhole(new TailId(site.site(), pending.mergedWindowId())));
     }
 
     /** The hub must {@linkplain #hasAllOf have all} of each site. */
@@ -62,11 +60,10 @@ record MergeInput(List<Panel> panels, Map<StoredPageRun, TailId> tails) {
             var exact = new ExactGroups(totals);
             for (SiteContribution site : panel) {
                 if (needsTail(pending, site)) {
-                    for (TailId id : pending.merge().tailsOf(site.site())) {
-                        StoredPageRun run = store.find(id).orElseThrow().run();
-                        input.tails.put(run, id);
-                        stored.add(run);
-                    }
+                    var id = new TailId(site.site(), pending.mergedWindowId());
+                    StoredPageRun run = store.find(id).orElseThrow().run();
+                    input.tails.put(run, id);
+                    stored.add(run);
                 } else {
                     exact.add(requireNonNull(site.siteTotals()).groups());
                 }

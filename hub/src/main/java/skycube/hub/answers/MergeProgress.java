@@ -1,11 +1,7 @@
 package skycube.hub.answers;
 
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import skycube.cube.Now;
-import skycube.hub.tails.TailId;
 
 /** How far the {@link LargeFinalBuilder} has come with one window. */
 final class MergeProgress {
@@ -14,9 +10,6 @@ final class MergeProgress {
 
     /** When the pause after a failed merge ends, for as long as it lasts. */
     private long pausedUntil = Long.MAX_VALUE;
-
-    /** By site. A choice is kept, since another would waste the pages that have come. */
-    private final Map<String, List<TailId>> chosenTails = new HashMap<>();
 
     private long groups;
     private boolean isUnderWay;
@@ -58,19 +51,8 @@ final class MergeProgress {
         return groups > 0;
     }
 
-    boolean awaits(TailId tail) {
-        return isNeeded()
-                && awaited.contains(tail.site())
-                && tailsOf(tail.site()).contains(tail);
-    }
-
-    /** The tails that together have all that site's groups. The list is empty until they are chosen. */
-    List<TailId> tailsOf(String site) {
-        return chosenTails.getOrDefault(site, List.of());
-    }
-
-    void chooseTails(String site, List<TailId> tails) {
-        chosenTails.put(site, tails);
+    boolean awaitsTailOf(String site) {
+        return isNeeded() && awaited.contains(site);
     }
 
     void setAwaited(Set<String> sites) {

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skycube.cube.Now;
-import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.TailRoutes;
 import skycube.wire.TailMessage;
@@ -51,11 +50,7 @@ final class SiteTailRequests {
     }
 
     void want(WindowId window, long groups) {
-        wanted.merge(window, groups, Math::min);
-    }
-
-    Stream<Span> wantedOf(long view) {
-        return wanted.keySet().stream().filter(id -> id.view() == view).map(WindowId::window);
+        wanted.put(window, groups);
     }
 
     void retainWanted(Predicate<TailId> isWanted) {

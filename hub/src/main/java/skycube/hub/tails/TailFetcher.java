@@ -8,10 +8,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
-import skycube.cube.Span;
 import skycube.hub.ledger.CountedLogPrefix;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.TailRoutes;
@@ -36,9 +34,6 @@ public final class TailFetcher {
     /** The other hub may be behind with a window that is final here. */
     private static final long LINGER_MILLIS = 60_000;
 
-    /** Tails are kept for later windows while they take less than this fraction of the free disk. */
-    private static final int REUSE_DIVISOR = 4;
-
     private final Store disk;
     private final TailStore store;
     private final TailRoutes links;
@@ -59,22 +54,6 @@ public final class TailFetcher {
 
     public TailStore store() {
         return store;
-    }
-
-    /**
-     * Chooses the tails that stand in for that one, from those that are here or on their way. See {@link TailTiling}.
-     *
-     * @param slideMillis the window's last span of this length gets a tail of its own, which the next windows can use too
-     */
-    public List<TailId> tile(TailId whole, long slideMillis, int mostTails) {
-        long view = whole.window().view();
-        Span window = whole.span();
-        Map<Span, Long> shared = store.bytesBySpan(whole.site(), view);
-        tailsOf(whole.site()).wantedOf(view).forEach(span -> shared.putIfAbsent(span, 0L));
-        shared.putIfAbsent(new Span(window.end() - slideMillis, window.end()), 0L);
-        return TailTiling.of(window, shared, mostTails).stream()
-                .map(whole::over)
-                .toList();
     }
 
     /** @param groups about how many the tail has. A site's smaller tails go first. */
@@ -120,20 +99,12 @@ public final class TailFetcher {
      * Stops fetching what no answer waits for, and deletes what has long been of no use.
      *
      * @param isUnfinished whether some answer of that window is not final, and so may yet want its tails
-     * @param isReusable whether a longer window may want them later. They are kept for that only while the disk has much room.
      */
-    public void tidy(
-            Predicate<TailId> isWanted, Predicate<WindowId> isUnfinished, Predicate<WindowId> isReusable, Now now) {
+    public void tidy(Predicate<TailId> isWanted, Predicate<WindowId> isUnfinished, Now now) {
         store.deleteLeftovers();
         active.forEach(site -> tailsOf(site).retainWanted(isWanted));
-        boolean hasRoom = store.bytes() < disk.freeBytes() / REUSE_DIVISOR;
-        Set<WindowId> needed = store.ids().stream()
-                .map(TailId::window)
-                .distinct()
-                .filter(hasRoom ? isUnfinished.or(isReusable) : isUnfinished)
-                .collect(Collectors.toSet());
         List<TailId> unneeded = store.ids().stream()
-                .filter(id -> !needed.contains(id.window())
+                .filter(id -> !isUnfinished.test(id.window())
                         && tailsOf(id.site()).wantedByPeer().noneMatch(id::equals))
                 .toList();
         unneededSince.keySet().retainAll(Set.copyOf(unneeded));

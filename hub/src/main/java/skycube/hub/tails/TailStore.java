@@ -6,18 +6,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import skycube.cube.BinarySearch;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Span;
 import skycube.hub.ledger.CountedLogPrefix;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.model.Store;
@@ -46,7 +42,6 @@ public final class TailStore {
     private final Store store;
     private final Function<String, CountedLogPrefix> logs;
     private final Map<TailId, Tail> tails = new LinkedHashMap<>();
-    private final Map<String, Set<TailId>> idsBySite = new HashMap<>();
     private final Map<String, Long> bytesBySite = new HashMap<>();
     private long nextSerial;
 
@@ -98,7 +93,6 @@ public final class TailStore {
 
     public void drop(TailId id) {
         if (tails.remove(id) instanceof Tail tail) {
-            idsOf(id.site()).remove(id);
             bytesBySite.merge(id.site(), -tail.bytes, Long::sum);
             store.write(List.of(new Store.Delete(headKeyOf(tail)), tail.run.deletion()));
         }
@@ -126,21 +120,6 @@ public final class TailStore {
         return List.copyOf(tails.keySet());
     }
 
-    /** The bytes that have come so far of each of that site's tails of that view. */
-    Map<Span, Long> bytesBySpan(String site, long view) {
-        var bytes = new TreeMap<Span, Long>();
-        for (TailId id : idsOf(site)) {
-            if (id.window().view() == view) {
-                find(id).ifPresent(tail -> bytes.put(id.span(), tail.bytes));
-            }
-        }
-        return bytes;
-    }
-
-    long bytes() {
-        return bytesBySite.values().stream().mapToLong(Long::longValue).sum();
-    }
-
     long bytesOf(String site) {
         return bytesBySite.getOrDefault(site, 0L);
     }
@@ -154,10 +133,6 @@ public final class TailStore {
         }
     }
 
-    private Set<TailId> idsOf(String site) {
-        return idsBySite.computeIfAbsent(site, _ -> new HashSet<>());
-    }
-
     private Tail begin(TailId id, CountedLogPrefix log, long sealedAt) {
         deleteLeftovers();
         drop(id);
@@ -166,7 +141,6 @@ public final class TailStore {
 
     private void put(TailId id, Tail tail) {
         long before = tails.put(id, tail) instanceof Tail old ? old.bytes : 0;
-        idsOf(id.site()).add(id);
         bytesBySite.merge(id.site(), tail.bytes - before, Long::sum);
     }
 

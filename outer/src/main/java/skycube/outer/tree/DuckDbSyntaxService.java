@@ -78,7 +78,9 @@ public final class DuckDbSyntaxService {
                     bytes, reply.get("error_message").asText());
         }
         if (reply.path("statements").size() != 1) {
-            throw new UnsupportedQueryException(0, "a query is one SELECT, and changes nothing. A PIVOT needs its values, as in ON status IN (200, 404)");
+            throw new UnsupportedQueryException(
+                    0,
+                    "a query is one SELECT, and changes nothing. A PIVOT needs its values, as in ON status IN (200, 404)");
         }
         return reply.at("/statements/0/node");
     }
