@@ -140,7 +140,7 @@ final class LargeFinalBuilderTest {
                 .toList();
         send("fra", OLD, head, tail, huge);
         send("gru", OLD, head, some, huge);
-        merge(asked, "fra", "gru");
+        largeFinalBuilder.merge(asked, windowStore.totalsOf(asked.windowId()), roll("fra", "gru"));
         finish();
         Rows merged = finals.get(plan, WINDOW, List.of()).orElseThrow().rows();
 
@@ -287,14 +287,14 @@ final class LargeFinalBuilderTest {
     void aMergeThatSortsOnDiskIsRightAfterAKillAtAnyStepThatLeftItsRunsAndPartsBehind(int steps) {
         PendingAnswer sorted = pendingOf("domain ORDER BY sum(bytes) DESC");
         send("fra", OLD, hits(10), longHits(2_500));
-        merge(sorted, "fra");
+        largeFinalBuilder.merge(sorted, windowStore.totalsOf(sorted.windowId()), roll("fra"));
         IntStream.range(0, steps).forEach(_ -> step());
         assertThat(finished).isEmpty();
         store.sync();
 
         start();
         PendingAnswer anew = pendingOf("domain ORDER BY sum(bytes) DESC");
-        merge(anew, "fra");
+        largeFinalBuilder.merge(anew, windowStore.totalsOf(anew.windowId()), roll("fra"));
         finish();
 
         assertThat(finalRowsOf(anew))
@@ -309,7 +309,7 @@ final class LargeFinalBuilderTest {
         PendingAnswer falling = pendingOf("domain HAVING count(*) > 1 ORDER BY sum(bytes) DESC");
         send("fra", OLD, hits(10), hits(600));
         for (PendingAnswer each : List.of(rising, falling, pending)) {
-            merge(each, "fra");
+            largeFinalBuilder.merge(each, windowStore.totalsOf(each.windowId()), roll("fra"));
         }
         assertThat(largeFinalBuilder.nextToMerge()).isEmpty();
 
@@ -510,13 +510,8 @@ final class LargeFinalBuilderTest {
         return new WindowSites(1, contributions);
     }
 
-    private void merge(PendingAnswer asked, String... sites) {
-        Stream.of(sites).forEach(site -> asked.merge().chooseTails(site, List.of(tailOf(site))));
-        largeFinalBuilder.merge(asked, windowStore.totalsOf(asked.windowId()), roll(sites));
-    }
-
     private void consider(String... sites) {
-        merge(pending, sites);
+        largeFinalBuilder.merge(pending, windowStore.totalsOf(pending.windowId()), roll(sites));
     }
 
     private void assemble(String... sites) {
