@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -58,7 +59,10 @@ public final class ViewDerivation {
                                 wanted.keys().stream(),
                                 wanted.filter().columns(),
                                 wanted.measures().stream()
-                                        .flatMap(measure -> measure.filter().columns()))
+                                        .map(measure -> NullTestCount.of(measure, source)
+                                                .map(NullTestCount::otherTests)
+                                                .orElse(measure.filter()))
+                                        .flatMap(Filter::columns))
                         .flatMap(columns -> columns)
                         .allMatch(column -> known.contains(column)
                                 || (column instanceof Column.Level level && known.contains(level.source())));
@@ -150,6 +154,15 @@ public final class ViewDerivation {
                 .mapToObj(measure ->
                         IntStream.range(0, cells.size()).mapToLong(row -> partOf(cells, row, measure, highParts)))
                 .forEach(totals -> columns.add(new Batch.Integers(totals.toArray())));
+        // After the totals, each measure has a column for the records that it does not count as null.
+        for (int measure = 0; measure < cells.width(); measure++) {
+            long[] values = new long[cells.size()];
+            if (source.measures().get(measure).fold() == Fold.NULLS && !highParts) {
+                int nulls = measure;
+                Arrays.setAll(values, row -> cells.get(row, 0) - cells.get(row, nulls));
+            }
+            columns.add(new Batch.Integers(values));
+        }
         return new Batch(keys.size(), keys.times(), columns);
     }
 
@@ -165,16 +178,22 @@ public final class ViewDerivation {
     }
 
     private Measure translate(Measure measure) {
+        if (NullTestCount.of(measure, source).orElse(null) instanceof NullTestCount count) {
+            int total =
+                    count.nulls() + (count.countsNulls() ? 0 : source.measures().size());
+            return overTotal(total, Fold.SUM, count.otherTests());
+        }
         int held = source.measures().indexOf(unfiltered(measure));
         if (held < 0 && measure.fold() != Fold.NULLS) {
             return new Measure(measure.fold(), keyField(requireNonNull(measure.column())), translate(measure.filter()));
         }
         // A field that is always null has as many nulls as the first measure counts records.
-        int index = source.keys().size() + Math.max(held, 0);
+        return overTotal(Math.max(held, 0), measure.fold().isAdditive() ? Fold.SUM : measure.fold(), measure.filter());
+    }
+
+    private Measure overTotal(int total, Fold fold, Filter filter) {
         return new Measure(
-                measure.fold().isAdditive() ? Fold.SUM : measure.fold(),
-                new Field("total", Column.Type.INTEGER, index, true),
-                translate(measure.filter()));
+                fold, new Field("total", Column.Type.INTEGER, source.keys().size() + total, true), translate(filter));
     }
 
     private Filter translate(Filter filter) {

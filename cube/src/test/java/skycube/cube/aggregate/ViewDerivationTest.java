@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Column;
 import skycube.cube.Filter;
@@ -59,6 +61,48 @@ final class ViewDerivationTest {
         assertThat(derived.groups().sum(0, 1)).isEqualTo(all.add(errors));
         assertThat(derived.groups().sum(0, 2)).isEqualTo(errors);
         assertThat(derived.groups().get(0, 3)).isEqualTo(7);
+    }
+
+    @Test
+    void aMeasuresValuesAndNullsAreCountedFromItsCountOfNulls() {
+        View source = SOURCE.withNullCounts();
+        PartialTotals cells = PartialTotals.empty(source.shape());
+        for (int[] statusRecordsNulls : new int[][] {{200, 10, 3}, {500, 20, 1}, {503, 5, 5}}) {
+            int row = cells.groups().row(new GroupKeyBuilder().integer(statusRecordsNulls[0]));
+            cells.groups().set(row, 0, statusRecordsNulls[1]);
+            cells.groups().set(row, 3, statusRecordsNulls[2]);
+        }
+        Filter hasValue = Filter.isNotNull(BYTES);
+        Filter isError = new Filter.Between(STATUS, 500, 599);
+        View wanted = counting(
+                hasValue,
+                new Filter.And(List.of(isError, hasValue)),
+                new Filter.Between(BYTES, Column.NULL, Column.NULL),
+                new Filter.Not(hasValue));
+
+        PartialTotals derived = PartialTotals.empty(wanted.shape());
+        EncodedTotals.addTotals(
+                ViewDerivation.of(source, wanted)
+                        .orElseThrow()
+                        .apply(EncodedTotals.of(cells, List.of()))
+                        .totals(),
+                derived);
+
+        assertThat(IntStream.range(0, 5).mapToLong(measure -> derived.groups().get(0, measure)))
+                .containsExactly(35L, 26L, 19L, 9L, 9L);
+        assertThat(ViewDerivation.of(source, counting(new Filter.Between(BYTES, 1, BYTES.greatest()))))
+                .isEmpty();
+        assertThat(ViewDerivation.of(source, counting(new Filter.Or(List.of(isError, hasValue)))))
+                .isEmpty();
+    }
+
+    private static View counting(Filter... filters) {
+        Stream<Measure> counts = Stream.of(filters).map(filter -> new Measure(Fold.COUNT, null, filter));
+        return new View(
+                Filter.ALL,
+                List.of(),
+                Stream.concat(Stream.of(Measure.RECORDS), counts).toList(),
+                List.of());
     }
 
     private static BigInteger put(KeyedTotals cells, int status, BigInteger sum) {
