@@ -45,6 +45,21 @@ final class SegmentFile implements Closeable {
         }
     }
 
+    /** Whether the file reaches to the content's end. Of a sorted file, which is shorter than its plain form, it reads the groups' heads. */
+    static boolean isLongEnough(Path path, SegmentIndex.Content content) {
+        long length = path.toFile().length();
+        if (length >= content.length()) {
+            return true;
+        }
+        try (var file = new SegmentFile(path)) {
+            return isSorted(path)
+                    && file.sectionAt(content.length() - 1) instanceof SortedBatchGroup last
+                    && last.end() <= length;
+        } catch (IOException | CorruptException _) {
+            return false;
+        }
+    }
+
     /** Checks every byte that stands for the content. Batches that follow it are of no account. */
     static void verify(Path path, SegmentIndex.Content content) throws IOException {
         try (var file = new SegmentFile(path)) {

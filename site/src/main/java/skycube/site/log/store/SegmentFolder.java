@@ -206,8 +206,7 @@ public final class SegmentFolder {
     }
 
     private boolean isMarkedOrShort(SegmentIndex.Content content) {
-        return Files.exists(marker(content.name()))
-                || file(content.name()).toFile().length() < content.length();
+        return Files.exists(marker(content.name())) || !SegmentFile.isLongEnough(file(content.name()), content);
     }
 
     private Path lossNote(long name) {

@@ -98,7 +98,12 @@ record SortedBatchGroup(SegmentFile file, long bodyStart, long plainStart, Sorte
 
     @Override
     public SortedBatchGroup next() throws IOException {
-        return read(file, bodyStart + head.bodyBytes(), plainEnd());
+        return read(file, end(), plainEnd());
+    }
+
+    /** Where it ends in the sorted file. */
+    long end() {
+        return bodyStart + head.bodyBytes();
     }
 
     /** A late record is booked at the start of its slice, so that time can stand for the sealed time of all of a block's records. */

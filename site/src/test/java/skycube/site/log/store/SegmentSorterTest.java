@@ -129,6 +129,34 @@ class SegmentSorterTest extends SegmentFixture {
     }
 
     @Test
+    void aRestartSuspectsNoSoundSortedFile() throws IOException {
+        addBatches(150);
+        assertThat(forms(sorted("a"))).startsWith(true, true);
+
+        var restarted = new Node("a");
+
+        assertThat(restarted.segments.unverified().names())
+                .containsExactly(restarted.store.contents().getLast().name());
+    }
+
+    @Test
+    void aRestartSuspectsASortedFileThatIsCutShort() throws IOException {
+        addBatches(100);
+        Path file = sorted("a").file(0);
+        byte[] whole = Files.readAllBytes(file);
+
+        for (int length : new int[] {0, 8, 12, whole.length / 2, whole.length - 1}) {
+            Files.write(file, Arrays.copyOf(whole, length));
+            var restarted = new Node("a");
+
+            assertThat(restarted.segments.unverified().names())
+                    .contains(restarted.store.contents().getFirst().name());
+            Files.write(file, whole);
+            var _ = verified(restarted);
+        }
+    }
+
+    @Test
     void aCopyThatWasBegunUnderAnotherIndexReplacesNothing() throws IOException {
         addBatches(100);
         Node peer = sorted("a");
