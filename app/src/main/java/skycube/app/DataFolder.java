@@ -209,12 +209,11 @@ public final class DataFolder implements AutoCloseable {
     private static boolean holdsData(Path folder) throws IOException {
         for (Path entry : FileOperations.list(folder)) {
             String name = entry.toFile().getName();
-            if (Files.isDirectory(entry) && !name.startsWith(".") && !name.equals("lost+found")) {
-                try (Stream<Path> files = Files.walk(entry.toRealPath())) {
-                    if (files.anyMatch(Files::isRegularFile)) {
-                        return true;
-                    }
-                }
+            if (Files.isDirectory(entry)
+                    && !name.startsWith(".")
+                    && !name.equals("lost+found")
+                    && !FileOperations.filesUnder(entry).isEmpty()) {
+                return true;
             }
         }
         return false;

@@ -1,17 +1,14 @@
 package skycube.lab.client;
 
 import java.io.IOException;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.app.CommandFailure;
+import skycube.cube.FileOperations;
 
 /** The folders that runs leave their files in. */
 public final class Folders {
@@ -32,26 +29,9 @@ public final class Folders {
 
     /** The files anywhere under the folder whose names end so. */
     public static List<Path> find(Path folder, String suffix) throws IOException {
-        if (Files.notExists(folder)) {
-            return List.of();
-        }
-        var found = new ArrayList<Path>();
-        Files.walkFileTree(folder, new SimpleFileVisitor<>() {
-            @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-                if (file.toString().endsWith(suffix)) {
-                    found.add(file);
-                }
-                return FileVisitResult.CONTINUE;
-            }
-
-            /** A running node's files come and go. */
-            @Override
-            public FileVisitResult visitFileFailed(Path file, IOException gone) {
-                return FileVisitResult.CONTINUE;
-            }
-        });
-        return found.stream().sorted().toList();
+        return FileOperations.filesUnder(folder).stream()
+                .filter(file -> file.toString().endsWith(suffix))
+                .toList();
     }
 
     public static Path findOne(Path folder, String name) throws IOException {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.cube.FileOperations;
 import skycube.cube.Span;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.RegisteredQuery;
@@ -110,11 +111,10 @@ class RealSourcesTest {
             awaitSaved("domain = 'caddy.example'", 40, 20 * "hello".length());
         }
         for (String format : List.of("caddy", "haproxy")) {
-            try (var files = Files.walk(folder.resolve(format + "-shipper"))) {
-                assertThat(files)
-                        .as("kept lines")
-                        .noneMatch(file -> file.toString().endsWith(".tsv"));
-            }
+            assertThat(FileOperations.filesUnder(folder.resolve(format + "-shipper")))
+                    .as("kept lines")
+                    .isNotEmpty()
+                    .noneMatch(file -> file.toString().endsWith(".tsv"));
         }
     }
 

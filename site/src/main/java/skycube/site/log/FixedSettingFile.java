@@ -3,11 +3,9 @@ package skycube.site.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import skycube.cube.Digest;
 import skycube.cube.FileOperations;
 import skycube.wire.TopologyRefusedException;
@@ -42,12 +40,11 @@ record FixedSettingFile(Path folder, String name) {
 
     /** A node that never took part has written only Ratis's note of its term, and small files of its own. */
     static boolean holdsLog(Path folder) throws IOException {
-        try (Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-            return files.map(file -> file.toFile().getName())
-                    .anyMatch(name -> name.equals("checkpoint")
-                            || name.endsWith(".records")
-                            || name.matches("log_(inprogress_)?[0-9-]+"));
-        }
+        return FileOperations.filesUnder(folder).stream()
+                .map(file -> file.toFile().getName())
+                .anyMatch(name -> name.equals("checkpoint")
+                        || name.endsWith(".records")
+                        || name.matches("log_(inprogress_)?[0-9-]+"));
     }
 
     private static String line(String text) {

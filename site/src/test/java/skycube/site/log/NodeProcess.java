@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import skycube.cube.FileOperations;
 
 /** One {@link NodeMain} across its restarts, and its disk. */
 final class NodeProcess {
@@ -141,8 +142,25 @@ final class NodeProcess {
     /** Copies the disk while the process is stopped, which gives what a crash would leave. */
     void backUp() throws IOException, InterruptedException {
         signal("STOP");
+        while (hasRunningThread()) {
+            Thread.sleep(10);
+        }
         copy(folder, backup());
         signal("CONT");
+    }
+
+    /** A thread finishes its system call, which may rename a file, before SIGSTOP stops it. */
+    private boolean hasRunningThread() throws IOException {
+        for (Path thread : FileOperations.list(Path.of("/proc/" + process.pid() + "/task"))) {
+            try {
+                if (!Files.readString(thread.resolve("status")).contains("State:\tT")) {
+                    return true;
+                }
+            } catch (IOException _) {
+                // The thread has ended.
+            }
+        }
+        return false;
     }
 
     void restoreBackup() throws IOException {
@@ -197,12 +215,11 @@ final class NodeProcess {
 
     /** Those whose names match, by the first number in them. */
     List<Path> files(String pattern) throws IOException {
-        try (Stream<Path> all = Files.walk(folder)) {
-            return all.filter(file -> file.getFileName().toString().matches(pattern))
-                    .sorted(Comparator.comparing(file ->
-                            Long.parseLong("0" + file.getFileName().toString().replaceFirst("\\D*(\\d*).*", "$1"))))
-                    .toList();
-        }
+        return FileOperations.filesUnder(folder).stream()
+                .filter(file -> file.getFileName().toString().matches(pattern))
+                .sorted(Comparator.comparing(file ->
+                        Long.parseLong("0" + file.getFileName().toString().replaceFirst("\\D*(\\d*).*", "$1"))))
+                .toList();
     }
 
     Path logFile() {

@@ -41,7 +41,9 @@ class SortedSegmentsTest {
     private static int sortedAmong(List<NodeProcess> nodes) throws IOException {
         int count = 0;
         for (NodeProcess node : nodes) {
-            count += FileOperations.read(node.files(".*\\.records").getFirst(), VERSION_OFFSET, 1)[0] == SORTED ? 1 : 0;
+            List<Path> files = node.files(".*\\.records");
+            byte[] version = files.isEmpty() ? new byte[0] : FileOperations.read(files.getFirst(), VERSION_OFFSET, 1);
+            count += version.length == 1 && version[0] == SORTED ? 1 : 0;
         }
         return count;
     }
