@@ -37,6 +37,6 @@ Wrong guesses: the appender's mask, the JIT, a double free, and the checkpoint o
 | Stage no nulls | No cure, since any memory can be hit. Taken out again |
 | Print every `try(x)` as `try([x])[1]` (chosen) | A function's arguments have vectors of full size, and the function writes only row 0 |
 
-`SqlEngine.print` does it, so it covers the cutter's `try`, the user's, and a CASE that a macro such as `nullif` hides. Statements about PostgreSQL's catalog are not printed
-from a tree, and may not use `try`. Without the cure, `AgainstDuckDbTest.aChoiceThatFailsOnSomeRowsHarmsNeitherItsAnswerNorALookup` crashed its child in three runs of three.
+`SqlEngine.print` does it, so it covers the cutter's `try`, the user's, and a CASE that a macro such as `nullif` hides. Statements that are not printed
+from a tree get the same at [the gate](statement-gate.md). Without the cure, `AgainstDuckDbTest.aChoiceThatFailsOnSomeRowsHarmsNeitherItsAnswerNorALookup` crashed its child in three runs of three.
 With it, and with nulls staged as before, the recorded input gave the same 14,343 replies under all three settings of the allocators.

@@ -2,6 +2,7 @@ package skycube.duckdb;
 
 import static skycube.duckdb.DuckDbException.Kind.INVALID;
 import static skycube.duckdb.DuckDbException.Kind.TOO_LARGE;
+import static skycube.duckdb.Protocol.TRUSTED;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
@@ -32,6 +34,7 @@ final class ChildDatabase {
             """;
 
     private final DuckDBConnection connection;
+    private final StatementParser parser;
     private final long memoryBytes;
     private final long maxResultBytes;
 
@@ -45,6 +48,8 @@ final class ChildDatabase {
         this.connection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", options);
         this.memoryBytes = memoryBytes;
         this.maxResultBytes = maxResultBytes;
+        this.parser = new StatementParser(connection);
+        execute(TryGuard.DEFINITION);
         execute(SETTINGS);
     }
 
@@ -52,9 +57,10 @@ final class ChildDatabase {
     void serve(DataInputStream in, DataOutputStream out) throws IOException {
         try {
             switch (in.readByte()) {
-                case Protocol.EXECUTE -> execute(Protocol.readText(in));
-                case Protocol.QUERY -> query(Protocol.readText(in), in.readLong(), out);
-                case Protocol.APPEND -> append(Protocol.readText(in), in);
+                case Protocol.EXECUTE -> execute(Protocol.readText(in, TRUSTED));
+                case Protocol.QUERY ->
+                    query(Protocol.readText(in, TRUSTED), Protocol.readNames(in), in.readLong(), out);
+                case Protocol.APPEND -> append(Protocol.readText(in, TRUSTED), in);
                 default -> throw new IOException("the request is of an unknown kind");
             }
             out.writeByte(Protocol.END);
@@ -71,9 +77,11 @@ final class ChildDatabase {
         }
     }
 
-    void query(String sql, long maxRowBytes, DataOutputStream out) throws SQLException, IOException {
+    /** @param tables those that the session has made, as the gate wants them */
+    void query(String sql, Set<String> tables, long maxRowBytes, DataOutputStream out)
+            throws SQLException, IOException {
         try (Statement statement = connection.createStatement();
-                ResultSet result = statement.executeQuery(sql)) {
+                ResultSet result = statement.executeQuery(admitted(sql, tables))) {
             List<TypedColumn> columns = columnsOf(result);
             Protocol.writeColumns(columns, out);
             var row = new ByteArrayOutputStream();
@@ -90,6 +98,25 @@ final class ChildDatabase {
                 row.writeTo(out);
             }
         }
+    }
+
+    /** The text to run for a statement that passes the gate. */
+    private String admitted(String sql, Set<String> tables) throws SQLException, IOException {
+        StatementGate gate = checked(sql, tables);
+        if (!gate.hasUnguardedTry()) {
+            return sql;
+        }
+        String guarded = TryGuard.guarded(sql, gate.tries());
+        if (checked(guarded, tables).tries() > 0) {
+            throw TryGuard.unreadable();
+        }
+        return guarded;
+    }
+
+    private StatementGate checked(String sql, Set<String> tables) throws SQLException, IOException {
+        var gate = new StatementGate(tables);
+        gate.check(parser.parse(sql));
+        return gate;
     }
 
     private static List<TypedColumn> columnsOf(ResultSet result) throws SQLException {
@@ -121,7 +148,7 @@ final class ChildDatabase {
             while (in.readByte() == Protocol.ROW) {
                 appender.beginRow();
                 for (TypedColumn column : columns) {
-                    JdbcValues.append(Protocol.readValue(in), column.type(), appender);
+                    JdbcValues.append(Protocol.readValue(in, TRUSTED), column.type(), appender);
                 }
                 appender.endRow();
             }

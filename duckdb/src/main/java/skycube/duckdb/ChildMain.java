@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 
 /** The child process. Its arguments are its parent's pid, and the three sizes of {@link DuckDbPool.Limits}. */
@@ -22,7 +23,7 @@ final class ChildMain {
 
     private static final String EVERY_KIND_OF_VALUE = """
             SELECT json_serialize_sql('SELECT 1'), now() AT TIME ZONE 'Europe/Berlin', now(), current_date, 1.5, 1.5::FLOAT,
-                   1::HUGEINT, [{a: MAP {1: 2}}], INTERVAL 1 DAY, 'a'::BLOB, uuid(), TIME '12:00:00'
+                   1::HUGEINT, [{a: MAP {1: 2}}], INTERVAL 1 DAY, 'a'::BLOB, uuid(), TIME '12:00:00', try(1)
             """;
 
     private ChildMain() {}
@@ -61,9 +62,16 @@ final class ChildMain {
 
     /** Once the process is confined, it can read no time zones, and no class that lies outside an open jar. */
     private static void loadAllThatIsNeeded(ChildDatabase database) throws SQLException, IOException {
-        database.query(EVERY_KIND_OF_VALUE, Long.MAX_VALUE, new DataOutputStream(OutputStream.nullOutputStream()));
+        database.query(
+                EVERY_KIND_OF_VALUE, Set.of(), Long.MAX_VALUE, new DataOutputStream(OutputStream.nullOutputStream()));
         for (Class<?> type : List.of(
-                Protocol.class, DuckDbException.class, JdbcValues.class, ChildDatabase.class, JsonValue.class)) {
+                Protocol.class,
+                DuckDbException.class,
+                JdbcValues.class,
+                ChildDatabase.class,
+                JsonValue.class,
+                StatementGate.class,
+                Quoting.class)) {
             var _ = type.getNestMembers();
         }
     }

@@ -6,7 +6,9 @@ import static skycube.duckdb.DuckDbException.Kind.TOO_SLOW;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,6 +25,7 @@ public final class DuckDbSession implements AutoCloseable {
     static final String STAGING = "_staging";
 
     private static final int MAX_KEPT_TABLES = 4;
+    private static final long MAX_DESCRIBED_COLUMN_BYTES = 4 << 20;
     private static final long WATCH_MILLIS = 50;
     private static final String DESCRIBE = "DESCRIBE ";
 
@@ -39,6 +42,7 @@ public final class DuckDbSession implements AutoCloseable {
     private final AtomicBoolean isDecided = new AtomicBoolean();
 
     private final List<String> cleanUp = new ArrayList<>();
+    private final Set<String> tables = new LinkedHashSet<>();
     private boolean isChildSpoilt;
 
     DuckDbSession(
@@ -67,7 +71,7 @@ public final class DuckDbSession implements AutoCloseable {
         createView(new Table(schema, name, columns, List.of()), _ -> "NULL", " LIMIT 0");
     }
 
-    /** @param sql one SELECT. The child is reused, so a caller must never pass a user's text that could be anything else */
+    /** @param sql one SELECT over the session's own tables. The {@link StatementGate} refuses anything else */
     public ResultTable query(String sql) {
         return query(sql, Long.MAX_VALUE);
     }
@@ -76,18 +80,20 @@ public final class DuckDbSession implements AutoCloseable {
     public ResultTable query(String sql, long maxRowBytes) {
         return exchange(() -> {
             send(Protocol.QUERY, sql);
+            Protocol.writeNames(tables, child.out);
             child.out.writeLong(maxRowBytes);
             child.out.flush();
-            awaitReply();
-            return new ResultTable(Protocol.readColumns(child.in), child.in);
+            Protocol.readKind(child.in, Protocol.COLUMNS);
+            return new ResultTable(Protocol.readColumns(child.in), child.in, limits.resultBytes());
         });
     }
 
     /** The columns that a SELECT would give. */
     public List<TypedColumn> describe(String sql) {
         try {
-            return query(DESCRIBE + sql).stream()
-                    .map(row -> new TypedColumn(String.valueOf(row.get(0)), String.valueOf(row.get(1))))
+            return query(DESCRIBE + sql, MAX_DESCRIBED_COLUMN_BYTES).stream()
+                    .map(row -> new TypedColumn(
+                            TryGuard.nameAsWritten(String.valueOf(row.get(0))), String.valueOf(row.get(1))))
                     .toList();
         } catch (DuckDbException e) {
             throw e.shiftedBy(-DESCRIBE.length());
@@ -116,6 +122,7 @@ public final class DuckDbSession implements AutoCloseable {
     }
 
     private void createView(Table table, IntFunction<String> value, String source) {
+        tables.add(StatementGate.tableKey(table.schema(), table.name()));
         cleanUp.addFirst("DROP VIEW IF EXISTS " + table.qualifiedName());
         List<TypedColumn> columns = table.columns();
         String values = IntStream.range(0, columns.size())
@@ -169,14 +176,14 @@ public final class DuckDbSession implements AutoCloseable {
         }
         child.out.writeByte(Protocol.END);
         child.out.flush();
-        return awaitReply();
+        return Protocol.readKind(child.in, Protocol.END);
     }
 
     private void execute(String sql) {
         exchange(() -> {
             send(Protocol.EXECUTE, sql);
             child.out.flush();
-            return awaitReply();
+            return Protocol.readKind(child.in, Protocol.END);
         });
     }
 
@@ -185,21 +192,13 @@ public final class DuckDbSession implements AutoCloseable {
         Protocol.writeText(text, child.out);
     }
 
-    private int awaitReply() throws IOException {
-        int kind = child.in.readByte();
-        if (kind == Protocol.FAILED) {
-            throw Protocol.readFailure(child.in);
-        }
-        return kind;
-    }
-
     private <T> T exchange(Exchange<T> exchange) {
         try {
             return exchange.run();
         } catch (DuckDbException e) {
             isChildSpoilt |= e.kind() == TOO_LARGE;
             throw e;
-        } catch (IOException _) {
+        } catch (IOException | NumberFormatException _) {
             isChildSpoilt = true;
             throw isDecided.get()
                     ? new DuckDbException(

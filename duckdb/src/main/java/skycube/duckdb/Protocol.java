@@ -7,7 +7,9 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * but hubs store rows in this form, so the bytes of a row must never change.
  *
  * <pre>
- * request  EXECUTE, a text; QUERY, a text and the most bytes of a row; or APPEND, a table's name, its columns, rows, END
+ * request  EXECUTE, a text; QUERY, a text, the session's tables and the most bytes of a row;
+ *          or APPEND, a table's name, its columns, rows, END
  * reply    END; or for a query its columns, rows, END. FAILED can stand in the place of anything but a value
  * columns  COLUMNS, their number, and each one's name and type
  * row      ROW, and a value for each column: a tag and its content
  * FAILED   is followed by the kind's ordinal, the message and the position
  * </pre>
+ *
+ * <p>A child runs its users' SQL, so its parent checks every length before it allocates anything for it.
  */
 final class Protocol {
     static final int EXECUTE = 1;
@@ -30,6 +35,18 @@ final class Protocol {
     static final int ROW = 5;
     static final int END = 6;
     static final int FAILED = 7;
+
+    /** The limit on a length that the parent has written itself. */
+    static final long TRUSTED = Integer.MAX_VALUE;
+
+    /** For the names and types of one result. A type can be far longer than the query, if that nests structs. */
+    private static final int MAX_COLUMNS_BYTES = 4 << 20;
+
+    /** About what a column takes of the heap besides its texts. */
+    private static final int COLUMN_BYTES = 128;
+
+    /** An error can quote a value of any length. */
+    private static final int MAX_MESSAGE_CHARACTERS = 8_000;
 
     private static final int NULL = 0;
     private static final int BOOLEAN = 1;
@@ -47,10 +64,48 @@ final class Protocol {
         out.write(bytes);
     }
 
-    static String readText(DataInput in) throws IOException {
-        byte[] bytes = new byte[in.readInt()];
+    static String readText(DataInput in, long maxBytes) throws IOException {
+        long length = Integer.toUnsignedLong(in.readInt());
+        if (length > maxBytes) {
+            throw tooLarge();
+        }
+        byte[] bytes = new byte[(int) length];
         in.readFully(bytes);
         return new String(bytes, UTF_8);
+    }
+
+    static DuckDbException tooLarge() {
+        return new DuckDbException(
+                DuckDbException.Kind.TOO_LARGE, "the result, or the list of its columns, is too large");
+    }
+
+    static void writeNames(Set<String> names, DataOutput out) throws IOException {
+        out.writeInt(names.size());
+        for (String name : names) {
+            writeText(name, out);
+        }
+    }
+
+    static Set<String> readNames(DataInput in) throws IOException {
+        var names = new HashSet<String>();
+        for (int left = in.readInt(); left > 0; left--) {
+            names.add(readText(in, TRUSTED));
+        }
+        return names;
+    }
+
+    /** Reads the byte that begins a reply or a row, and throws the failure if that comes instead. */
+    static int readKind(DataInput in, int... expected) throws IOException {
+        int kind = in.readByte();
+        if (kind == FAILED) {
+            throw readFailure(in);
+        }
+        for (int one : expected) {
+            if (kind == one) {
+                return kind;
+            }
+        }
+        throw new IOException("a reply has the unexpected byte " + kind);
     }
 
     static void writeColumns(List<TypedColumn> columns, DataOutput out) throws IOException {
@@ -65,8 +120,11 @@ final class Protocol {
     /** The caller has read {@link #COLUMNS}. */
     static List<TypedColumn> readColumns(DataInput in) throws IOException {
         var columns = new ArrayList<TypedColumn>();
+        long room = MAX_COLUMNS_BYTES;
         for (int left = in.readInt(); left > 0; left--) {
-            columns.add(new TypedColumn(readText(in), readText(in)));
+            var column = new TypedColumn(readText(in, room), readText(in, room));
+            room -= COLUMN_BYTES + column.name().length() + column.type().length();
+            columns.add(column);
         }
         return List.copyOf(columns);
     }
@@ -93,15 +151,15 @@ final class Protocol {
         }
     }
 
-    static @Nullable Object readValue(DataInput in) throws IOException {
+    static @Nullable Object readValue(DataInput in, long maxBytes) throws IOException {
         return switch (in.readByte()) {
             case NULL -> null;
             case BOOLEAN -> in.readBoolean();
             case LONG -> in.readLong();
-            case BIG_INTEGER -> new BigInteger(readText(in));
+            case BIG_INTEGER -> new BigInteger(readText(in, maxBytes));
             case DOUBLE -> in.readDouble();
-            case TEXT -> readText(in);
-            case JSON -> new JsonValue(readText(in));
+            case TEXT -> readText(in, maxBytes);
+            case JSON -> new JsonValue(readText(in, maxBytes));
             default -> throw new IOException("a value has an unknown tag");
         };
     }
@@ -109,13 +167,22 @@ final class Protocol {
     static void writeFailure(DuckDbException failure, DataOutput out) throws IOException {
         out.writeByte(FAILED);
         out.writeByte(failure.kind().ordinal());
-        writeText(String.valueOf(failure.getMessage()), out);
+        String message = String.valueOf(failure.getMessage());
+        writeText(
+                message.length() > MAX_MESSAGE_CHARACTERS
+                        ? message.substring(0, MAX_MESSAGE_CHARACTERS) + "…"
+                        : message,
+                out);
         out.writeInt(failure.position().orElse(-1));
     }
 
-    /** The caller has read {@link #FAILED}. */
-    static DuckDbException readFailure(DataInput in) throws IOException {
-        return new DuckDbException(DuckDbException.Kind.values()[in.readByte()], readText(in), in.readInt());
+    private static DuckDbException readFailure(DataInput in) throws IOException {
+        int kind = in.readUnsignedByte();
+        if (kind >= DuckDbException.Kind.values().length) {
+            throw new IOException("a failure is of an unknown kind");
+        }
+        return new DuckDbException(
+                DuckDbException.Kind.values()[kind], readText(in, 4L * MAX_MESSAGE_CHARACTERS), in.readInt());
     }
 
     private static void writeTagged(int tag, String text, DataOutput out) throws IOException {

@@ -35,19 +35,19 @@ public final class ResultTable extends AbstractList<List<@Nullable Object>> {
     private int count;
 
     /** Reads a reply's rows, and its end. */
-    ResultTable(List<TypedColumn> columns, DataInputStream in) throws IOException {
+    ResultTable(List<TypedColumn> columns, DataInputStream in, long maxBytes) throws IOException {
         this.columns = columns;
         var block = new ByteArrayOutputStream();
         var out = new DataOutputStream(block);
-        for (int kind = in.readByte(); kind != Protocol.END; kind = in.readByte()) {
-            if (kind == Protocol.FAILED) {
-                throw Protocol.readFailure(in);
+        while (Protocol.readKind(in, Protocol.ROW, Protocol.END) == Protocol.ROW) {
+            if (out.size() + (long) Long.BYTES * count > maxBytes) {
+                throw Protocol.tooLarge();
             }
             places = count < places.length ? places : Arrays.copyOf(places, count + count / 2);
             places[count++] = (long) blocks.size() << Integer.SIZE | block.size();
             out.writeByte(Protocol.ROW);
             for (int column = 0; column < columns.size(); column++) {
-                Protocol.writeValue(Protocol.readValue(in), out);
+                Protocol.writeValue(Protocol.readValue(in, maxBytes - out.size()), out);
             }
             if (block.size() >= BLOCK_BYTES) {
                 blocks.add(block.toByteArray());
@@ -64,7 +64,9 @@ public final class ResultTable extends AbstractList<List<@Nullable Object>> {
                 .toList();
         try {
             return new ResultTable(
-                    columns, new DataInputStream(new SequenceInputStream(Collections.enumeration(streams))));
+                    columns,
+                    new DataInputStream(new SequenceInputStream(Collections.enumeration(streams))),
+                    Protocol.TRUSTED);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -92,7 +94,7 @@ public final class ResultTable extends AbstractList<List<@Nullable Object>> {
         try {
             in.skipNBytes(1);
             while (values.size() < columns.size()) {
-                values.add(Protocol.readValue(in));
+                values.add(Protocol.readValue(in, Protocol.TRUSTED));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -113,6 +113,34 @@ class RefusalsTest {
     }
 
     @Test
+    void aLongTextThatIsDoubledOftenIsRefusedBeforeItIsPrinted() {
+        String text = "'" + "x".repeat(60_000) + "'";
+        String steps = IntStream.range(0, 11)
+                .mapToObj(i -> ", t%d AS (SELECT x || x AS x FROM t%d)".formatted(i + 1, i))
+                .collect(joining());
+
+        for (String sql : List.of(
+                "SELECT " + "nullif(".repeat(12) + text + ", '')".repeat(12),
+                "WITH t0 AS (SELECT path || " + text + " AS x FROM requests)" + steps + " SELECT max(x) FROM t11")) {
+            assertThatThrownBy(() -> Oracle.cut(sql))
+                    .isInstanceOf(SqlException.class)
+                    .hasMessageContaining("too large");
+        }
+    }
+
+    @Test
+    void aRecursiveQuerysNameHidesNoTableOfTheChild() {
+        assertThatThrownBy(
+                        () -> Oracle.cut(
+                                "WITH RECURSIVE duckdb_tables AS (SELECT sql FROM duckdb_tables UNION SELECT '') FROM duckdb_tables"))
+                .hasMessageContaining("does not exist");
+        assertThatThrownBy(
+                        () -> Oracle.cut(
+                                "WITH RECURSIVE \"_staging.t0\" AS (SELECT c0 FROM _staging.t0 UNION SELECT '') FROM \"_staging.t0\""))
+                .hasMessageContaining("there is no table _staging.t0");
+    }
+
+    @Test
     void aListOfThousandsOfValuesIsServed() throws Exception {
         String values = IntStream.range(0, 5_000).mapToObj(n -> "'d" + n + "'").collect(joining(","));
         String sql = "SELECT upper(site), countif(status = 200) FROM requests WHERE domain IN ('a.com'," + values

@@ -166,7 +166,8 @@ class DriverTest {
             assertRefused(
                     "42000", "", () -> lines(connection, "WITH x AS (FROM pg_class) INSERT INTO _tables FROM _tables"));
             assertRefused(
-                    "0A000", "try()", () -> lines(connection, "SELECT try(ifnull(relname::INT, 0)) FROM pg_class"));
+                    "42000", "disabled", () -> lines(connection, "FROM pg_namespace, enable_logging('QueryLog')"));
+            assertRefused("42000", "does not exist", () -> lines(connection, "FROM pg_namespace, duckdb_logs"));
 
             assertThat(connection.isValid(10)).isTrue();
             assertThat(lines(

@@ -6,7 +6,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import skycube.duckdb.DuckDbPool;
-import skycube.duckdb.Quoting;
 import skycube.duckdb.ResultTable;
 import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
@@ -68,7 +67,7 @@ final class DuckDatabase implements QueryBackend, AutoCloseable {
                             .mapToObj(n -> List.of(NOON + 1_000 * n, "d" + n % 3, n))
                             .toList(),
                     Optional.of("only")));
-            return session.query("FROM query(" + Quoting.literal(sql) + ")");
+            return session.query(sql);
         }
     }
 }

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import skycube.cube.Schema;
+import skycube.duckdb.StatementGate;
 import skycube.outer.tree.Builtins;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.UnsupportedQueryException;
@@ -46,12 +47,6 @@ import skycube.outer.tree.UnsupportedQueryException;
 final class Normalizer {
     /** The records' table has this schema afterwards, which tells it from a table of any other kind. */
     static final String RECORDS = "_records";
-
-    private static final Set<String> TABLE_FUNCTIONS =
-            Set.of("range", "generate_series", "unnest", "repeat", "json_each", "json_tree");
-
-    /** The catalog calls these consistent, but they tell of the process, or bind text that nobody has checked. */
-    private static final Set<String> OUTSIDE = Set.of("current_setting", "getvariable", "json_serialize_plan");
 
     /** These are the same in every child, and clients ask for them. */
     private static final Set<String> HARMLESS =
@@ -180,7 +175,7 @@ final class Normalizer {
 
     private JsonNode table(JsonNode table, Map<String, JsonNode> named) {
         TableName name = nameOf(table);
-        if (named.get(lower(name.toString())) instanceof JsonNode definition) {
+        if (name.schema().isEmpty() && named.get(lower(name.name())) instanceof JsonNode definition) {
             if (is(definition, "EMPTY")) {
                 return table;
             }
@@ -209,7 +204,7 @@ final class Normalizer {
 
     private JsonNode tableFunction(JsonNode table, Map<String, JsonNode> named) {
         JsonNode call = table.get("function");
-        if (!TABLE_FUNCTIONS.contains(functionOf(call))) {
+        if (!StatementGate.TABLE_FUNCTIONS.contains(functionOf(call))) {
             throw new UnsupportedQueryException(
                     table,
                     functionOf(call)
@@ -274,7 +269,7 @@ final class Normalizer {
     }
 
     private static void refuseUnstable(String name, JsonNode call) {
-        if (OUTSIDE.contains(name)) {
+        if (StatementGate.FUNCTIONS_OF_THE_PROCESS.contains(name) && !Builtins.isUnstable(name)) {
             throw new UnsupportedQueryException(
                     call, name + "() reaches outside the query; write the value in its place");
         }

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +36,16 @@ import skycube.duckdb.TypedColumn;
 public final class DuckDbSyntaxService {
     private static final ObjectMapper JSON = new ObjectMapper();
     /** For all of one query's expressions together. It keeps the trees and their copies to some tens of megabytes. */
-    private static final int MAX_SPELLED_OUT_NODES = 250_000;
+    private static final int MAX_SPELLED_OUT_BYTES = 18 << 20;
 
     private static final int MAX_CACHED_CHARACTERS = 8_000;
-    private static final int MAX_TEMPLATES = 2_000;
-    private static final Map<String, JsonNode> TEMPLATES = new ConcurrentHashMap<>();
+
+    /** A template can hold a type as the user wrote it, so they are weighed by their texts. */
+    private static final Cache<String, JsonNode> TEMPLATES = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(100_000)
+            .weigher((String expression, JsonNode _) -> expression.length())
+            .build();
 
     /** By their text, the results of queries that read no table. A dashboard's panels and refreshes ask mostly the same ones. */
     private static final Cache<String, ResultTable> CONSTANT_RESULTS = Caffeine.newBuilder()
@@ -54,7 +58,7 @@ public final class DuckDbSyntaxService {
     private final Map<String, ResultTable> results = new HashMap<>();
 
     private final Map<String, Optional<List<TypedColumn>>> columns = new HashMap<>();
-    private int nodesLeft = MAX_SPELLED_OUT_NODES;
+    private int bytesLeft = MAX_SPELLED_OUT_BYTES;
 
     public DuckDbSyntaxService(DuckDbSession session) {
         this.session = session;
@@ -87,13 +91,10 @@ public final class DuckDbSyntaxService {
 
     /** The expression in which {@code _0}, {@code _1} and so on stand for the arguments. */
     public JsonNode template(String expression, JsonNode... arguments) {
-        JsonNode tree = TEMPLATES.get(expression);
+        JsonNode tree = TEMPLATES.getIfPresent(expression);
         if (tree == null) {
             tree = parse("SELECT " + expression).at("/select_list/0");
             visit(tree, node -> ((ObjectNode) node).remove("query_location"));
-            if (TEMPLATES.size() >= MAX_TEMPLATES) {
-                TEMPLATES.clear();
-            }
             TEMPLATES.put(expression, tree);
         }
         return rewrite(
@@ -109,7 +110,7 @@ public final class DuckDbSyntaxService {
      * @throws UnsupportedQueryException beyond that limit
      */
     public JsonNode counted(JsonNode expression) {
-        nodesLeft -= Trees.sizeOf(expression, nodesLeft);
+        bytesLeft -= Trees.sizeOf(expression, bytesLeft);
         return ofBoundedSize(expression);
     }
 

@@ -15,8 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads, searches and copies syntax trees. */
 public final class Trees {
-    /** Aliases and WITH can double a tree with each use, so its size is limited as it grows. */
-    private static final int MAX_NODES = 120_000;
+    /**
+     * Aliases, WITH and macros can double a tree with each use, so its size is limited as it grows. A shared branch counts once for each
+     * use, since printing copies it. This is room for 120,000 nodes, or for texts of 2 million letters.
+     */
+    private static final int MAX_BYTES = 8 << 20;
+
+    /** About what a node takes as JSON, with the names of its members and its short texts. */
+    private static final int NODE_BYTES = 64;
+
+    private static final int SHORT_TEXT = 32;
+
+    /** So many copies of a text exist at once while it is printed and sent. */
+    private static final int TEXT_COPIES = 4;
 
     private static final int MAX_DEPTH = 600;
 
@@ -189,18 +200,19 @@ public final class Trees {
 
     /** @throws UnsupportedQueryException if the tree is too large */
     public static <T extends JsonNode> T ofBoundedSize(T tree) {
-        var _ = sizeOf(tree, MAX_NODES);
+        var _ = sizeOf(tree, MAX_BYTES);
         return tree;
     }
 
-    /** @throws UnsupportedQueryException if it has more nodes than that */
-    static int sizeOf(JsonNode tree, int maxNodes) {
-        int left = roomLeft(tree, maxNodes, MAX_DEPTH);
+    /** @throws UnsupportedQueryException if it takes more bytes than that */
+    static int sizeOf(JsonNode tree, int maxBytes) {
+        int left = roomLeft(tree, maxBytes, MAX_DEPTH);
         if (left < 0) {
             throw new UnsupportedQueryException(
-                    0, "the query is too large or too deep once its aliases and WITH are spelled out; split it");
+                    0,
+                    "the query is too large or too deep once its aliases, WITH and macros are spelled out; split it");
         }
-        return maxNodes - left;
+        return maxBytes - left;
     }
 
     private static Optional<JsonNode> find(JsonNode tree, Predicate<JsonNode> test, Predicate<JsonNode> mayEnter) {
@@ -226,11 +238,22 @@ public final class Trees {
                                 || equalButForPlaces(field.getValue(), other.path(field.getKey())));
     }
 
-    private static int roomLeft(JsonNode tree, int nodes, int depth) {
-        int left = depth == 0 ? -1 : nodes - (tree.isContainerNode() ? 1 : 0);
+    private static int roomLeft(JsonNode tree, int bytes, int depth) {
+        int left = depth == 0 ? -1 : bytes - (tree.isContainerNode() ? NODE_BYTES : 0);
         for (Iterator<JsonNode> children = tree.iterator(); left >= 0 && children.hasNext(); ) {
-            left = roomLeft(children.next(), left, depth - 1);
+            JsonNode child = children.next();
+            left = child.isTextual() && (tree.isArray() || child.asText().length() > SHORT_TEXT)
+                    ? left - TEXT_COPIES * printedBytes(child.asText())
+                    : roomLeft(child, left, depth - 1);
         }
         return left;
+    }
+
+    /** JSON escapes a control character in six bytes, and quotes are doubled. */
+    private static int printedBytes(String text) {
+        return 1
+                + text.chars()
+                        .map(c -> c < ' ' ? 6 : c > '~' ? 3 : c == '"' || c == '\'' || c == '\\' ? 2 : 1)
+                        .sum();
     }
 }

@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.duckdb.DuckDbSession;
-import skycube.duckdb.Quoting;
 import skycube.duckdb.ResultTable;
 import skycube.duckdb.TypedColumn;
 import skycube.postgres.text.Statement;
@@ -52,7 +51,6 @@ public record CatalogQuery(Statement statement) {
         return columns;
     }
 
-    /** DuckDB's function {@code query} takes nothing but one SELECT, so the statement cannot change the child. */
     public ResultTable run(DuckDbSession session, Supplier<List<Relation>> relations, Map<String, String> settings) {
         TokenRewriteRule unqualified = CatalogSqlTranslator::unqualified;
         String plain = unqualified.apply(statement).text();
@@ -68,7 +66,7 @@ public record CatalogQuery(Statement statement) {
         CatalogTables.facts(readsRelations ? relations.get() : List.of(), settings).stream()
                 .filter(fact -> whole.contains(fact.name()))
                 .forEach(session::load);
-        return session.query("FROM query(" + Quoting.literal(whole) + ")");
+        return session.query(whole);
     }
 
     /** The values of the outermost SELECT. */

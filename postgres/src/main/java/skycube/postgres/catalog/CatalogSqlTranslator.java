@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import skycube.duckdb.Quoting;
-import skycube.postgres.protocol.SqlState;
 import skycube.postgres.text.Statement;
 import skycube.postgres.text.Token;
 import skycube.postgres.text.TokenRewriteRule;
@@ -26,6 +25,8 @@ final class CatalogSqlTranslator implements TokenRewriteRule {
             Map.entry("pg_backend_pid", "0"),
             Map.entry("pg_get_userbyid", "'skycube'"),
             Map.entry("pg_encoding_to_char", "'UTF8'"),
+            Map.entry("pg_get_viewdef", "NULL::TEXT"),
+            Map.entry("pg_get_constraintdef", "NULL::TEXT"),
             Map.entry("pg_get_expr", "NULL::TEXT"),
             Map.entry("pg_get_serial_sequence", "NULL::INTEGER"),
             Map.entry("pg_table_size", "NULL::BIGINT"),
@@ -86,10 +87,6 @@ final class CatalogSqlTranslator implements TokenRewriteRule {
 
     @Override
     public Optional<Replacement> at(Statement statement, int place) {
-        if (statement.at(place).value().equalsIgnoreCase("try") && statement.has(place + 1, "(")) {
-            // PostgreSQL has no such function, and DuckDB's is safe only as the cutter writes it.
-            throw SqlState.FEATURE_NOT_SUPPORTED.error("a statement about the catalog cannot use try(); use TRY_CAST");
-        }
         return call(statement, place)
                 .or(() -> cast(statement, place))
                 .or(() -> match(statement, place))

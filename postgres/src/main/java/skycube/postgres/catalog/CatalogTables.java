@@ -23,7 +23,7 @@ final class CatalogTables {
     static final Set<String> ALWAYS_EMPTY =
             Set.of(("pg_constraint pg_index pg_indexes pg_inherits pg_policy pg_publication pg_publication_rel"
                             + " pg_statistic_ext pg_trigger pg_rewrite pg_enum pg_extension pg_foreign_table pg_proc pg_matviews pg_views pg_depend"
-                            + " table_constraints key_column_usage referential_constraints")
+                            + " pg_sequences pg_prepared_statements table_constraints key_column_usage referential_constraints")
                     .split(" "));
 
     static final Map<String, String> DEFINITIONS = Map.ofEntries(
@@ -52,6 +52,8 @@ final class CatalogTables {
                       '' attcompression, -1 attstattarget
                     FROM _columns"""),
             Map.entry("pg_tables", "SELECT schema_name schemaname, name tablename, 'skycube' tableowner FROM _tables"),
+            Map.entry("pg_tablespace", """
+                    SELECT 0 oid, 'pg_default' spcname, 10 spcowner, NULL::TEXT[] spcacl, NULL::TEXT[] spcoptions"""),
             Map.entry("pg_am", "SELECT 0 oid, '' amname WHERE false"),
             Map.entry("pg_attrdef", "SELECT 0 adrelid, 0 adnum, '' adbin WHERE false"),
             Map.entry("pg_collation", "SELECT 0 oid, '' collname WHERE false"),

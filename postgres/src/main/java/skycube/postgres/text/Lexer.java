@@ -12,6 +12,9 @@ final class Lexer {
     /** They take some 4 MB. A list of 10,000 values needs half as many. */
     private static final int MAX_TOKENS = 40_000;
 
+    /** DuckDB takes no more either. It bounds the work of finding each parenthesis's partner. */
+    private static final int MAX_DEPTH = 1_000;
+
     private final String sql;
     private int at;
 
@@ -22,6 +25,7 @@ final class Lexer {
     static List<Token> tokens(String sql) {
         var lexer = new Lexer(sql);
         var tokens = new ArrayList<Token>();
+        int depth = 0;
         for (String before = lexer.space(); lexer.at < sql.length(); before = lexer.space()) {
             if (tokens.size() == MAX_TOKENS) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.error(
@@ -29,6 +33,11 @@ final class Lexer {
             }
             int start = lexer.at;
             tokens.add(new Token(lexer.token(), before, sql.substring(start, lexer.at)));
+            depth = Math.max(
+                    0, depth + (tokens.getLast().is("(") ? 1 : tokens.getLast().is(")") ? -1 : 0));
+            if (depth > MAX_DEPTH) {
+                throw SqlState.PROGRAM_LIMIT_EXCEEDED.error("a text may nest " + MAX_DEPTH + " parentheses; split it");
+            }
         }
         return tokens;
     }

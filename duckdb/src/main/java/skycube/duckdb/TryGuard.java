@@ -1,0 +1,49 @@
+package skycube.duckdb;
+
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Puts a macro in the place of {@code try}, which in DuckDB 1.5 writes beyond a buffer unless its argument is a function's result
+ * (journal/try-corrupts-memory.md). A statement that is only described needs that too, since DuckDB computes constants while it binds.
+ */
+final class TryGuard {
+    /** It takes three bytes, as {@code try} does, so an error keeps its place in the text. */
+    private static final String MACRO = "ⓣ";
+
+    static final String DEFINITION = "CREATE MACRO " + MACRO + "(_tried) AS try([_tried])[1]";
+
+    /** The group is the name in a call. The other choices pass over quotes and comments. */
+    private static final Pattern CALL = Pattern.compile(
+            "(?is)((?<![\\w$\\P{ASCII}])try|\"try\")(?=\\s*+\\()|'[^']*+'|\"[^\"]*+\"|--[^\\n]*+|/\\*.*?(?:\\*/|\\z)");
+
+    private TryGuard() {}
+
+    /**
+     * The caller must make sure that no call is left. All that was replaced was a call then, and no part of a text.
+     *
+     * @param calls how many the parser has found
+     */
+    static String guarded(String sql, int calls) {
+        if (CALL.matcher(sql).results().filter(TryGuard::isCall).count() != calls) {
+            throw unreadable();
+        }
+        return CALL.matcher(sql).replaceAll(match -> isCall(match) ? MACRO : Matcher.quoteReplacement(match.group()));
+    }
+
+    static DuckDbException unreadable() {
+        return new DuckDbException(
+                DuckDbException.Kind.INVALID,
+                "in a query with try(), write texts in plain quotes, and no comment between try and its parenthesis");
+    }
+
+    /** The name that a column would have had without the macro. */
+    static String nameAsWritten(String column) {
+        return column.replace(Quoting.identifier(MACRO) + "(", "TRY(");
+    }
+
+    private static boolean isCall(MatchResult match) {
+        return match.group(1) != null;
+    }
+}
