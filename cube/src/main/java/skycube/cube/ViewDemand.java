@@ -1,5 +1,7 @@
 package skycube.cube;
 
+import java.util.OptionalLong;
+
 /**
  * All that a site must know of one standing query.
  *
@@ -10,6 +12,7 @@ package skycube.cube;
  * @param listsAll whether every group is wanted once a window is sealed
  * @param reachMillis a new chain also reports the windows that were sealed up to this long ago, together with the open ones
  * @param wantsOnlyWatchedHistograms whether a count will do for the histograms of a group that the hub does not watch
+ * @param partOf the query, if that has several parts. Its answers are exact only if all their views are reported from one cut
  */
 public record ViewDemand(
         long id,
@@ -21,7 +24,8 @@ public record ViewDemand(
         int depth,
         boolean listsAll,
         long reachMillis,
-        boolean wantsOnlyWatchedHistograms) {
+        boolean wantsOnlyWatchedHistograms,
+        OptionalLong partOf) {
     /** A window that ended less than this ago may have batches that no hub has heard of. */
     private static final long JUST_ENDED_MILLIS = 45_000;
 
@@ -34,7 +38,7 @@ public record ViewDemand(
             boolean whole,
             int depth,
             boolean listsAll) {
-        this(id, view, windows, until, refreshMillis, whole, depth, listsAll, 0, false);
+        this(id, view, windows, until, refreshMillis, whole, depth, listsAll, 0, false, OptionalLong.empty());
     }
 
     /** The same for those panes of its windows. */
@@ -49,12 +53,30 @@ public record ViewDemand(
                 depth,
                 listsAll,
                 windows.length() + JUST_ENDED_MILLIS,
-                false);
+                false,
+                partOf);
     }
 
     public ViewDemand withOnlyWatchedHistograms() {
-        return new ViewDemand(id, view, windows, until, refreshMillis, whole, depth, listsAll, reachMillis, true);
+        return new ViewDemand(
+                id, view, windows, until, refreshMillis, whole, depth, listsAll, reachMillis, true, partOf);
     }
+
+    public ViewDemand asPartOf(long query) {
+        return new ViewDemand(
+                id,
+                view,
+                windows,
+                until,
+                refreshMillis,
+                whole,
+                depth,
+                listsAll,
+                reachMillis,
+                wantsOnlyWatchedHistograms,
+                OptionalLong.of(query));
+    }
+
     /** A demand that has no end, under the view's own id. */
     public ViewDemand(View view, WindowSeries windows, long refreshMillis, boolean whole, int depth, boolean listsAll) {
         this(view.id(), view, windows, Long.MAX_VALUE, refreshMillis, whole, depth, listsAll);

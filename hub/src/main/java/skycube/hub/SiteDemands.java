@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.cube.SiteLocation;
 import skycube.cube.View;
@@ -52,10 +53,23 @@ public final class SiteDemands {
         Catalog before = known;
         known = catalog;
         Catalog.livePartsOf(catalog.removedSince(before)).forEach(part -> byQuery.remove(part.id()));
-        Catalog.livePartsOf(catalog.addedSince(before)).forEach(part -> byQuery.put(part.id(), compile(part)));
+        catalog.addedSince(before).forEach(entry -> add(Catalog.livePartsOf(Stream.of(entry))));
         var all = new ArrayList<ViewDemand>(byQuery.size());
         byQuery.values().forEach(demands -> demands.forEach(all::add));
         return all;
+    }
+
+    /** @param parts those of one query */
+    private void add(List<QueryDefinition> parts) {
+        for (QueryDefinition part : parts) {
+            byQuery.put(
+                    part.id(),
+                    compile(part).stream()
+                            .map(demand -> parts.size() > 1
+                                    ? demand.asPartOf(parts.getFirst().id())
+                                    : demand)
+                            .toList());
+        }
     }
 
     /** The list is empty if the query does not concern this site, or cannot be compiled, which the hubs report. */

@@ -90,6 +90,7 @@ final class FrameScheduler {
     private final LogPositionTimes logPositions = new LogPositionTimes();
 
     private Map<Long, List<ViewDemand>> demanded = Map.of();
+    private SiblingViews siblings = new SiblingViews(demanded);
     private FrameCodec.Encoder encoder;
     private boolean isStartingOver;
     private Cube.Cut cut;
@@ -148,6 +149,7 @@ final class FrameScheduler {
             }
         });
         demanded = byView;
+        siblings = new SiblingViews(byView);
         List<Early> waiting = earlyOrders.stream()
                 .filter(early -> now.since(early.at) < EARLY_MILLIS)
                 .toList();
@@ -320,8 +322,8 @@ final class FrameScheduler {
         }
         parts.outboxes().enforce(channels.mayHoldMuch());
         // Sorting by magnitude alone keeps the order much the same from frame to frame, which the codec can predict.
-        List<Refresh> round = channels.all().stream()
-                .filter(channel -> channel.isInCut() && channel.isDueWithin(timer.millisBetweenRounds(), now))
+        List<Refresh> round = siblings.joining(
+                        channels.all(), channel -> channel.isDueWithin(timer.millisBetweenRounds(), now), now)
                 .map(channel -> new Refresh(channel, channel.wantedBytes(), channel.effort()))
                 .sorted(Comparator.comparingInt(Refresh::magnitude))
                 .toList();

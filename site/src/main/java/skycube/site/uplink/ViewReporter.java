@@ -134,6 +134,11 @@ final class ViewReporter {
                 && !(isBehind && windows.cube().isCatchingUp(idInCube));
     }
 
+    /** Whether a report before its time would do no harm: it has not been slowed, and no hub awaits replies about its last one. */
+    boolean mayReportEarly(Now now) {
+        return windows.follower().hasDemands() && !cadence.isSlowed() && !cadence.isAwaited(now);
+    }
+
     /** Whether it must be in the present round of refreshes, if the next may come so much later. */
     boolean isDueWithin(long millis, Now now) {
         return windows.follower().hasDemands() && (cadence.isDue(now) || !cadence.canWait(millis, now));
