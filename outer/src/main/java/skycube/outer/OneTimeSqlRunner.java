@@ -73,21 +73,35 @@ public final class OneTimeSqlRunner {
         Span span = spanOf(question, result, to);
         List<Plan> plans =
                 cut.parts().stream().map(sql -> Plan.compile(schema, sql)).toList();
-        List<Answer> parts = new QueryPartFetcher(schema, pool, source, new OuterSqlRunner(cut, plans), isAbandoned)
-                .answer(
-                        result.keyLists(),
-                        question.to().isPresent() ? span : narrowed(span, result),
-                        question.timeoutMillis());
+        Span asked = question.to().isPresent() ? span : narrowed(span, result);
+        List<Answer> parts =
+                fetcher(cut, plans, isAbandoned).answer(result.keyLists(), asked, question.timeoutMillis());
+        var coverage = new CombinedPartCoverage(parts);
+        if (!coverage.hasOneHistory()) {
+            // All parts are asked for again, since an outdated one may have picked the records of another.
+            List<Plan> renewed =
+                    plans.stream().map(part -> coverage.renewed(part, schema)).toList();
+            parts = fetcher(cut, renewed, isAbandoned).answer(result.keyLists(), asked, question.timeoutMillis());
+        }
         if (!cut.hasOuter()) {
             return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns());
         }
         try (DuckDbSession session = pool.open(SiteDialectCheck.outerMillis(question.timeoutMillis()), isAbandoned)) {
             result.tables().forEach(use -> session.load(tableOf(use, question)));
             Answer answer = new OuterSqlRunner(cut, plans).answer(session, span, parts);
+            for (QueryCutter.TableUse use : result.tables()) {
+                if (use.table() instanceof WindowTable windows) {
+                    answer = windows.coverageWhere(use.timeCondition(), session).addedTo(answer);
+                }
+            }
             boolean areTablesFinal =
                     result.tables().stream().allMatch(use -> use.table().isFinal());
             return new TypedAnswer(areTablesFinal ? answer : answer.notFinal(), cut.typedColumns());
         }
+    }
+
+    private QueryPartFetcher fetcher(CutQuery cut, List<Plan> plans, BooleanSupplier isAbandoned) {
+        return new QueryPartFetcher(schema, pool, source, new OuterSqlRunner(cut, plans), isAbandoned);
     }
 
     private static Table tableOf(QueryCutter.TableUse use, OneTimeQuestion question) {

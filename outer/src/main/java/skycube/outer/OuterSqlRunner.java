@@ -33,7 +33,7 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
     /** A page is rendered a row at a time at least, and as JSON a row can be six times as long. */
     private static final long MAX_ROW_BYTES = 1 << 20;
 
-    public static boolean coverOnePosition(List<Answer> parts) {
+    private static boolean coverOnePosition(List<Answer> parts) {
         return new CombinedPartCoverage(parts).isShared();
     }
 
@@ -46,6 +46,9 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
     public OuterRows rows(DuckDbSession session, Span window, List<Answer> parts) {
         if (isExact(parts)) {
             return OuterRows.exact(run(session, window, parts, cut.outer()), cut);
+        }
+        if (!new CombinedPartCoverage(parts).hasOneHistory()) {
+            return OuterRows.unknown(cut);
         }
         try {
             String sql = cut.boundedOuter().isEmpty() ? cut.outer() : cut.boundedOuter();
@@ -77,7 +80,8 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
                 isExact ? null : unlisted(mainOf(parts), rows.followsPart()),
                 List.of(),
                 List.of(),
-                coverage.missingBecause());
+                coverage.missingBecause(),
+                List.of());
     }
 
     private static boolean isExact(List<Answer> parts) {

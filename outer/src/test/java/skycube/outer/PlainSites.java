@@ -120,6 +120,23 @@ public final class PlainSites implements PartAnswerSource {
                 List.of());
     }
 
+    /** The same rows in an open answer with that coverage. */
+    public static Answer covering(Answer answer, Answer.Coverage site) {
+        return new Answer(
+                answer.window(),
+                "open",
+                false,
+                answer.exact(),
+                List.of(site),
+                List.of(),
+                List.of(),
+                answer.columns(),
+                answer.rows(),
+                answer.unlisted(),
+                List.of(),
+                List.of());
+    }
+
     private BoundedGroups totals(Plan plan, Span span) {
         var keys = new NumberedKeySet();
         var members = new ArrayList<List<Map<String, Object>>>();

@@ -64,10 +64,13 @@ final class AnswerText {
         String state = answer.get("final").asBoolean()
                 ? "final"
                 : answer.get("exact").asBoolean() ? "exact so far" : "degraded";
+        JsonNode sites = answer.path("sites");
+        String lacks = names("; MISSING: ", answer.path("missing"))
+                + names("; written off: ", answer.path("written_off"))
+                + marks(sites);
         if (answer.path("revision").asText().equals(OuterSqlRunner.REVISION_WITHOUT_RECORDS)) {
-            return (answer.get("final").asBoolean() ? "final" : "not final") + "; no site was asked";
+            return (answer.get("final").asBoolean() ? "final" : "not final") + "; no site was asked" + lacks;
         }
-        JsonNode sites = answer.get("sites");
         long complete = sites.valueStream()
                 .filter(site -> site.get("complete").asBoolean())
                 .count();
@@ -82,9 +85,7 @@ final class AnswerText {
                                 state,
                                 missing.isEmpty() ? current : current + " of " + (current + missing.size()),
                                 complete)
-                + names("; MISSING: ", answer.path("missing"))
-                + names("; written off: ", answer.path("written_off"))
-                + marks(sites);
+                + lacks;
     }
 
     /** Whether a site was written off, has lost data or had silent producers, so that even a final answer may lack records. */

@@ -1,6 +1,7 @@
 package skycube.hub.answers;
 
 import java.util.List;
+import java.util.Map;
 import skycube.cube.NumberedKeySet;
 import skycube.cube.Span;
 import skycube.hub.evidence.PaneMerger;
@@ -57,7 +58,9 @@ final class PaneEvaluation {
                 result,
                 result.unlisted(),
                 List.of(),
-                List.of());
+                List.of(),
+                Map.of(),
+                roll.withoutRecords());
         boolean isLast = mayBeFinal && result.exact();
         boolean isEncoded =
                 isLast && result.listing().orElseThrow().listedKeyBytes() <= Evaluation.MAX_KEY_BYTES_AT_ONCE;

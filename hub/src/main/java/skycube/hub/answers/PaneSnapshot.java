@@ -21,6 +21,7 @@ record PaneSnapshot(WindowId id, Map<String, Part> parts, PaneGroups groups) {
             boolean isComplete,
             boolean isSlowed,
             boolean withholds,
+            long records,
             long late,
             int silentProducers,
             List<SourceFrames> sources) {
@@ -32,6 +33,7 @@ record PaneSnapshot(WindowId id, Map<String, Part> parts, PaneGroups groups) {
                     site.isComplete(),
                     site.slowed(),
                     site.withholds(),
+                    site.records(),
                     site.late(),
                     site.silentProducers(),
                     totals == null ? List.of() : totals.sources());

@@ -23,6 +23,7 @@ final class SitePaneCoverage {
     private long through;
     private long leastOpenThrough = Long.MAX_VALUE;
     private long cutAt = Now.LONG_AGO;
+    private long records;
     private long late;
     private int silentProducers;
     private boolean withholds;
@@ -44,6 +45,7 @@ final class SitePaneCoverage {
         through = Math.max(through, part.through());
         leastOpenThrough = part.isComplete() ? leastOpenThrough : Math.min(leastOpenThrough, part.through());
         cutAt = Math.max(cutAt, part.cutAt());
+        records += part.records();
         late += part.late();
         silentProducers = Math.max(silentProducers, part.silentProducers());
         withholds |= part.withholds();
@@ -79,7 +81,17 @@ final class SitePaneCoverage {
 
     SiteContribution contribution(SiteLocation place, Now now) {
         return new SiteContribution(
-                place, through, cutAt(now), isSlowed, null, isComplete(), !isWhole(), false, 0, late, silentProducers);
+                place,
+                through,
+                cutAt(now),
+                isSlowed,
+                null,
+                isComplete(),
+                !isWhole(),
+                false,
+                records,
+                late,
+                silentProducers);
     }
 
     /** A run of panes that are complete and exact is written as one source of no chain, since any frames that give that are as good. */

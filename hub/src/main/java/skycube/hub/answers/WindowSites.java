@@ -48,6 +48,14 @@ record WindowSites(
                 .toList();
     }
 
+    /** The sites that still have the window open, and have had no record for it. */
+    List<String> withoutRecords() {
+        return contributions.stream()
+                .filter(one -> one.siteTotals() == null && one.records() == 0 && !one.withholds() && !one.isComplete())
+                .map(SiteContribution::site)
+                .toList();
+    }
+
     /** Whether some site withholds groups and is out of reach, so that no reply can lower its caps. */
     boolean hasSilentCaps() {
         return contributions.stream().anyMatch(one -> one.caps() != null && unreachable.contains(one.site()));

@@ -15,6 +15,7 @@ import skycube.wire.AddedFieldStartTimes;
  * @param revision safe in a URL
  * @param rollups rows of {@code rollupColumns}
  * @param missingBecause by site, in a hub's answer to a one-time question. It is empty in all others
+ * @param sitesWithoutRecords covered sites that have had no record for it, so that it holds for their earlier positions too. It need not name all
  */
 public record Answer(
         Span window,
@@ -29,7 +30,8 @@ public record Answer(
         @Nullable Map<String, Row.Bounded> unlisted,
         List<String> rollupColumns,
         List<Row> rollups,
-        Map<String, MissingReason> missingBecause) {
+        Map<String, MissingReason> missingBecause,
+        List<String> sitesWithoutRecords) {
 
     public Answer(
             Span window,
@@ -57,7 +59,8 @@ public record Answer(
                 unlisted,
                 rollupColumns,
                 rollups,
-                Map.of());
+                Map.of(),
+                List.of());
     }
 
     public Answer withMissingBecause(Map<String, MissingReason> reasons) {
@@ -74,7 +77,8 @@ public record Answer(
                 unlisted,
                 rollupColumns,
                 rollups,
-                reasons);
+                reasons,
+                sitesWithoutRecords);
     }
 
     public Answer withMissing(List<String> names) {
@@ -90,7 +94,9 @@ public record Answer(
                 rows,
                 unlisted,
                 rollupColumns,
-                rollups);
+                rollups,
+                Map.of(),
+                sitesWithoutRecords);
     }
 
     public Answer notFinal() {
@@ -107,7 +113,8 @@ public record Answer(
                 unlisted,
                 rollupColumns,
                 rollups,
-                missingBecause);
+                missingBecause,
+                sitesWithoutRecords);
     }
 
     /** For a question whose WHERE rules out the rest of that span. */
@@ -125,7 +132,8 @@ public record Answer(
                 unlisted,
                 rollupColumns,
                 rollups,
-                missingBecause);
+                missingBecause,
+                sitesWithoutRecords);
     }
 
     public enum Degradation {

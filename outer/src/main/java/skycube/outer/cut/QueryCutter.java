@@ -42,8 +42,12 @@ public final class QueryCutter {
     public record Result(
             CutQuery cut, List<TableUse> tables, List<Optional<SemiJoinKeyFilter>> keyLists, long from, long to) {}
 
-    /** @param from no row with an earlier time is needed. Likewise none from {@code to} on */
-    public record TableUse(TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to) {}
+    /**
+     * @param from no row with an earlier time is needed. Likewise none from {@code to} on
+     * @param timeCondition SQL over the table's {@link TableCatalog.Entry#columnsOfTime}, which every needed row passes
+     */
+    public record TableUse(
+            TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to, String timeCondition) {}
 
     private static final int MAX_CHARACTERS = 65_536;
     private static final Set<String> RESERVED_NAMES = Set.of("_bounds", "_maybe");
@@ -117,12 +121,14 @@ public final class QueryCutter {
     }
 
     private TableUse useOf(TableName name, TableCatalog.Entry table, JsonNode query) {
-        RecordPredicate.Times times = new TableTimeRangeFinder(syntax, name, table.timeColumns()).neededBy(query);
+        var needs = new TableTimeRangeFinder(syntax, name, table.timeColumns());
+        RecordPredicate.Times times = needs.neededBy(query);
         return new TableUse(
                 name,
                 table,
                 times.from() == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(times.from()),
-                times.to() == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(times.to()));
+                times.to() == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(times.to()),
+                needs.conditionOn(table.columnsOfTime(), query));
     }
 
     private void createEmptyTables() {

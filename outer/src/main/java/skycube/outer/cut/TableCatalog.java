@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 
@@ -26,6 +27,11 @@ public interface TableCatalog {
         /** The columns that follow from a row's time, each with the milliseconds by which it is later. */
         default Map<String, Long> timeColumns() {
             return Map.of();
+        }
+
+        /** The columns that are the same in all rows of one time. */
+        default Set<String> columnsOfTime() {
+            return timeColumns().keySet();
         }
 
         /** Once its rows have been read: false if more time alone can change them. */

@@ -1,10 +1,13 @@
 package skycube.outer.cut;
 
 import static java.util.Objects.requireNonNull;
+import static skycube.outer.tree.NodeFactory.columnRef;
+import static skycube.outer.tree.NodeFactory.integer;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.lower;
 import static skycube.outer.tree.Trees.member;
 import static skycube.outer.tree.Trees.namesOf;
+import static skycube.outer.tree.Trees.rewrite;
 import static skycube.outer.tree.Trees.tableAliasOf;
 import static skycube.outer.tree.Trees.visit;
 
@@ -13,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
@@ -23,20 +28,59 @@ import skycube.outer.tree.Trees;
  * right above each read of it. A chart of the last hour then loads an hour, and not all that is kept.
  */
 record TableTimeRangeFinder(DuckDbSyntaxService syntax, TableName name, Map<String, Long> columns) {
+    /** One read of the table, and the terms of the WHERE right above it. */
+    private record Read(JsonNode table, List<JsonNode> terms) {}
+
     RecordPredicate.Times neededBy(JsonNode query) {
-        var reads = new ArrayList<JsonNode>();
-        var limited = new ArrayList<RecordPredicate.Times>();
+        return readsIn(query).stream()
+                .map(this::limitsOf)
+                .reduce(RecordPredicate.Times::or)
+                .orElse(RecordPredicate.Times.ALL);
+    }
+
+    /** SQL over those of the table's columns, which every row passes that the query needs. */
+    String conditionOn(Set<String> names, JsonNode query) {
+        return readsIn(query).stream()
+                .map(read -> read.terms().stream()
+                        .filter(term -> !names.isEmpty() && readsOnly(names, term, read.table()))
+                        .map(term -> rewrite(
+                                term,
+                                node -> is(node, "COLUMN_REF")
+                                        ? columnRef(namesOf(node).getLast())
+                                        : null))
+                        .map(term -> " AND (" + syntax.printExpression(term) + ")")
+                        .collect(Collectors.joining("", "true", "")))
+                .reduce((one, other) -> one + " OR " + other)
+                .orElse("true");
+    }
+
+    private static boolean readsOnly(Set<String> names, JsonNode term, JsonNode table) {
+        return Constant.isConstant(rewrite(term, node -> names.contains(ownColumn(node, table)) ? integer(0) : null));
+    }
+
+    /** The name of the table's column that the node is, in lower case. It is empty for any other node. */
+    private static String ownColumn(JsonNode node, JsonNode table) {
+        List<String> names = namesOf(node);
+        boolean isOwn = names.size() == 1
+                || (names.size() > 1 && names.get(names.size() - 2).equalsIgnoreCase(tableAliasOf(table)));
+        return isOwn ? lower(names.getLast()) : "";
+    }
+
+    /** It is empty unless every read is such that the WHERE above it limits its rows. */
+    private List<Read> readsIn(JsonNode query) {
+        var all = new ArrayList<JsonNode>();
+        var limited = new ArrayList<Read>();
         visit(query, node -> {
             if (isRead(node)) {
-                reads.add(node);
+                all.add(node);
             }
             if (is(node, "SELECT_NODE")) {
-                keptRead(node.get("from_table")).ifPresent(table -> limited.add(limitsOf(node, table)));
+                List<JsonNode> terms =
+                        member(node, "where_clause").map(Trees::conjuncts).orElse(List.of());
+                keptRead(node.get("from_table")).ifPresent(table -> limited.add(new Read(table, terms)));
             }
         });
-        return limited.size() < reads.size()
-                ? RecordPredicate.Times.ALL
-                : limited.stream().reduce(RecordPredicate.Times::or).orElse(RecordPredicate.Times.ALL);
+        return limited.size() < all.size() ? List.of() : limited;
     }
 
     private boolean isRead(JsonNode table) {
@@ -54,8 +98,9 @@ record TableTimeRangeFinder(DuckDbSyntaxService syntax, TableName name, Map<Stri
                 .filter(table -> isRead(table) && table.get("column_name_alias").isEmpty());
     }
 
-    private RecordPredicate.Times limitsOf(JsonNode select, JsonNode table) {
-        return member(select, "where_clause").map(Trees::conjuncts).orElse(List.of()).stream()
+    private RecordPredicate.Times limitsOf(Read read) {
+        JsonNode table = read.table();
+        return read.terms().stream()
                 .flatMap(term -> is(term, "COMPARE_BETWEEN")
                         ? RecordPredicateTranslator.between(term).stream()
                         : Stream.of(term))
@@ -67,10 +112,7 @@ record TableTimeRangeFinder(DuckDbSyntaxService syntax, TableName name, Map<Stri
 
     /** The limits hold the constant itself even where the comparison is strict, since WHERE still tests each row. */
     private RecordPredicate.Times limitOf(JsonNode comparison, boolean isColumnLeft, JsonNode table) {
-        List<String> names = namesOf(comparison.get(isColumnLeft ? "left" : "right"));
-        boolean isOwn = names.size() == 1
-                || (names.size() > 1 && names.get(names.size() - 2).equalsIgnoreCase(tableAliasOf(table)));
-        if (!isOwn || !(columns.get(lower(names.getLast())) instanceof Long offset)) {
+        if (!(columns.get(ownColumn(comparison.get(isColumnLeft ? "left" : "right"), table)) instanceof Long offset)) {
             return RecordPredicate.Times.ALL;
         }
         String operator = requireNonNull(

@@ -3,20 +3,27 @@ package skycube.outer.hub;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.WindowSeries;
+import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
 import skycube.outer.ReaderScope;
 import skycube.outer.UnansweredException;
+import skycube.outer.WindowCoverageSum;
+import skycube.outer.WindowTable;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.tree.Constant;
@@ -24,7 +31,7 @@ import skycube.sql.Row;
 import skycube.wire.QueryDefinition;
 
 /** A standing query's answers as the table {@code answers.NAME}, for one question. It reads only what the hub has. */
-public final class AnswersTable implements TableCatalog.Entry {
+public final class AnswersTable implements WindowTable {
     public static final String SCHEMA = "answers";
 
     /** The hub's thread looks this many up in a few milliseconds. */
@@ -34,8 +41,7 @@ public final class AnswersTable implements TableCatalog.Entry {
             new TypedColumn("window_start", "TIMESTAMP"),
             new TypedColumn("window_end", "TIMESTAMP"),
             new TypedColumn("final", "BOOLEAN"),
-            new TypedColumn("missing_sites", "BIGINT"),
-            new TypedColumn("maybe", "BOOLEAN"));
+            new TypedColumn("missing_sites", "BIGINT"));
 
     private final HubThreadCaller hub;
     private final StandingAnswerService standing;
@@ -44,6 +50,10 @@ public final class AnswersTable implements TableCatalog.Entry {
     /** The places of the query's columns that have bounds. */
     private final List<Integer> bounded = new ArrayList<>();
 
+    /** By its values for {@link #OF_THE_WINDOW}, each window that has been read and lacks something or has a mark. */
+    private final SequencedMap<List<Object>, WindowCoverageSum> shortfalls = new LinkedHashMap<>();
+
+    private WindowCoverageSum sound = WindowCoverageSum.NO_WINDOWS;
     private boolean isFinal = true;
 
     public AnswersTable(HubThreadCaller hub, StandingAnswerService standing, QueryDefinition query) {
@@ -51,11 +61,13 @@ public final class AnswersTable implements TableCatalog.Entry {
         this.standing = standing;
         this.query = query;
         List<CutQuery.Output> outputs = standing.cutOf(query).columns();
+        columns.add(new TypedColumn("maybe", "BOOLEAN"));
+        int firstOutput = columns.size();
         var taken = columns.stream().map(TypedColumn::name).collect(Collectors.toCollection(HashSet::new));
         outputs.forEach(output ->
                 columns.add(new TypedColumn(CutQuery.freeName(output.name(), taken), storedType(output.type()))));
         for (int place = 0; place < outputs.size(); place++) {
-            TypedColumn column = columns.get(OF_THE_WINDOW.size() + place);
+            TypedColumn column = columns.get(firstOutput + place);
             if (outputs.get(place).bounds() != CutQuery.Bounds.KEY
                     && (Constant.isNumberType(column.type()) || Constant.isTimeType(column.type()))) {
                 bounded.add(place);
@@ -102,6 +114,25 @@ public final class AnswersTable implements TableCatalog.Entry {
     }
 
     @Override
+    public Set<String> columnsOfTime() {
+        return OF_THE_WINDOW.stream().map(TypedColumn::name).collect(Collectors.toSet());
+    }
+
+    @Override
+    public WindowCoverageSum coverageWhere(String condition, DuckDbSession session) {
+        WindowCoverageSum sum = sound;
+        if (!shortfalls.isEmpty()) {
+            session.load(new Table("", "_windows", OF_THE_WINDOW, shortfalls.keySet()));
+            var verdicts = session.query("SELECT " + condition + " FROM _windows ORDER BY window_start")
+                    .iterator();
+            for (WindowCoverageSum shortfall : shortfalls.values()) {
+                sum = verdicts.next().getFirst() instanceof Boolean passes && passes ? sum.plus(shortfall) : sum;
+            }
+        }
+        return sum;
+    }
+
+    @Override
     public boolean isFinal() {
         return isFinal;
     }
@@ -139,24 +170,30 @@ public final class AnswersTable implements TableCatalog.Entry {
     private Iterator<List<?>> rowsOf(PartAnswers parts) {
         Answer answer;
         try {
-            answer = standing.whole(query, parts.answers());
+            answer = standing.whole(query, parts.answers()).answer();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new UnansweredException(UnansweredException.Reason.NOT_YET, "the question was interrupted");
         }
         isFinal &= answer.isFinal();
+        sound = sound.plus(WindowCoverageSum.soundPartOf(answer));
+        WindowCoverageSum shortfall = WindowCoverageSum.shortfallOf(answer);
+        if (!shortfall.equals(WindowCoverageSum.NO_WINDOWS)) {
+            shortfalls.put(valuesOf(answer), shortfall);
+        }
         return new FlatIterator<>(
                 answer.rows().iterator(),
                 row -> List.<List<?>>of(valuesOf(row, answer)).iterator());
     }
 
+    private static List<Object> valuesOf(Answer answer) {
+        return List.of(answer.window().start(), answer.window().end(), answer.isFinal(), (long)
+                answer.missing().size());
+    }
+
     private List<@Nullable Object> valuesOf(Row row, Answer answer) {
-        var values = new ArrayList<@Nullable Object>(List.of(
-                answer.window().start(),
-                answer.window().end(),
-                answer.isFinal(),
-                (long) answer.missing().size(),
-                row.maybe()));
+        var values = new ArrayList<@Nullable Object>(valuesOf(answer));
+        values.add(row.maybe());
         row.values()
                 .forEach(value -> values.add(value.shown() instanceof Row.Json(String text) ? text : value.shown()));
         for (int place : bounded) {

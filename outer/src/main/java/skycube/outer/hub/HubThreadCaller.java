@@ -19,6 +19,16 @@ public interface HubThreadCaller {
         return await(0, (hub, now) -> CompletableFuture.completedFuture(call.put(hub, now)));
     }
 
+    /** The time by the clock of the hub's machine. It can be read before the hub serves. */
+    default long wallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    /** Lets the hub work for that long. A simulation overrides it, since its hub does not run on the real clock. */
+    default void pause(long millis) throws InterruptedException {
+        Thread.sleep(millis);
+    }
+
     /** The results of all those, once each has one. */
     static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.locks.ReentrantLock;
 import skycube.cube.Span;
@@ -15,6 +16,7 @@ import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
 import skycube.hub.model.Answer;
 import skycube.hub.model.QuerySuspension;
+import skycube.outer.CombinedPartCoverage;
 import skycube.outer.LookupTable;
 import skycube.outer.Lookups;
 import skycube.outer.OuterRows;
@@ -48,6 +50,8 @@ final class OuterEvaluator {
         long pausedUntilNanos = System.nanoTime();
         /** The pause is for windows whose parts have at least this many rows. */
         long pausedFromRows;
+        /** The start of the newest window for which an answer was made. */
+        long newestAnswered = Long.MIN_VALUE;
 
         boolean pauses(long rows) {
             return System.nanoTime() - pausedUntilNanos < 0 && rows >= pausedFromRows;
@@ -57,13 +61,16 @@ final class OuterEvaluator {
     private final DuckDbPool pool;
     private final Lookups lookups;
     private final OuterResultCache results;
+    private final long startedAt;
     /** Those of deleted queries go unused, and then expire. */
     private final Cache<Long, State> states = Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterAccess(Duration.ofDays(1))
             .build();
 
-    OuterEvaluator(DuckDbPool pool, Lookups lookups, OuterResultCache results) {
+    /** @param startedAt an earlier process may have given answers for the windows that had begun by this time */
+    OuterEvaluator(DuckDbPool pool, Lookups lookups, OuterResultCache results, long startedAt) {
+        this.startedAt = startedAt;
         this.pool = pool;
         this.lookups = lookups;
         this.results = results;
@@ -73,8 +80,11 @@ final class OuterEvaluator {
         pool.prestart();
     }
 
-    Answer answer(CompiledQuery query, List<Answer> parts) throws InterruptedException {
+    WholeAnswer answer(CompiledQuery query, List<Answer> parts) throws InterruptedException {
         var sql = new OuterSqlRunner(query.cut(), query.plans());
+        if (!new CombinedPartCoverage(parts).hasOneHistory()) {
+            return new WholeAnswer(sql.answer(parts.getFirst().window(), parts, OuterRows.unknown(query.cut())), true);
+        }
         Optional<OuterRows> rows = results.get(query, parts);
         if (rows.isEmpty()) {
             State state = states.get(query.definition().id(), _ -> new State());
@@ -86,32 +96,56 @@ final class OuterEvaluator {
                 if (state.pausedFromRows == 0 || !state.pauses(rowsIn(parts))) {
                     throw e;
                 }
-                return standIn(query, sql, parts, state);
+                return new WholeAnswer(standIn(query, sql, parts, state).orElseThrow(() -> e), true);
             } finally {
                 state.turn.unlock();
             }
         }
-        return sql.answer(parts.getFirst().window(), parts, rows.get());
+        return new WholeAnswer(sql.answer(parts.getFirst().window(), parts, rows.get()), false);
     }
 
     /**
-     * An answer for parts that are too large, which is neither exact nor final. It lists only rows that each stem from one of the
-     * part's, since a total over some of those could fall below that of an earlier answer.
+     * An answer for parts that are too large. It is the window's last one, since fewer rows would regress from that. A window that has had none gets
+     * one from the part's first rows, if each of the query's rows stems from one of those, or else one without rows.
      */
-    private Answer standIn(CompiledQuery query, OuterSqlRunner sql, List<Answer> parts, State state)
+    private Optional<Answer> standIn(CompiledQuery query, OuterSqlRunner sql, List<Answer> parts, State state)
             throws InterruptedException {
+        Span window = parts.getFirst().window();
+        Optional<Answer> last = results.newest(query, parts).filter(answer -> !answer.isFinal());
+        if (last.isPresent()) {
+            return fallenBehind(last.get(), sql.answer(window, parts, OuterRows.unknown(query.cut())));
+        }
+        if (window.start() <= Math.max(startedAt, state.newestAnswered)) {
+            return Optional.empty(); // It may have had an answer, of which nothing is known any more.
+        }
         List<Answer> heads = parts.stream()
                 .map(part -> PartFirstRows.of(part, STAND_IN_ROWS))
                 .toList();
-        Span window = parts.getFirst().window();
         try {
             if (parts.size() == 1 && query.cut().membership().hasRowColumn()) {
-                return sql.answer(window, heads, evaluate(query, sql, heads));
+                return Optional.of(sql.answer(window, heads, evaluate(query, sql, heads)));
             }
         } catch (DuckDbException _) {
             state.pausedFromRows = 0; // Its rows were not the cause.
         }
-        return sql.answer(window, heads, OuterRows.unknown(query.cut()));
+        return Optional.of(sql.answer(window, heads, OuterRows.unknown(query.cut())));
+    }
+
+    /** The old answer, which names as missing each site that has reported since. It is empty if a write-off or a loss has outdated it. */
+    private static Optional<Answer> fallenBehind(Answer old, Answer present) {
+        var missing = new TreeSet<>(present.missing());
+        present.sites().stream().filter(site -> !old.sites().contains(site)).forEach(site -> missing.add(site.site()));
+        old.sites().stream().filter(Answer.Coverage::complete).forEach(site -> missing.remove(site.site()));
+        boolean isOutdated = !old.writtenOff().equals(present.writtenOff())
+                || !sitesWithLoss(old).equals(sitesWithLoss(present));
+        return isOutdated ? Optional.empty() : Optional.of(old.withMissing(List.copyOf(missing)));
+    }
+
+    private static List<String> sitesWithLoss(Answer answer) {
+        return answer.sites().stream()
+                .filter(Answer.Coverage::dataLoss)
+                .map(Answer.Coverage::site)
+                .toList();
     }
 
     Optional<QuerySuspension> suspensionOf(QueryDefinition query) {
@@ -139,6 +173,19 @@ final class OuterEvaluator {
         }
     }
 
+    /** A child that was killed from outside cannot be told from one that ran out of memory, so that takes two in a row. */
+    private OuterRows evaluateWithRetry(CompiledQuery query, OuterSqlRunner sql, List<Answer> parts)
+            throws InterruptedException {
+        try {
+            return evaluate(query, sql, parts);
+        } catch (DuckDbException e) {
+            if (e.kind() != DuckDbException.Kind.TOO_LARGE) {
+                throw e;
+            }
+            return evaluate(query, sql, parts);
+        }
+    }
+
     private OuterRows run(CompiledQuery query, OuterSqlRunner sql, List<Answer> parts, State state)
             throws InterruptedException {
         long inputRows = rowsIn(parts);
@@ -149,8 +196,9 @@ final class OuterEvaluator {
         }
         Span window = parts.getFirst().window();
         try {
-            OuterRows rows = evaluate(query, sql, parts);
+            OuterRows rows = evaluateWithRetry(query, sql, parts);
             state.failedWindows.remove(window.start());
+            state.newestAnswered = Math.max(state.newestAnswered, window.start());
             return rows;
         } catch (SqlException e) {
             boolean isFinal = parts.stream().allMatch(Answer::isFinal);

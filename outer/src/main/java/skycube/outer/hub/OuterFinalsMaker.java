@@ -88,7 +88,10 @@ public final class OuterFinalsMaker {
                     .toList();
             if (query.definition().windows().has(window)
                     && parts.size() == query.plans().size()) {
-                standing.whole(query.definition(), parts);
+                // Only the hub's own thread can say which sites are written off, and several parts must agree on that.
+                var _ = parts.size() == 1
+                        ? standing.whole(query.definition(), parts)
+                        : standing.read(_ -> query.definition(), window.start(), null);
             }
         } catch (RuntimeException e) {
             LOG.debug(

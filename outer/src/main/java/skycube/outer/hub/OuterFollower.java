@@ -1,9 +1,11 @@
 package skycube.outer.hub;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.locks.ReentrantLock;
@@ -34,12 +36,15 @@ final class OuterFollower {
     private final QueryDefinition query;
     private final AnswerFollower follower;
     private final @Nullable String after;
+    private final long joinedAt;
 
     /** By start, the newest answer of any part. The lock guards it, {@link #isWorking} and what is settled. */
     private final SequencedMap<Long, Answer> changed = new LinkedHashMap<>();
 
     private final ReentrantLock lock = new ReentrantLock();
     private final LinkedHashSet<Long> sentFinals = new LinkedHashSet<>();
+    /** By start, the stand-in that was last sent for each window that still waits for its answer. */
+    private final Map<Long, Answer> sentStandIns = new HashMap<>();
     /** By part, the start before which it has announced all its finals. */
     private final long[] settledBefore;
 
@@ -49,7 +54,12 @@ final class OuterFollower {
     private long unfinishedFrom = Long.MAX_VALUE;
 
     OuterFollower(
-            StandingAnswerService standing, QueryDefinition query, @Nullable String after, AnswerFollower follower) {
+            StandingAnswerService standing,
+            QueryDefinition query,
+            @Nullable String after,
+            AnswerFollower follower,
+            long joinedAt) {
+        this.joinedAt = joinedAt;
         this.standing = standing;
         this.query = query;
         this.after = after;
@@ -129,13 +139,20 @@ final class OuterFollower {
         long start = part.window().start();
         try {
             if (!sentFinals.contains(start)) {
-                send(query.parts().size() == 1 ? standing.whole(query, List.of(part)) : readAllParts(start));
+                WholeAnswer whole =
+                        query.parts().size() == 1 ? standing.whole(query, List.of(part)) : readAllParts(start);
+                if (whole.isStandIn()) {
+                    sendStandIn(whole.answer());
+                    return false;
+                }
+                send(whole.answer());
             }
         } catch (UnansweredException e) {
             if (e.reason() == UnansweredException.Reason.NOT_YET) {
                 return false;
             }
         }
+        sentStandIns.remove(start);
         locked(() -> changed.computeIfPresent(start, (_, newest) -> newest == part ? null : newest));
         return true;
     }
@@ -150,14 +167,27 @@ final class OuterFollower {
     }
 
     /** The hub refuses {@code after} for every window but its own. */
-    private Answer readAllParts(long start) throws InterruptedException {
+    private WholeAnswer readAllParts(long start) throws InterruptedException {
         try {
-            return standing.answer(_ -> query, start, after);
+            return standing.read(_ -> query, start, after);
         } catch (UnansweredException e) {
             if (e.reason() != UnansweredException.Reason.INVALID) {
                 throw e;
             }
-            return standing.answer(_ -> query, start, null);
+            return standing.read(_ -> query, start, null);
+        }
+    }
+
+    /** A follower that came with a revision may have seen more of a window that had begun by then. */
+    private void sendStandIn(Answer answer) {
+        if (after != null && answer.window().start() <= joinedAt) {
+            return;
+        }
+        Answer last = sentStandIns.put(answer.window().start(), answer);
+        if (last == null
+                || !last.revision().equals(answer.revision())
+                || !last.missing().equals(answer.missing())) {
+            send(answer);
         }
     }
 

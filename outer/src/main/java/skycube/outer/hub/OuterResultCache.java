@@ -10,6 +10,7 @@ import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.ResultStore;
 import skycube.outer.OuterRows;
+import skycube.outer.OuterSqlRunner;
 import skycube.sql.Rows;
 
 /**
@@ -22,7 +23,7 @@ final class OuterResultCache {
     private record Window(long query, Span span) {}
 
     /** @param inputs for each part, what decides its rows */
-    private record Result(List<Object> inputs, OuterRows rows) {}
+    private record Result(List<Object> inputs, OuterRows rows, Answer answer) {}
 
     private final ResultStore finals;
     private final Cache<Window, Result> recent;
@@ -46,13 +47,20 @@ final class OuterResultCache {
                         .map(blocks -> remember(query, parts, OuterRows.ofBlocks(blocks, query.cut()))));
     }
 
+    /** The answer that was last made for those parts' window, from whatever parts, if it is still in memory. */
+    Optional<Answer> newest(CompiledQuery query, List<Answer> parts) {
+        return Optional.ofNullable(recent.getIfPresent(windowOf(query, parts))).map(Result::answer);
+    }
+
     OuterRows put(CompiledQuery query, List<Answer> parts, OuterRows rows) {
         addressOf(query, parts).ifPresent(address -> finals.put(address, rows.blocks()));
         return remember(query, parts, rows);
     }
 
     private OuterRows remember(CompiledQuery query, List<Answer> parts, OuterRows rows) {
-        recent.put(windowOf(query, parts), new Result(inputsOf(parts), rows));
+        Answer answer = new OuterSqlRunner(query.cut(), query.plans())
+                .answer(parts.getFirst().window(), parts, rows);
+        recent.put(windowOf(query, parts), new Result(inputsOf(parts), rows, answer));
         return rows;
     }
 

@@ -19,10 +19,11 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.ResultStore;
+import skycube.outer.CombinedPartCoverage;
 import skycube.outer.Lookups;
-import skycube.outer.OuterSqlRunner;
 import skycube.outer.ReaderScope;
 import skycube.outer.SiteDialectCheck;
+import skycube.outer.UnansweredException;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.TableCatalog;
@@ -61,6 +62,7 @@ public final class StandingAnswerService {
     private final Lookups lookups;
     private final DuckDbPool cutting;
     private final OuterEvaluator evaluator;
+    private final OutdatedPartRenewer renewer;
     private final Cache<Long, CompiledQuery> compiled = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(COMPILED_KEPT)
@@ -82,7 +84,8 @@ public final class StandingAnswerService {
         this.hub = hub;
         this.lookups = lookups;
         this.cutting = cutting;
-        evaluator = new OuterEvaluator(running, lookups, new OuterResultCache(finals, cacheBytes));
+        renewer = new OutdatedPartRenewer(schema, hub);
+        evaluator = new OuterEvaluator(running, lookups, new OuterResultCache(finals, cacheBytes), hub.wallMillis());
     }
 
     /** @throws SqlException if the text is refused */
@@ -150,17 +153,37 @@ public final class StandingAnswerService {
 
     /**
      * @param query it runs on the hub's thread, and finds the query
-     * @throws Unanswered if there is none
+     * @throws UnansweredException if there is none
      */
     public Answer answer(Function<Hub, QueryDefinition> query, long start, @Nullable String after)
+            throws InterruptedException {
+        return read(query, start, after).answer();
+    }
+
+    /** As {@link #answer}. A stand-in may say less than the revision that it is to come after, so none is given then. */
+    WholeAnswer read(Function<Hub, QueryDefinition> query, long start, @Nullable String after)
+            throws InterruptedException {
+        PartAnswers parts = readParts(query, start, after);
+        WholeAnswer whole = whole(parts.query(), parts.answers());
+        if (after != null && whole.isStandIn()) {
+            throw new UnansweredException(
+                    UnansweredException.Reason.NOT_YET,
+                    "this hub has yet to make an answer that is as new as that revision; ask again, or ask the other hub");
+        }
+        return whole;
+    }
+
+    private PartAnswers readParts(Function<Hub, QueryDefinition> query, long start, @Nullable String after)
             throws InterruptedException {
         for (int tries = 1; ; tries++) {
             PartAnswers read = hub.await(0, (it, now) -> PartAnswers.read(it, query.apply(it), start, after, now));
             List<Answer> parts = read.answers();
-            if (OuterSqlRunner.coverOnePosition(parts) || tries == TRIES_FOR_ONE_POSITION) {
-                return whole(read.query(), parts);
+            if (parts.size() == 1
+                    || tries == TRIES_FOR_ONE_POSITION
+                    || !new CombinedPartCoverage(parts).awaitsReport()) {
+                return read;
             }
-            Thread.sleep(PAUSE_MILLIS);
+            hub.pause(PAUSE_MILLIS);
         }
     }
 
@@ -173,12 +196,16 @@ public final class StandingAnswerService {
         Optional<QueryDefinition> query = it.definition(name).filter(QueryDefinition::hasOuterSql);
         return query.isEmpty()
                 ? it.follow(name, from, after, follower, now)
-                : new OuterFollower(this, query.get(), after, follower).follow(it, from);
+                : new OuterFollower(this, query.get(), after, follower, it.time(now)).follow(it, from);
     }
 
     /** The query's answer from those of its parts. */
-    Answer whole(QueryDefinition query, List<Answer> parts) throws InterruptedException {
-        return query.hasOuterSql() ? evaluator.answer(compile(query), parts) : parts.getFirst();
+    WholeAnswer whole(QueryDefinition query, List<Answer> parts) throws InterruptedException {
+        if (!query.hasOuterSql()) {
+            return new WholeAnswer(parts.getFirst(), false);
+        }
+        CompiledQuery known = compile(query);
+        return evaluator.answer(known, renewer.renew(known.plans(), parts));
     }
 
     public CompiledQuery compile(QueryDefinition query) {

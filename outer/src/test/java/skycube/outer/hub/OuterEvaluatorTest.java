@@ -1,11 +1,13 @@
 package skycube.outer.hub;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Schema;
 import skycube.cube.WindowSeries;
@@ -19,6 +21,9 @@ import skycube.sql.Row;
 import skycube.wire.QueryDefinition;
 
 class OuterEvaluatorTest implements ResultStore {
+    private static final String MANY_GROUPS =
+            "SELECT bytes || '', latency_us, count(*) AS n FROM requests GROUP BY bytes, latency_us ORDER BY n DESC";
+
     private final Map<Address, List<byte[]>> disk = new HashMap<>();
 
     @Test
@@ -27,9 +32,11 @@ class OuterEvaluatorTest implements ResultStore {
                 "SELECT bytes, repeat('x', 99) AS filler, [count(*)] AS list, count(*) > 1 AS again, avg(status) AS mean,"
                         + " sum(bytes) * sum(bytes) AS square, nullif(count(*), 1) AS n FROM requests GROUP BY bytes");
         List<Answer> parts = partsOf(query, 2_000);
-        Answer before = evaluator(Oracle.POOL).answer(query, parts);
+        Answer before = evaluator(Oracle.POOL).answer(query, parts).answer();
 
-        Answer after = evaluator(new DuckDbPool(DuckDbPool.Limits.of(0))).answer(query, parts);
+        Answer after = evaluator(new DuckDbPool(DuckDbPool.Limits.of(0)))
+                .answer(query, parts)
+                .answer();
 
         assertThat(disk.values()).singleElement().matches(blocks -> blocks.size() > 1);
         assertThat(after.isFinal()).isTrue();
@@ -42,28 +49,49 @@ class OuterEvaluatorTest implements ResultStore {
         CompiledQuery query =
                 compile("SELECT path, count(*) / (SELECT count(*) FROM requests) FROM requests GROUP BY path");
         List<Answer> parts = partsOf(query, 50);
-        Answer before = evaluator(Oracle.POOL).answer(query, parts);
+        Answer before = evaluator(Oracle.POOL).answer(query, parts).answer();
 
-        assertThat(rowsOf(evaluator(Oracle.POOL).answer(query, parts))).isEqualTo(rowsOf(before));
+        assertThat(rowsOf(evaluator(Oracle.POOL).answer(query, parts).answer())).isEqualTo(rowsOf(before));
     }
 
     @Test
     void aWindowThatIsTooLargeHasItsFirstRowsAndIsNotFinal() throws Exception {
-        CompiledQuery query = compile(
-                "SELECT bytes || '', latency_us, count(*) AS n FROM requests GROUP BY bytes, latency_us ORDER BY n DESC");
+        CompiledQuery query = compile(MANY_GROUPS);
         List<Answer> parts = partsOf(query, 200_000);
         try (var small = new DuckDbPool(new DuckDbPool.Limits(1, 512 << 20, 1 << 20))) {
             OuterEvaluator evaluator = evaluator(small);
 
-            Answer answer = evaluator.answer(query, parts);
+            Answer answer = evaluator.answer(query, parts).answer();
 
             assertThat(answer.isFinal() || answer.exact()).isFalse();
             assertThat(answer.unlisted()).containsKey("n");
             assertThat(disk).isEmpty();
             assertThat(evaluator.suspensionOf(query.definition())).isPresent();
             assertThat(rowsOf(answer))
-                    .isEqualTo(
-                            evaluator(Oracle.POOL).answer(query, parts).rows().page(0, 1_000));
+                    .isEqualTo(evaluator(Oracle.POOL)
+                            .answer(query, parts)
+                            .answer()
+                            .rows()
+                            .page(0, 1_000));
+        }
+    }
+
+    @Test
+    void aWindowThatHasGrownTooLargeNeverRegresses() throws Exception {
+        CompiledQuery query = compile(MANY_GROUPS);
+        List<Answer> flooded = partsOf(query, 200_000);
+        Answer early = PlainSites.covering(
+                partsOf(query, 1_200).getFirst(), new Answer.Coverage("fra", 3, false, 0, Set.of()));
+        try (var small = new DuckDbPool(new DuckDbPool.Limits(1, 512 << 20, 1 << 20))) {
+            OuterEvaluator evaluator = evaluator(small);
+            Answer before = evaluator.answer(query, List.of(early)).answer();
+
+            WholeAnswer after = evaluator.answer(query, flooded);
+
+            assertThat(after).isEqualTo(new WholeAnswer(before.withMissing(List.of("fra")), true));
+            assertThatThrownBy(() -> evaluator(small, PlainSites.SPAN.end()).answer(query, flooded))
+                    .as("after a restart")
+                    .hasMessageContaining("too costly");
         }
     }
 
@@ -78,7 +106,11 @@ class OuterEvaluatorTest implements ResultStore {
     }
 
     private OuterEvaluator evaluator(DuckDbPool pool) {
-        return new OuterEvaluator(pool, new Lookups(() -> null), new OuterResultCache(this, 1 << 20));
+        return evaluator(pool, 0);
+    }
+
+    private OuterEvaluator evaluator(DuckDbPool pool, long startedAt) {
+        return new OuterEvaluator(pool, new Lookups(() -> null), new OuterResultCache(this, 1 << 20), startedAt);
     }
 
     private static List<Answer> partsOf(CompiledQuery query, int records) {

@@ -53,8 +53,17 @@ public final class SiteReceiptHistory {
 
     /** The window's records up to that position. Those that are booked at one time are in the order of the log. */
     public List<LoggedRequest> hits(Span window, long through) {
+        return hits(present(), window, through);
+    }
+
+    /** As {@link #hits}, in each log that the site has had. */
+    public List<List<LoggedRequest>> hitsOfEachLog(Span window, long through) {
+        return logs.stream().map(log -> hits(log, window, through)).toList();
+    }
+
+    private static List<LoggedRequest> hits(AcknowledgedRecords log, Span window, long through) {
         var hits = new ArrayList<LoggedRequest>();
-        present().collect(window, through, hits);
+        log.collect(window, through, hits);
         return hits;
     }
 

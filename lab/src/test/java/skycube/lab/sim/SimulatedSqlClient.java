@@ -1,0 +1,134 @@
+package skycube.lab.sim;
+
+import java.nio.charset.StandardCharsets;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import skycube.cube.Span;
+import skycube.duckdb.DuckDbPool;
+import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.LookupChangeResult;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.RegistrationResult;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.World;
+import skycube.outer.LookupTable;
+import skycube.outer.Lookups;
+import skycube.outer.OneTimeQuestion;
+import skycube.outer.OneTimeSqlRunner;
+import skycube.outer.ReaderScope;
+import skycube.outer.UnansweredException;
+import skycube.outer.cut.TableCatalog;
+import skycube.outer.hub.AnswersTable;
+import skycube.outer.hub.HubPartSource;
+import skycube.outer.hub.HubThreadCaller;
+import skycube.outer.hub.StandingAnswerService;
+import skycube.wire.QueryDefinition;
+
+/**
+ * The real SQL above a simulated hub, with real DuckDB children. Whenever that would wait for the hub, this runs the simulation instead.
+ * So no event may use it, and while a stream is open, whoever touches the simulation must hold its lock. It is of no use once the hub has restarted.
+ */
+final class SimulatedSqlClient implements HubThreadCaller {
+    /** Its children end with the JVM. */
+    private static final DuckDbPool POOL = new DuckDbPool(DuckDbPool.Limits.of(4));
+
+    private static final long PATIENCE_MILLIS = 20_000;
+    private static final long STEP_MILLIS = 10;
+
+    private final World world;
+    private final SimulatedHub machine;
+    private final Hub hub;
+    private final Lookups lookups = new Lookups(() -> ask((it, _) -> it.lookups()));
+    private final StandingAnswerService standing;
+
+    SimulatedSqlClient(World world, int number) {
+
+        this.world = world;
+        machine = world.hubs().get(number);
+        hub = machine.serving().orElseThrow();
+        standing = new StandingAnswerService(hub::schema, this, lookups, POOL, POOL, hub.derivedFinals(), 16 << 20);
+    }
+
+    boolean isServing() {
+        return machine.serving().filter(it -> it == hub).isPresent();
+    }
+
+    /** Gives the reader a stream's answers for the window with that start, on another thread. */
+    void followUntilFinal(String name, long start, Consumer<Answer> reader) {
+        var follower = new AnswerFollower() {
+            private volatile boolean isOpen = true;
+
+            @Override
+            public void onAnswer(Answer answer) {
+                if (answer.window().start() == start) {
+                    isOpen = !answer.isFinal();
+                    reader.accept(answer);
+                }
+            }
+
+            @Override
+            public void onEnd() {}
+
+            @Override
+            public boolean isOpen() {
+                return isOpen;
+            }
+        };
+        var _ = ask((it, now) -> standing.follow(it, name, OptionalLong.of(start), null, follower, now));
+    }
+
+    RegistrationResult put(String name, String sql, long windowMillis, OptionalLong since) throws InterruptedException {
+        QueryRequest request = new QueryRequest(name, sql, windowMillis, windowMillis, 5_000, false, since, "test")
+                .withCut(standing.prepare(sql, ReaderScope.EVERYTHING).stored());
+        return await(0, (it, now) -> it.register(request, now));
+    }
+
+    LookupChangeResult putLookup(String name, String csv) {
+        byte[] content = LookupTable.encode(csv.getBytes(StandardCharsets.UTF_8));
+        return await(0, (it, now) -> it.putLookup(name, content, "test", 10_000, now));
+    }
+
+    /** @param after a revision, or null */
+    Answer read(String name, long start, String after) throws InterruptedException {
+        QueryDefinition query = hub.definition(name)
+                .orElseThrow(() -> new UnansweredException(UnansweredException.Reason.NOT_FOUND, name));
+        return standing.answer(_ -> query, start, after);
+    }
+
+    Answer askOnce(String sql, Span span) throws InterruptedException {
+        TableCatalog tables =
+                AnswersTable.catalog(this, standing, ReaderScope.EVERYTHING).or(lookups.catalog());
+        return new OneTimeSqlRunner(hub.schema(), POOL, new HubPartSource(this), tables)
+                .answer(new OneTimeQuestion(sql, span, PATIENCE_MILLIS), () -> false)
+                .answer();
+    }
+
+    @Override
+    public synchronized <T> T await(long expectedMillis, Call<CompletableFuture<T>> call) {
+        CompletableFuture<T> reply =
+                isServing() ? call.put(hub, machine.machine().now()) : new CompletableFuture<>();
+        for (long waited = 0; !reply.isDone(); waited += STEP_MILLIS) {
+            if (waited > expectedMillis + PATIENCE_MILLIS || !isServing()) {
+                throw new UnansweredException(UnansweredException.Reason.NOT_YET, "the hub does not answer");
+            }
+            pause(STEP_MILLIS);
+        }
+        if (reply.isCompletedExceptionally() && reply.exceptionNow() instanceof RuntimeException refusal) {
+            throw refusal;
+        }
+        return reply.join();
+    }
+
+    @Override
+    public long wallMillis() {
+        return world.timeline().now();
+    }
+
+    @Override
+    public synchronized void pause(long millis) {
+        world.timeline().runFor(millis);
+    }
+}

@@ -1,0 +1,88 @@
+package skycube.outer;
+
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Answer.Coverage;
+
+/** What the answers for many windows cover together, and what any of them lacks. It keeps none of their rows. */
+public record WindowCoverageSum(boolean isExact, List<Coverage> sites, List<String> missing, List<String> writtenOff) {
+    public static final WindowCoverageSum NO_WINDOWS = new WindowCoverageSum(true, List.of(), List.of(), List.of());
+
+    /** The sites that are complete in that answer and have no mark. */
+    public static WindowCoverageSum soundPartOf(Answer answer) {
+        return new WindowCoverageSum(
+                true,
+                answer.sites().stream().filter(site -> isSound(site, answer)).toList(),
+                List.of(),
+                List.of());
+    }
+
+    /** All that {@link #soundPartOf} leaves out. */
+    public static WindowCoverageSum shortfallOf(Answer answer) {
+        return new WindowCoverageSum(
+                answer.exact(),
+                answer.sites().stream().filter(site -> !isSound(site, answer)).toList(),
+                answer.missing(),
+                answer.writtenOff());
+    }
+
+    /** A site is covered up to its furthest position in any window, and is complete if it is so in all. */
+    public WindowCoverageSum plus(WindowCoverageSum other) {
+        var bySite = new TreeMap<String, Coverage>();
+        Stream.concat(sites.stream(), other.sites.stream())
+                .forEach(site -> bySite.merge(site.site(), site, WindowCoverageSum::sum));
+        return new WindowCoverageSum(
+                isExact && other.isExact,
+                List.copyOf(bySite.values()),
+                union(missing, other.missing),
+                union(writtenOff, other.writtenOff));
+    }
+
+    /** That answer, which was computed from these windows, with their coverage added to its own. */
+    Answer addedTo(Answer answer) {
+        WindowCoverageSum all = plus(soundPartOf(answer)).plus(shortfallOf(answer));
+        return new Answer(
+                answer.window(),
+                answer.revision(),
+                answer.isFinal(),
+                all.isExact,
+                all.sites.stream()
+                        .map(site -> CombinedPartCoverage.withMarksOf(
+                                List.of(site),
+                                site.through(),
+                                site.complete() && !all.missing.contains(site.site()),
+                                site.late()))
+                        .toList(),
+                all.missing,
+                all.writtenOff,
+                answer.columns(),
+                answer.rows(),
+                answer.unlisted(),
+                answer.rollupColumns(),
+                answer.rollups(),
+                answer.missingBecause(),
+                List.of());
+    }
+
+    private static boolean isSound(Coverage site, Answer answer) {
+        return site.complete()
+                && site.degradedBy().isEmpty()
+                && !site.dataLoss()
+                && site.silentProducers() == 0
+                && !site.keptFrom().isAnyAfter(answer.window().start());
+    }
+
+    private static Coverage sum(Coverage one, Coverage other) {
+        return CombinedPartCoverage.withMarksOf(
+                List.of(one, other),
+                Math.max(one.through(), other.through()),
+                one.complete() && other.complete(),
+                one.late() + other.late());
+    }
+
+    private static List<String> union(List<String> some, List<String> others) {
+        return Stream.concat(some.stream(), others.stream()).distinct().sorted().toList();
+    }
+}
