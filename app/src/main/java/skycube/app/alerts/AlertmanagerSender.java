@@ -71,9 +71,7 @@ final class AlertmanagerSender implements Runnable {
                 List<AlertmanagerNotice> batch = outbox.next(receiver, SystemClock.now());
                 if (batch.isEmpty()) {
                     Thread.sleep(IDLE_MILLIS);
-                } else if (deliver(batch)) {
-                    outbox.onDelivered(receiver);
-                } else {
+                } else if (!deliver(batch)) {
                     outbox.onFailed(receiver);
                     Thread.sleep(RETRY_MILLIS);
                 }
@@ -83,21 +81,24 @@ final class AlertmanagerSender implements Runnable {
         }
     }
 
-    /** Returns whether the batch is done with. */
+    /** Returns false if the batch must be sent again before any other. Otherwise it has told the outbox how that went. */
     private boolean deliver(List<AlertmanagerNotice> batch) throws InterruptedException {
         try {
             HttpResponse<String> reply = post(batch);
             if (reply.statusCode() / 100 == 2) {
                 sent.add(batch.size());
                 note(Optional.empty());
+                outbox.onDelivered(receiver);
                 return true;
             }
             String text = reply.body().replaceAll("\\p{Cntrl}+", " ").strip();
             note(Optional.of("it replied " + reply.statusCode() + " "
                     + text.substring(0, Math.min(text.length(), REPLY_SHOWN))));
-            // Alertmanager has kept the alerts that it found valid. To repeat the others would hold up all that come
-            // after.
-            return reply.statusCode() == 400 || reply.statusCode() == 422;
+            boolean isRefused = reply.statusCode() == 400 || reply.statusCode() == 422;
+            if (isRefused) {
+                outbox.onRefused(receiver, SystemClock.now());
+            }
+            return isRefused;
         } catch (IOException e) {
             note(Optional.of(String.valueOf(e.getMessage())));
             return false;

@@ -62,7 +62,7 @@ public record HubAnswerFeed(Hub hub, Streams streams) implements AnswerFeed {
     }
 
     @Override
-    public boolean follow(String name, AnswerFollower follower, Now now) {
-        return streams.follow(hub, name, OptionalLong.empty(), null, follower, now);
+    public boolean follow(String name, OptionalLong from, AnswerFollower follower, Now now) {
+        return streams.follow(hub, name, from, null, follower, now);
     }
 }

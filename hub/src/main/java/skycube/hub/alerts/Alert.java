@@ -11,7 +11,7 @@ import skycube.cube.ByteWriter;
  * @param labels say which alert it is, and are equal at both hubs
  * @param annotations the row's other values, when it was last listed
  * @param since when its row was first surely true or, while it never was, first listed
- * @param trueUntil the end of the newest window that has surely had its row. No hub can resolve it before then.
+ * @param trueUntil the end of the newest window that has surely had its row and, if it fires, has kept it firing. No hub can resolve it before then.
  */
 public record Alert(
         SortedMap<String, String> labels,

@@ -35,15 +35,24 @@ public final class AlertOutbox {
      */
     static final long END_DELAY_MILLIS = 2_000;
 
+    /** A page for a window that has ended lasts as long as a window, up to this. Alertmanager waits 30 s by default before it tells anybody. */
+    private static final long LATE_PAGE_MILLIS = 35_000;
+
     private static final int BATCH = 64;
+
+    /**
+     * @param at in elapsed time
+     * @param wasBehind whether the hub was catching up then
+     */
+    private record Resolution(long at, boolean wasBehind) {}
 
     private final List<AlertmanagerQueue> receivers;
     private final Map<SortedMap<String, String>, FiredAlert> firedAlerts = new HashMap<>();
     private final Map<String, Set<FiredAlert>> byOwner = new HashMap<>();
-    /**
-     * The alerts that are resolved but not yet ended, with the elapsed time at which each was resolved, oldest first.
-     */
-    private final LinkedHashMap<FiredAlert, Long> resolvedAt = new LinkedHashMap<>();
+    /** The alerts that are resolved but not yet ended, oldest first. */
+    private final LinkedHashMap<FiredAlert, Resolution> resolutions = new LinkedHashMap<>();
+    /** By owner, the labels of its alerts that have not fired. */
+    private final Map<String, Set<SortedMap<String, String>>> unfired = new HashMap<>();
 
     private final Set<String> unsaved = new LinkedHashSet<>();
     private final CatchUpGracePeriod gracePeriod;
@@ -71,18 +80,33 @@ public final class AlertOutbox {
 
     /** Those are all the owner's firing alerts now. Its others are resolved. */
     public synchronized void setFiring(String owner, List<Alert> firing, Now now) {
+        setAlerts(owner, firing, 0, now);
+    }
+
+    /** Those are all a rule's alerts now, in any state, and a window begins at such intervals. */
+    synchronized void setAlerts(String owner, List<Alert> alerts, long slideMillis, Now now) {
         var kept = new HashSet<FiredAlert>();
-        firing.forEach(alert -> kept.add(fire(owner, alert)));
+        unfired.remove(owner);
+        for (Alert alert : alerts) {
+            if (alert.state() == Alert.State.FIRING) {
+                boolean isLate = alert.trueUntil() < now.elapsed() + timeOffset;
+                kept.add(fire(owner, alert, now.elapsed() + (isLate ? Math.min(slideMillis, LATE_PAGE_MILLIS) : 0)));
+            } else {
+                unfired.computeIfAbsent(owner, _ -> new HashSet<>()).add(alert.labels());
+            }
+        }
         for (FiredAlert firedAlert : byOwner.getOrDefault(owner, Set.of())) {
             if (!kept.contains(firedAlert) && !firedAlert.isEnded) {
-                resolvedAt.putIfAbsent(firedAlert, now.elapsed());
+                resolutions.putIfAbsent(
+                        firedAlert,
+                        new Resolution(Math.max(now.elapsed(), firedAlert.lastsUntil), !gracePeriod.isOver(now)));
             }
         }
     }
 
     synchronized List<Alert> firingOf(String owner) {
         return byOwner.getOrDefault(owner, Set.of()).stream()
-                .filter(firedAlert -> !firedAlert.isEnded && !resolvedAt.containsKey(firedAlert))
+                .filter(firedAlert -> !firedAlert.isEnded && !resolutions.containsKey(firedAlert))
                 .map(firedAlert -> firedAlert.alert)
                 .toList();
     }
@@ -98,7 +122,12 @@ public final class AlertOutbox {
         long time = now.elapsed() + timeOffset;
         return receivers
                 .get(receiver)
-                .take(BATCH, renewUpTo, firedAlert -> twinMayKnowMore && firedAlert.mayBeOver(time), now)
+                .take(
+                        BATCH,
+                        renewUpTo,
+                        resolutions::containsKey,
+                        firedAlert -> twinMayKnowMore && firedAlert.mayBeOver(time),
+                        now)
                 .stream()
                 .map(firedAlert -> firedAlert.notice(time))
                 .toList();
@@ -106,6 +135,15 @@ public final class AlertOutbox {
 
     public synchronized void onDelivered(int receiver) {
         receivers.get(receiver).onDelivered().forEach(this::forgetIfDone);
+    }
+
+    /**
+     * The Alertmanager, or a proxy before it, has called the request invalid. To repeat it at once would hold up all other alerts, so its
+     * pages go again with the renewals, and its ends until those pages would have lapsed anyway.
+     */
+    public synchronized void onRefused(int receiver, Now now) {
+        long lapsedBy = now.elapsed() + timeOffset - LEASE_MILLIS;
+        receivers.get(receiver).onRefused(lapsedBy).forEach(this::forgetIfDone);
     }
 
     public synchronized void onFailed(int receiver) {
@@ -152,7 +190,7 @@ public final class AlertOutbox {
         }
     }
 
-    private FiredAlert fire(String owner, Alert alert) {
+    private FiredAlert fire(String owner, Alert alert, long lastsUntil) {
         FiredAlert known = firedAlerts.get(alert.labels());
         FiredAlert firedAlert = known != null ? known : new FiredAlert(owner, alert);
         if (known == null || !known.owner.equals(owner)) {
@@ -162,26 +200,38 @@ public final class AlertOutbox {
             byOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(firedAlert);
             unsaved.add(owner);
         }
-        if (known == null || known.isEnded) {
+        // The other hub may have ended a page whose end this one has held back.
+        boolean mayHaveEnded = resolutions.remove(firedAlert) instanceof Resolution undone && undone.wasBehind;
+        if (known == null || known.isEnded || mayHaveEnded) {
+            firedAlert.lastsUntil = lastsUntil;
             firedAlert.isEnded = false;
             receivers.forEach(receiver -> receiver.onFired(firedAlert));
         }
         firedAlert.alert = alert;
-        resolvedAt.remove(firedAlert);
         return firedAlert;
     }
 
     private void endResolved(Now now) {
-        while (gracePeriod.isOver(now)
-                && !resolvedAt.isEmpty()
-                && now.since(resolvedAt.firstEntry().getValue()) >= END_DELAY_MILLIS) {
-            Map.Entry<FiredAlert, Long> oldest = resolvedAt.pollFirstEntry();
-            FiredAlert firedAlert = oldest.getKey();
+        if (!gracePeriod.isOver(now)) {
+            return;
+        }
+        resolutions.entrySet().removeIf(entry -> {
+            FiredAlert firedAlert = entry.getKey();
+            Resolution resolution = entry.getValue();
+            if (now.since(resolution.at) < END_DELAY_MILLIS || (resolution.wasBehind && hasSuccessor(firedAlert))) {
+                return false;
+            }
             firedAlert.isEnded = true;
-            firedAlert.endedAt = oldest.getValue() + timeOffset;
+            firedAlert.endedAt = resolution.at + timeOffset;
             receivers.forEach(receiver -> receiver.onEnded(firedAlert));
             forgetIfDone(firedAlert);
-        }
+            return true;
+        });
+    }
+
+    /** Whether an alert with its labels has yet to fire here. It may be firing at the other hub, whose wait began sooner. */
+    private boolean hasSuccessor(FiredAlert firedAlert) {
+        return unfired.values().stream().anyMatch(labels -> labels.contains(firedAlert.alert.labels()));
     }
 
     private void forgetIfDone(FiredAlert firedAlert) {

@@ -1,9 +1,10 @@
 package skycube.hub.alerts;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -20,16 +21,16 @@ import skycube.hub.model.StoreTable;
  *
  * <pre>
  * key    {@link StoreTable#ALERT_RULES} or {@link StoreTable#ALERT_PAGES}; the owner, as text
- * value  the version, {@value #VERSION}; the {@link RuleState}, or each {@link FiredAlert}
+ * value  the version, {@value #VERSION}; the {@link StoredRuleState}, or each {@link FiredAlert}
  * </pre>
  */
 record AlertStore(Store store, GroupCommit commits) {
     private static final int VERSION = 1;
     private static final Logger LOG = LoggerFactory.getLogger(AlertStore.class);
 
-    Optional<RuleState> loadRule(String owner, Rule rule) {
+    Optional<StoredRuleState> loadRule(String owner) {
         return Optional.ofNullable(store.get(key(StoreTable.ALERT_RULES, owner)))
-                .flatMap(value -> decode(owner, value, in -> RuleState.read(rule, in)));
+                .flatMap(value -> decode(owner, value, StoredRuleState::read));
     }
 
     void saveRule(String owner, byte[] state, Runnable whenSaved) {
@@ -40,9 +41,16 @@ record AlertStore(Store store, GroupCommit commits) {
         saveRule(owner, new byte[0], () -> {});
     }
 
-    List<String> ownersOfRules() {
-        var owners = new ArrayList<String>();
-        store.scan(StoreTable.ALERT_RULES.prefix(), (key, _) -> owners.add(ownerIn(key)));
+    /** By the owner of each stored rule, {@linkplain StoredRuleState#resumesIn where its alerts go on}. */
+    Map<String, OptionalLong> storedRules() {
+        var owners = new TreeMap<String, OptionalLong>();
+        store.scan(
+                StoreTable.ALERT_RULES.prefix(),
+                (key, value) -> owners.put(
+                        ownerIn(key),
+                        decode(ownerIn(key), value, StoredRuleState::read)
+                                .map(StoredRuleState::resumesIn)
+                                .orElse(OptionalLong.empty())));
         return owners;
     }
 

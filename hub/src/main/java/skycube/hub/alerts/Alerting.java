@@ -1,11 +1,11 @@
 package skycube.hub.alerts;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -47,8 +47,8 @@ public final class Alerting {
     private final Map<String, RuleRunner> runners = new TreeMap<>();
     private final Queue<RuleRunner> toFollow = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isSaving = new AtomicBoolean();
-    /** Owners that the store names, until the catalog has said which of them are left. */
-    private final List<String> restoredOwners = new ArrayList<>();
+    /** Owners that the store names, as {@link AlertStore#storedRules} has them, until the catalog has said which of them are left. */
+    private final Map<String, OptionalLong> restoredOwners = new TreeMap<>();
 
     private @Nullable SortedMap<String, QueryDefinition> queries;
     private volatile boolean isLoaded;
@@ -76,9 +76,9 @@ public final class Alerting {
                 () -> view.later(clock.get().elapsed()).withTwinPresentSince(feed.twinPresentSince()),
                 clock);
         parts.store().loadPages(parts.outbox()::restore);
-        restoredOwners.addAll(parts.outbox().owners());
-        restoredOwners.addAll(parts.store().ownersOfRules());
-        restoredOwners.removeIf(SiteAlerts::isName);
+        parts.outbox().owners().forEach(owner -> restoredOwners.put(owner, OptionalLong.empty()));
+        restoredOwners.putAll(parts.store().storedRules());
+        restoredOwners.keySet().removeIf(SiteAlerts::isName);
     }
 
     public AlertOutbox outbox() {
@@ -153,7 +153,7 @@ public final class Alerting {
                 .filter(known -> !owners.contains(known.getKey()))
                 .forEach(gone -> gone.getValue().close());
         runners.keySet().retainAll(owners);
-        restoredOwners.stream()
+        restoredOwners.keySet().stream()
                 .filter(owner -> !owners.contains(owner))
                 .forEach(gone -> RuleRunner.forget(gone, parts));
         restoredOwners.clear();
@@ -165,7 +165,8 @@ public final class Alerting {
         if (!runners.containsKey(owner)) {
             Supplier<Rule> rule = () -> new Rule(
                     name, settings, feed.shapeOf(query), query.windows().slide(), query.createdAt());
-            var runner = new RuleRunner(owner, name, rule, parts);
+            var runner = new RuleRunner(
+                    owner, name, query, rule, restoredOwners.getOrDefault(owner, OptionalLong.empty()), parts);
             runners.put(owner, runner);
             toFollow.add(runner);
             runner.wake();
@@ -176,10 +177,19 @@ public final class Alerting {
     private void followSome(Now now) {
         for (int left = Math.min(FOLLOWS_AT_ONCE, toFollow.size()); left > 0; left--) {
             RuleRunner runner = toFollow.remove();
-            if (!runner.isClosed() && !feed.follow(runner.name(), new Subscription(runner), now)) {
+            if (!runner.isClosed() && !follow(runner, now)) {
                 toFollow.add(runner);
             }
         }
+    }
+
+    private boolean follow(RuleRunner runner, Now now) {
+        OptionalLong replayFrom = runner.replayFrom();
+        boolean follows = feed.follow(runner.name(), OptionalLong.empty(), new Subscription(runner), now);
+        if (follows && replayFrom.isPresent()) {
+            feed.follow(runner.name(), replayFrom, new MissedFinalsFollower(runner, feed.time(now)), now);
+        }
+        return follows;
     }
 
     private void savePages() {

@@ -54,9 +54,11 @@ final class AlertmanagerQueue {
     /**
      * News first, and then the renewals of pages that were last reviewed by that elapsed time.
      *
+     * @param isResolved says which pages are not to be renewed
      * @param mayWait says which pages are to be renewed only when their lease needs it
      */
-    List<FiredAlert> take(int most, long renewUpTo, Predicate<FiredAlert> mayWait, Now now) {
+    List<FiredAlert> take(
+            int most, long renewUpTo, Predicate<FiredAlert> isResolved, Predicate<FiredAlert> mayWait, Now now) {
         underWay.clear();
         takenAt = now.elapsed();
         while (underWay.size() < most && !news.isEmpty()) {
@@ -67,7 +69,8 @@ final class AlertmanagerQueue {
                 && leases.firstEntry().getValue().reviewedAt() <= renewUpTo) {
             FiredAlert firedAlert = leases.firstEntry().getKey();
             long sentAt = leases.firstEntry().getValue().sentAt();
-            if (mayWait.test(firedAlert) && sentAt > failedAt && now.since(sentAt) < AlertOutbox.LEASE_MILLIS / 3) {
+            boolean isHeld = sentAt > failedAt && now.since(sentAt) < AlertOutbox.LEASE_MILLIS / 3;
+            if (isResolved.test(firedAlert) || (isHeld && mayWait.test(firedAlert))) {
                 leases.putLast(firedAlert, new Lease(sentAt, now.elapsed()));
             } else {
                 send(firedAlert, now);
@@ -78,8 +81,18 @@ final class AlertmanagerQueue {
 
     /** Returns the pages of the last {@link #take} that it needs no more: those that were sent as ended. */
     List<FiredAlert> onDelivered() {
+        return releaseEndedBy(Long.MAX_VALUE);
+    }
+
+    /** Returns those pages of the last {@link #take} that had ended by that time, and gives up on them. */
+    List<FiredAlert> onRefused(long lapsedBy) {
+        failedAt = takenAt;
+        return releaseEndedBy(lapsedBy);
+    }
+
+    private List<FiredAlert> releaseEndedBy(long time) {
         List<FiredAlert> done = underWay.stream()
-                .filter(firedAlert -> firedAlert.isEnded && !news.contains(firedAlert))
+                .filter(firedAlert -> firedAlert.isEnded && firedAlert.endedAt <= time && !news.contains(firedAlert))
                 .toList();
         done.forEach(leases::remove);
         return done;

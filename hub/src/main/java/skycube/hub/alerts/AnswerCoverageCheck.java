@@ -58,6 +58,11 @@ final class AnswerCoverageCheck {
         return isSettled;
     }
 
+    /** Whether a row that is not listed may belong to the answer all the same. */
+    boolean hidesRows() {
+        return answer.unlisted() != null;
+    }
+
     /** See {@link RuleEvaluationContext#hasMissed}. */
     boolean isMissed() {
         return isMissed;
@@ -80,8 +85,6 @@ final class AnswerCoverageCheck {
      * the answer does not name at all is retired or written off.
      */
     boolean provesAbsenceAt(Set<String> sites) {
-        return hasEnded
-                && answer.unlisted() == null
-                && cleared.computeIfAbsent(sites, _ -> Collections.disjoint(silent, sites));
+        return hasEnded && !hidesRows() && cleared.computeIfAbsent(sites, _ -> Collections.disjoint(silent, sites));
     }
 }

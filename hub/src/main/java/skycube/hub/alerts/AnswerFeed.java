@@ -1,6 +1,7 @@
 package skycube.hub.alerts;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import skycube.cube.Now;
 import skycube.hub.model.AnswerFollower;
@@ -40,6 +41,10 @@ public interface AnswerFeed {
     /** Any thread may call it. */
     Shape shapeOf(QueryDefinition query);
 
-    /** Gives the follower the newest final answer, those that are not final, and every later revision. False if it cannot yet. */
-    boolean follow(String name, AnswerFollower follower, Now now);
+    /**
+     * Gives the follower the newest final answer, those that are not final, and every later revision. False if it cannot yet.
+     *
+     * @param from if present, it gets all the windows that start from then on, and no others
+     */
+    boolean follow(String name, OptionalLong from, AnswerFollower follower, Now now);
 }

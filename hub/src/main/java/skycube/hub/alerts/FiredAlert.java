@@ -14,6 +14,9 @@ final class FiredAlert {
 
     long endedAt;
 
+    /** The elapsed time before which it is not resolved. */
+    long lastsUntil = Long.MIN_VALUE;
+
     FiredAlert(String owner, Alert alert) {
         this.owner = owner;
         this.alert = alert;

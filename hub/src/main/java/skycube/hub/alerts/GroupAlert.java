@@ -1,27 +1,26 @@
 package skycube.hub.alerts;
 
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import skycube.cube.ByteReader;
-import skycube.cube.ByteWriter;
+import java.util.function.LongConsumer;
 import skycube.hub.alerts.AlertRowScan.Sighting;
+import skycube.hub.alerts.TrueWindowRuns.Run;
 
 /**
- * The alert of one group of one rule, from its first row until it is resolved. Windows are known by their ends.
+ * The alert of one group of one rule. Windows are known by their ends, and come in any order.
  *
- * <pre>
- * (none)     to undecided  by a row that may be true
- * (none), undecided  to pending  by a row that is surely true
- * pending    to undecided  while the newest row is in doubt; its wait runs on
- * pending    to firing     once a window that has the row reaches the end of the wait
- * any        to (none)     see {@link #endsWithout}
- * </pre>
+ * <p>It fires once a run of windows that surely have the row has outlasted the rule's wait. A window that proves the row absent ends
+ * all that came up to it, so later windows must outlast the wait by themselves. An alert that ends without having fired is no
+ * longer shown, but keeps its runs, since windows that come late may yet make one long enough.
  */
 final class GroupAlert {
     private static final long NONE = Long.MIN_VALUE;
 
+    private final Rule rule;
     private final SortedMap<String, String> labels;
+    private final TrueWindowRuns runs;
     private SortedMap<String, String> values = new TreeMap<>();
     private long since;
     /** The newest window that has listed the row, and whether that was with a doubt. */
@@ -32,115 +31,153 @@ final class GroupAlert {
     private long lastTrueIn = NONE;
 
     private Set<String> sites = Set.of();
-    /** A window whose latest answer surely has the row. More records can take it out again, as of a ratio. */
-    private long stillTrueIn = NONE;
-    /** It comes from a window that this hub has missed, and may be long over. It fires only once a new window bears it out. */
+    /** The last window of the newest run that has outlasted the wait. It is set while the alert fires. */
+    private long firedIn = NONE;
+
+    /** The newest window that has proved the row absent, until {@link #settle} acts on that. */
+    private long clearedIn = NONE;
+    /** The newest window that it has acted on. */
+    private long endedIn = NONE;
+
+    /** The newest window with the row that this hub has {@linkplain RuleEvaluationContext#hasMissed missed}. */
+    private long missedUpTo = NONE;
+    /** What it knows may be long over, so it fires only once a new window has been judged. */
     private boolean awaitsNewWindow;
 
-    /** The newest window, none older than the last true one, that has proved the row absent. */
-    private long clearedIn = NONE;
-
-    private boolean hasFired;
-
-    GroupAlert(SortedMap<String, String> labels, long time) {
+    GroupAlert(Rule rule, SortedMap<String, String> labels, long time) {
+        this.rule = rule;
         this.labels = labels;
+        runs = new TrueWindowRuns(rule.slideMillis());
         since = time;
     }
 
-    boolean wasEverTrue() {
-        return lastTrueIn != NONE;
+    GroupAlert(Rule rule, StoredRuleState.Entry stored) {
+        this(rule, rule.labelsOf(stored.group()), stored.since());
+        sites = stored.sites();
+        values = stored.values();
+        lastTrueIn = stored.lastTrueIn();
+        listedIn = lastTrueIn;
+        firedIn = stored.hasFired() ? lastTrueIn : NONE;
+        awaitsNewWindow = true;
+        runs.restore(since, lastTrueIn);
     }
 
-    Set<String> sites() {
-        return sites;
+    /** Whether only a proof of the row's absence can end it. */
+    boolean needsProof() {
+        return isFiring() || lastTrueIn > endedIn;
     }
 
-    void onListed(Sighting row, AnswerCoverageCheck coverageCheck, long time) {
-        if (coverageCheck.end() >= listedIn) {
-            listedIn = coverageCheck.end();
+    boolean isShown() {
+        return needsProof() || listedIn > endedIn;
+    }
+
+    boolean isWorthKeeping() {
+        return isShown() || !runs.isEmpty();
+    }
+
+    /** Whether that window goes on from the newest that has had the row. */
+    boolean isContinuedBy(long window) {
+        return needsProof() && window >= lastTrueIn;
+    }
+
+    void onListed(Sighting row, AnswerCoverageCheck window, long time) {
+        if (!isShown()) {
+            since = time;
+        }
+        if (window.end() >= listedIn) {
+            listedIn = window.end();
             isInDoubt = !row.isSure();
             values = row.values();
         }
         if (!row.isSure()) {
-            onNotSure(coverageCheck);
+            runs.onDoubt(window.end());
             return;
         }
-        if (!wasEverTrue()) {
-            since = Math.min(time, coverageCheck.end());
+        runs.onTrue(window.end(), time);
+        missedUpTo = window.isMissed() ? Math.max(missedUpTo, window.end()) : missedUpTo;
+        if (window.end() >= lastTrueIn) {
+            sites = window.sitesAfter(needsProof() ? sites : Set.of());
+            lastTrueIn = window.end();
+            awaitsNewWindow = window.isMissed();
         }
-        stillTrueIn = Math.max(stillTrueIn, coverageCheck.end());
-        if (coverageCheck.end() >= lastTrueIn) {
-            lastTrueIn = coverageCheck.end();
-            sites = coverageCheck.sitesAfter(sites);
-            clearedIn = coverageCheck.end() >= clearedIn ? NONE : clearedIn;
-            awaitsNewWindow = coverageCheck.isMissed();
+        clearedIn = window.end() == clearedIn ? NONE : clearedIn;
+    }
+
+    void onUnlisted(AnswerCoverageCheck window, long time) {
+        if (window.hidesRows()) {
+            runs.onDoubt(window.end());
+        } else {
+            runs.onAbsent(window.end(), time);
+        }
+        if (needsProof()) {
+            clearedIn = window.provesAbsenceAt(sites) ? Math.max(clearedIn, window.end()) : clearedIn;
+        } else if (window.end() == listedIn || (window.end() > listedIn && window.isSettled())) {
+            listedIn = NONE;
         }
     }
 
-    /** The answer lists the row with a doubt, or not at all. */
-    private void onNotSure(AnswerCoverageCheck coverageCheck) {
-        if (coverageCheck.end() == stillTrueIn) {
-            stillTrueIn = NONE;
+    /**
+     * Fires or ends the alert, after {@link #onListed} or {@link #onUnlisted} has had that window's answer.
+     *
+     * @param onResolved is told which window has resolved a firing alert
+     */
+    void settle(AnswerCoverageCheck window, long time, LongConsumer onResolved) {
+        boolean isNews = !window.isMissed() && (window.isSettled() || window.end() == clearedIn);
+        if (isFiring()) {
+            fireIfDue(time);
         }
-        if (awaitsNewWindow && !coverageCheck.isMissed() && coverageCheck.isSettled()) {
-            awaitsNewWindow = false;
-        }
-    }
-
-    /** Takes an answer that does not list the row, and returns whether that ends the alert. One that was never true needs no proof. */
-    boolean endsWithout(AnswerCoverageCheck coverageCheck) {
-        onNotSure(coverageCheck);
-        if (!wasEverTrue()) {
-            return coverageCheck.end() == listedIn || (coverageCheck.end() > listedIn && coverageCheck.isSettled());
-        }
-        boolean isProof = coverageCheck.end() >= lastTrueIn && coverageCheck.provesAbsenceAt(sites);
-        clearedIn = isProof ? Math.max(clearedIn, coverageCheck.end()) : clearedIn;
         // Missed windows come in any order. If a later one has the row, the other hub still holds the page, and this
         // one must not end it.
-        return !(hasFired && coverageCheck.isMissed()) && (isProof || (clearedIn != NONE && coverageCheck.isSettled()));
-    }
-
-    long clearedIn() {
-        return clearedIn;
+        if (clearedIn != NONE && (isNews || !isFiring())) {
+            if (isFiring() && clearedIn >= firedIn) {
+                firedIn = NONE;
+                runs.forgetUpTo(clearedIn);
+                onResolved.accept(clearedIn);
+            }
+            listedIn = clearedIn >= lastTrueIn ? NONE : listedIn;
+            endedIn = Math.max(endedIn, clearedIn);
+            clearedIn = NONE;
+        }
+        awaitsNewWindow &= !isNews;
+        fireIfDue(time);
     }
 
     /** When it fires unless an answer comes first; the greatest long if it takes an answer. */
-    long firesAt(long forMillis) {
-        boolean canFire = !hasFired && !awaitsNewWindow && stillTrueIn != NONE;
-        if (canFire && forMillis == 0) {
-            return Long.MIN_VALUE;
-        }
-        // A wait counts only as far as a window has the row, or one short burst would fire while the next window is
-        // open.
-        return canFire && since + forMillis <= stillTrueIn ? since + forMillis : Long.MAX_VALUE;
+    long firesAt() {
+        return runs.sureRuns().stream()
+                .filter(run -> !isFiring() && mayRaise(run))
+                .mapToLong(run -> run.outlasts(rule.settings().forMillis()))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
-    void fireIfDue(long forMillis, long time) {
-        hasFired |= firesAt(forMillis) <= time;
+    void fireIfDue(long time) {
+        if (!isFiring() && needsProof() && runs.around(lastTrueIn) instanceof Run newest) {
+            since = newest.since();
+        }
+        for (Run run : runs.sureRuns()) {
+            if ((isFiring() || mayRaise(run)) && run.outlasts(rule.settings().forMillis()) <= time) {
+                since = isFiring() ? since : run.since();
+                firedIn = Math.max(firedIn, run.last());
+            }
+        }
     }
 
     Alert snapshot() {
-        Alert.State state = hasFired ? Alert.State.FIRING : isInDoubt ? Alert.State.UNDECIDED : Alert.State.PENDING;
-        return new Alert(labels, state, values, since, lastTrueIn);
+        Alert.State state = isFiring() ? Alert.State.FIRING : isInDoubt ? Alert.State.UNDECIDED : Alert.State.PENDING;
+        return new Alert(labels, state, values, since, isFiring() ? firedIn : lastTrueIn);
     }
 
-    long fingerprint() {
-        return (lastTrueIn * 31 + sites.size()) * 2 + (hasFired ? 1 : 0);
+    StoredRuleState.Entry toStored(List<String> group) {
+        return new StoredRuleState.Entry(group, sites, since, lastTrueIn, isFiring(), values);
     }
 
-    /** Writes all but its labels and sites. After a restart, it must be seen to be true again before it fires. */
-    void write(ByteWriter out) {
-        out.signed(since).signed(lastTrueIn).flag(hasFired);
-        Alert.writeTexts(values, out);
+    private boolean isFiring() {
+        return firedIn != NONE;
     }
 
-    static GroupAlert read(SortedMap<String, String> labels, Set<String> sites, ByteReader in) {
-        var alert = new GroupAlert(labels, in.signed());
-        alert.sites = sites;
-        alert.lastTrueIn = in.signed();
-        alert.listedIn = alert.lastTrueIn;
-        alert.hasFired = in.flag();
-        alert.values = Alert.readTexts(in);
-        return alert;
+    /** The other hub has paged for a run of missed windows, and still holds that page only if nothing has followed the run. */
+    private boolean mayRaise(Run run) {
+        return !awaitsNewWindow && (run.last() > missedUpTo || (run.last() == lastTrueIn && needsProof()));
     }
 }

@@ -1,6 +1,7 @@
 package skycube.hub.alerts;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
+import skycube.wire.QueryDefinition;
 
 /**
  * Has workers run one rule's {@link RuleState}, one task at a time, and passes on what it decides. The hub's thread only puts
@@ -30,6 +32,7 @@ final class RuleRunner {
 
     private final String owner;
     private final String name;
+    private final QueryDefinition query;
     private final Supplier<Rule> rule;
     private final Parts parts;
     private final AnswerInbox inbox = new AnswerInbox();
@@ -40,14 +43,26 @@ final class RuleRunner {
     private boolean isWoken;
     private boolean hasRun;
     private volatile boolean isClosed;
+    private volatile OptionalLong resumesIn;
 
     /** Only the running task touches these two. The first task loads the state. */
     private @Nullable RuleState state;
 
     private long savedFingerprint;
 
-    /** @param rule a worker asks it once, since it compiles SQL */
-    RuleRunner(String owner, String name, Supplier<Rule> rule, Parts parts) {
+    /**
+     * @param rule a worker asks it once, since it compiles SQL
+     * @param resumesIn see {@link StoredRuleState#resumesIn}
+     */
+    RuleRunner(
+            String owner,
+            String name,
+            QueryDefinition query,
+            Supplier<Rule> rule,
+            OptionalLong resumesIn,
+            Parts parts) {
+        this.query = query;
+        this.resumesIn = resumesIn;
         this.owner = owner;
         this.name = name;
         this.rule = rule;
@@ -56,6 +71,17 @@ final class RuleRunner {
 
     String name() {
         return name;
+    }
+
+    /**
+     * The start of the oldest window that it must be shown after a break in its answers. A wait runs only through windows that the rule has
+     * seen, so it needs those that became final meanwhile.
+     */
+    OptionalLong replayFrom() {
+        return resumesIn.stream()
+                .filter(_ -> query.alert().orElseThrow().forMillis() > 0)
+                .map(end -> end - query.windows().length())
+                .findFirst();
     }
 
     boolean isClosed() {
@@ -133,26 +159,36 @@ final class RuleRunner {
         } else {
             current.fireDue(hub.time());
         }
-        if (current.fingerprint() == savedFingerprint) {
+        StoredRuleState stored = current.toStored();
+        resumesIn = stored.resumesIn();
+        if (stored.fingerprint() == savedFingerprint) {
             publish(current);
         } else {
             // What holds an alert is on disk before anybody hears of it, so no crash lets an older window resolve it.
-            savedFingerprint = current.fingerprint();
-            parts.store().saveRule(owner, current.toBytes(), () -> publish(current));
+            savedFingerprint = stored.fingerprint();
+            parts.store().saveRule(owner, stored.toBytes(), () -> publish(current));
         }
     }
 
     private void publish(RuleState current) {
         var alerts = new RuleAlerts(name, current.alerts(), current.more());
         parts.index().put(owner, alerts, current.size(), current.nextFiring());
-        parts.outbox().setFiring(owner, pagesOf(alerts), parts.clock().get());
+        parts.outbox()
+                .setAlerts(
+                        owner,
+                        pagesOf(alerts),
+                        query.windows().slide(),
+                        parts.clock().get());
         end();
     }
 
     private RuleState load() {
         Rule compiled = rule.get();
-        state = parts.store().loadRule(owner, compiled).orElseGet(() -> new RuleState(compiled));
-        savedFingerprint = state.fingerprint();
+        state = parts.store()
+                .loadRule(owner)
+                .map(stored -> new RuleState(compiled, stored))
+                .orElseGet(() -> new RuleState(compiled));
+        savedFingerprint = state.toStored().fingerprint();
         return state;
     }
 
@@ -166,7 +202,6 @@ final class RuleRunner {
     /** The alerts of a rule that has reached its limit say so to their receivers. */
     private static List<Alert> pagesOf(RuleAlerts rule) {
         return rule.alerts().stream()
-                .filter(alert -> alert.state() == Alert.State.FIRING)
                 .map(alert -> rule.more() == 0 ? alert : withMore(alert, rule.more()))
                 .toList();
     }

@@ -1,24 +1,16 @@
 package skycube.hub.alerts;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import skycube.cube.ByteReader;
-import skycube.cube.ByteWriter;
+import java.util.function.Predicate;
 import skycube.hub.alerts.AlertRowScan.Sighting;
 import skycube.hub.model.Answer;
 
 /**
  * The alerts of one rule: a state machine that is given answers, in any order of their windows, and is told the time. For one
  * thread at a time.
- *
- * <pre>
- * bytes  the {@link ResolvedGroups}; the distinct sets of sites; and for each alert that was ever true,
- *        its group, the number of its set of sites, and the {@link GroupAlert}
- * </pre>
  */
 final class RuleState {
     static final int MAX_ALERTS = 1_000;
@@ -34,12 +26,13 @@ final class RuleState {
     private long newestFinal = Long.MIN_VALUE;
 
     RuleState(Rule rule) {
-        this(rule, new ResolvedGroups(rule.createdAt()));
+        this(rule, new StoredRuleState(new ResolvedGroups(rule.createdAt()), List.of()));
     }
 
-    private RuleState(Rule rule, ResolvedGroups resolved) {
+    RuleState(Rule rule, StoredRuleState stored) {
         this.rule = rule;
-        this.resolved = resolved;
+        resolved = stored.resolved();
+        stored.alerts().forEach(alert -> alerts.put(alert.group(), new GroupAlert(rule, alert)));
     }
 
     /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. It never loses one that was true for want of room. */
@@ -56,7 +49,8 @@ final class RuleState {
                 group -> mayRaise && resolved.mayRaise(group, coverageCheck.end()));
         alerts.entrySet().removeIf(alert -> !update(alert.getKey(), alert.getValue(), rows, coverageCheck, hub));
         resolved.trimTo(room);
-        makeRoom(rows.sureNewcomers().size(), room);
+        makeRoom(rows.sureNewcomers().size() + rows.doubtfulNewcomers().size(), room, GroupAlert::isShown);
+        makeRoom(rows.sureNewcomers().size(), room, GroupAlert::needsProof);
         int refused = admit(rows.sureNewcomers(), coverageCheck, hub, room);
         admit(rows.doubtfulNewcomers(), coverageCheck, hub, room);
         noteLeftOut(coverageCheck, refused + rows.furtherNewcomers());
@@ -65,19 +59,19 @@ final class RuleState {
     }
 
     void fireDue(long time) {
-        alerts.values().forEach(alert -> alert.fireIfDue(rule.settings().forMillis(), time));
+        alerts.values().forEach(alert -> alert.fireIfDue(time));
     }
 
     /** When {@link #fireDue} next has something to do, if no answer comes first. */
     long nextFiring() {
-        return alerts.values().stream()
-                .mapToLong(alert -> alert.firesAt(rule.settings().forMillis()))
-                .min()
-                .orElse(Long.MAX_VALUE);
+        return alerts.values().stream().mapToLong(GroupAlert::firesAt).min().orElse(Long.MAX_VALUE);
     }
 
     List<Alert> alerts() {
-        return alerts.values().stream().map(GroupAlert::snapshot).toList();
+        return alerts.values().stream()
+                .filter(GroupAlert::isShown)
+                .map(GroupAlert::snapshot)
+                .toList();
     }
 
     /** How many more alerts there would be without the cap, in the recent window that has the most. */
@@ -97,27 +91,20 @@ final class RuleState {
             AlertRowScan rows,
             AnswerCoverageCheck coverageCheck,
             RuleEvaluationContext hub) {
-        if (rows.of(group) instanceof Sighting row) {
-            // An undecided alert may follow a resolved one, which an older window must not revive through it.
-            if (alert.wasEverTrue() || resolved.mayRaise(group, coverageCheck.end())) {
-                alert.onListed(row, coverageCheck, hub.time());
-            }
-            return true;
+        if (!(rows.of(group) instanceof Sighting row)) {
+            alert.onUnlisted(coverageCheck, hub.time());
+        } else if (alert.isContinuedBy(coverageCheck.end()) || resolved.mayRaise(group, coverageCheck.end())) {
+            // This alert may follow a resolved one, which an older window must not revive through it.
+            alert.onListed(row, coverageCheck, hub.time());
         }
-        if (!alert.endsWithout(coverageCheck)) {
-            return true;
-        }
-        if (alert.wasEverTrue()) {
-            resolved.add(group, alert.clearedIn());
-        }
-        return false;
+        alert.settle(coverageCheck, hub.time(), window -> resolved.add(group, window));
+        return alert.isWorthKeeping();
     }
 
-    /** Rows that are surely true push out those that never were. */
-    private void makeRoom(int newcomers, int room) {
+    private void makeRoom(int newcomers, int room, Predicate<GroupAlert> stays) {
         var oldestFirst = alerts.values().iterator();
         while (newcomers > 0 && alerts.size() + newcomers > room && oldestFirst.hasNext()) {
-            if (!oldestFirst.next().wasEverTrue()) {
+            if (!stays.test(oldestFirst.next())) {
                 oldestFirst.remove();
             }
         }
@@ -132,7 +119,7 @@ final class RuleState {
         int refused = 0;
         for (Map.Entry<List<String>, Sighting> newcomer : newcomers.entrySet()) {
             if (alerts.size() < room) {
-                var alert = new GroupAlert(rule.labelsOf(newcomer.getKey()), hub.time());
+                var alert = new GroupAlert(rule, rule.labelsOf(newcomer.getKey()), hub.time());
                 alert.onListed(newcomer.getValue(), coverageCheck, hub.time());
                 alerts.putIfAbsent(newcomer.getKey(), alert);
             } else {
@@ -148,43 +135,12 @@ final class RuleState {
         leftOut.headMap(newestSettled).clear();
     }
 
-    /** It changes when the state is worth storing again, which new values alone do not make it. */
-    long fingerprint() {
-        return resolved.size()
-                + alerts.entrySet().stream()
-                        .filter(alert -> alert.getValue().wasEverTrue())
-                        .mapToLong(alert -> (alert.getKey().hashCode() | 1L)
-                                * alert.getValue().fingerprint())
-                        .sum();
-    }
-
-    byte[] toBytes() {
-        var out = new ByteWriter();
-        resolved.write(out);
-        var kept = alerts.entrySet().stream()
-                .filter(alert -> alert.getValue().wasEverTrue())
-                .toList();
-        var siteSets = new ArrayList<Set<String>>();
-        kept.stream()
-                .map(alert -> alert.getValue().sites())
-                .filter(sites -> !siteSets.contains(sites))
-                .forEach(siteSets::add);
-        out.list(siteSets, sites -> out.list(sites.stream().sorted().toList(), out::text));
-        out.list(kept, alert -> {
-            out.list(alert.getKey(), out::text)
-                    .varint(siteSets.indexOf(alert.getValue().sites()));
-            alert.getValue().write(out);
-        });
-        return out.toArray();
-    }
-
-    static RuleState read(Rule rule, ByteReader in) {
-        var state = new RuleState(rule, ResolvedGroups.read(in));
-        List<Set<String>> siteSets = in.list(() -> Set.copyOf(in.list(in::text)));
-        for (int left = in.count(); left > 0; left--) {
-            List<String> group = in.list(in::text);
-            state.alerts.put(group, GroupAlert.read(rule.labelsOf(group), siteSets.get(in.below(siteSets.size())), in));
-        }
-        return state;
+    StoredRuleState toStored() {
+        return new StoredRuleState(
+                resolved,
+                alerts.entrySet().stream()
+                        .filter(alert -> alert.getValue().needsProof())
+                        .map(alert -> alert.getValue().toStored(alert.getKey()))
+                        .toList());
     }
 }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteReader;
 import skycube.cube.Now;
+import skycube.testing.KnownBug;
 
 /** Alertmanager 0 takes what it is sent unless a test takes it down. Alertmanager 1 never replies. */
 class AlertOutboxTest {
@@ -18,6 +19,7 @@ class AlertOutboxTest {
 
     private int second;
     private boolean isDown;
+    private boolean refuses;
     private boolean isServing = true;
     private AlertOutbox outbox = new AlertOutbox(2, now());
 
@@ -140,6 +142,71 @@ class AlertOutboxTest {
         assertThat(run(15)).containsExactly("31 x fires");
     }
 
+    @Test
+    void norDoesAHubThatComesBackAndHasYetToWaitForTheSuccessor() {
+        fire("lasting", "brief");
+        run(20);
+        restart();
+        fire();
+
+        outbox.setAlerts("successor", List.of(pending("lasting"), pending("brief")), 0, now());
+        assertThat(run(60)).isEmpty();
+
+        outbox.setAlerts("successor", List.of(alert("lasting")), 0, now());
+        assertThat(run(5)).containsExactly("81 lasting fires", "81 brief ends");
+    }
+
+    @Test
+    void aPageForAWindowThatCameLateLastsLongEnoughToBePassedOn() {
+        run(20);
+        outbox.setAlerts("rule", List.of(alert("x")), 20_000, now());
+        assertThat(run(1)).containsExactly("21 x fires");
+
+        fire();
+
+        assertThat(run(30)).containsExactly("42 x ends");
+    }
+
+    @Test
+    void aRefusedEndGoesAgainWithTheRenewalsUntilThePageHasLapsed() {
+        fire("lapsed", "x");
+        run(20);
+        refuses = true;
+        fire("x");
+        run(3_700);
+        fire();
+        run(10);
+
+        refuses = false;
+
+        assertThat(run(100)).containsExactly("3752 x ends");
+    }
+
+    @Test
+    @KnownBug(value = "hubs that are apart end and revive one page in turn", failsWith = "ends")
+    void hubsThatAreApartAndHearDifferentSitesPageOnce() {
+        AlertOutbox other = outbox;
+        fire("current");
+        outbox = new AlertOutbox(2, now());
+        fire("current");
+        Stream.of(outbox, other).forEach(hub -> hub.setTwinMayKnowMore(true));
+
+        var taken = new ArrayList<String>();
+        while (second < 100) {
+            if (second == 20) {
+                fire(); // The sites that this hub hears are well again.
+            }
+            taken.addAll(run(1));
+            other.next(0, now()).forEach(_ -> taken.add("current fires"));
+        }
+
+        assertThat(String.join(", ", taken)).doesNotContainPattern("ends.*fires");
+    }
+
+    private static Alert pending(String name) {
+        return new Alert(alert(name).labels(), Alert.State.PENDING, new TreeMap<>(), WALL_AT_START, WALL_AT_START);
+    }
+
     private void restart() {
         Map<String, byte[]> saved = outbox.takeUnsaved();
         outbox = new AlertOutbox(2, now());
@@ -162,6 +229,8 @@ class AlertOutboxTest {
             assertThat(batch).allMatch(notice -> notice.startsAt() < notice.endsAt());
             if (isDown && !batch.isEmpty()) {
                 outbox.onFailed(0);
+            } else if (refuses && !batch.isEmpty()) {
+                outbox.onRefused(0, now());
             } else {
                 outbox.onDelivered(0);
                 batch.forEach(notice -> taken.add(second + " " + notice.labels().get("name")

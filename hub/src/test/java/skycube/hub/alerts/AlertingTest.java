@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,23 +24,11 @@ import skycube.wire.QueryDefinition;
 
 /** A hub starts at second 100, and gets two finals, newest first. The first has resolved the alert that the second would raise. */
 class AlertingTest implements AnswerFeed {
-    private static final QueryDefinition RULE = new QueryDefinition(
-            1,
-            "errors",
-            "",
-            new WindowSeries(WINDOW_MILLIS, WINDOW_MILLIS, 0),
-            1_000,
-            false,
-            "test",
-            0,
-            0,
-            QueryDefinition.NEVER,
-            Optional.of(new AlertRule(0, new TreeMap<>())));
-
-    private final SortedMap<String, QueryDefinition> queries = new TreeMap<>(Map.of("errors", RULE));
+    private final SortedMap<String, QueryDefinition> queries = new TreeMap<>(Map.of("errors", ruleThatWaits(0)));
     private final MemoryStore store = new MemoryStore();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final List<AnswerFollower> followers = new ArrayList<>();
+    private final List<OptionalLong> followedFrom = new ArrayList<>();
     private long twinPresentSince = Long.MAX_VALUE;
 
     @Test
@@ -67,6 +56,40 @@ class AlertingTest implements AnswerFeed {
         assertThat(alertsAfterOldFinals(startAt(100))).extracting(Alert::state).containsExactly(Alert.State.FIRING);
     }
 
+    @Test
+    void aWaitRunsOnThroughTheFinalsThatWereMadeDuringARestart() {
+        queries.put("errors", ruleThatWaits(45_000));
+        var _ = startAt(1);
+        offer(followers.getFirst(), window(0).with("x"));
+
+        Alerting restarted = startAt(51);
+        offer(followers.get(1), window(5).with("x"));
+        assertThat(alertsOf(restarted)).extracting(Alert::state).containsExactly(Alert.State.PENDING);
+        assertThat(followedFrom.get(2)).hasValue(0);
+        for (int number = 0; number < 5; number++) {
+            offer(followers.get(2), window(number).asFinal().with("x"));
+        }
+        offer(followers.get(2), window(5).with("x"));
+
+        assertThat(alertsOf(restarted)).extracting(Alert::state).containsExactly(Alert.State.FIRING);
+        assertThat(followers.get(2).isOpen()).isFalse();
+    }
+
+    private static QueryDefinition ruleThatWaits(long forMillis) {
+        return new QueryDefinition(
+                1,
+                "errors",
+                "",
+                new WindowSeries(WINDOW_MILLIS, WINDOW_MILLIS, 0),
+                1_000,
+                false,
+                "test",
+                0,
+                0,
+                QueryDefinition.NEVER,
+                Optional.of(new AlertRule(forMillis, new TreeMap<>())));
+    }
+
     private Alerting startAt(int second) {
         var now = new Now(1_000L * second, 1_000L * second);
         var workers = new Alerting.Workers(tasks::add, tasks::add, tasks::add);
@@ -77,11 +100,17 @@ class AlertingTest implements AnswerFeed {
     }
 
     private List<Alert> alertsAfterOldFinals(Alerting alerting) {
-        for (MadeUpAnswer answer :
-                List.of(window(4).asFinal(), window(3).asFinal().with("x"))) {
-            followers.getLast().onAnswer(answer.build());
-            runTasks();
-        }
+        offer(followers.getLast(), window(4).asFinal());
+        offer(followers.getLast(), window(3).asFinal().with("x"));
+        return alertsOf(alerting);
+    }
+
+    private void offer(AnswerFollower follower, MadeUpAnswer answer) {
+        follower.onAnswer(answer.build());
+        runTasks();
+    }
+
+    private static List<Alert> alertsOf(Alerting alerting) {
         return alerting.current().stream()
                 .flatMap(rule -> rule.alerts().stream())
                 .toList();
@@ -129,7 +158,8 @@ class AlertingTest implements AnswerFeed {
     }
 
     @Override
-    public boolean follow(String name, AnswerFollower follower, Now now) {
+    public boolean follow(String name, OptionalLong from, AnswerFollower follower, Now now) {
+        followedFrom.add(from);
         return followers.add(follower);
     }
 }

@@ -139,6 +139,89 @@ class RuleStateTest {
     }
 
     @Test
+    void aRowThatIsTrueOnlyAsEachWindowBeginsNeverOutlastsTheWait() {
+        use(rule(20, false));
+
+        for (int number = 1; number < 9; number++) {
+            judge(10 * number + 1, window(number).with("x"));
+            judge(10 * number + 3, window(number - 1).asFinal());
+            judge(10 * number + 4, window(number));
+            assertThat(alerts()).containsExactly("x PENDING");
+        }
+    }
+
+    @Test
+    void norDoesItKeepAPageFromEnding() {
+        use(rule(15, false));
+        judge(1, window(0).with("x"));
+        judge(17, window(1).with("x"));
+        judge(31, window(3).with("x"));
+        assertThat(alerts()).containsExactly("x FIRING");
+
+        judge(33, window(2).asFinal());
+        judge(34, window(0).asFinal().with("x"));
+        judge(34, window(1).asFinal().with("x"));
+
+        assertThat(alerts()).containsExactly("x PENDING");
+        assertThat(state.alerts().getFirst().since()).isEqualTo(31_000);
+    }
+
+    @Test
+    void theWaitDoesNotRunThroughWindowsThatAMissingSiteHasYetToFill() {
+        use(rule(30, false));
+        judge(1, window(0).with("x").with("burst"));
+        for (int number = 1; number < 4; number++) {
+            judge(10 * number + 13, window(number).complete("a").missing("b"));
+        }
+
+        judge(45, window(4).with("x").with("burst"));
+        assertThat(alerts()).containsExactly("x PENDING", "burst PENDING");
+
+        for (int number = 1; number < 4; number++) {
+            judge(46, window(number).asFinal().with("x"));
+        }
+        assertThat(alerts()).containsExactly("x FIRING", "burst PENDING");
+    }
+
+    @Test
+    void aWindowInDoubtCountsTowardsTheWaitOnlyOnceItIsSureAgain() {
+        use(rule(25, false));
+        judge(1, window(0).with("x"));
+        judge(11, window(1).with("x"));
+        judge(19, window(1).withUnlistedRows());
+        judge(27, window(2).with("x"));
+        assertThat(alerts()).containsExactly("x PENDING");
+
+        judge(28, window(1).asFinal().with("x"));
+        assertThat(alerts()).containsExactly("x FIRING");
+    }
+
+    @Test
+    void anIncidentThatTheOtherHubHasPagedForDoesNotShortenTheNextWait() {
+        use(rule(15, false));
+        returnedAt = 100_000;
+        judge(101, window(10).with("x"));
+
+        for (int number = 2; number < 6; number++) {
+            judge(102, window(number).asFinal().with("x"));
+        }
+
+        assertThat(alerts()).containsExactly("x PENDING");
+    }
+
+    @Test
+    void groupsThatWereOncePendingGiveWayToNewOnes() {
+        use(rule(60, false));
+        judge(13, window(0).asFinal().withMany(1_000, i -> row("old" + i, false)));
+        judge(23, window(1).asFinal());
+
+        judge(24, window(2).with("x").maybe("y"));
+
+        assertThat(alerts()).containsExactly("x PENDING", "y UNDECIDED");
+        assertThat(state.size()).isLessThanOrEqualTo(2_000);
+    }
+
+    @Test
     void anUpperLimitIsJudgedOnlyOnWindowsThatAreCompleteEverywhere() {
         use(rule(0, true));
         judge(1, window(0).with("x"));
@@ -251,7 +334,8 @@ class RuleStateTest {
         judge(11, window(1).with("x"));
         judge(23, window(1).complete("a").with("x"));
 
-        state = RuleState.read(rule, new ByteReader(state.toBytes()));
+        state = new RuleState(
+                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes())));
 
         judge(40, window(0).complete("a").missing("b").with("gone"));
         judge(43, window(3).complete("a").missing("b"));

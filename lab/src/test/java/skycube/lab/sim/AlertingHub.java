@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -185,9 +186,10 @@ final class AlertingHub {
         }
 
         @Override
-        public boolean follow(String name, AnswerFollower follower, Now now) {
+        public boolean follow(String name, OptionalLong from, AnswerFollower follower, Now now) {
             return real.follow(
                     name,
+                    from,
                     new AnswerFollower() {
                         @Override
                         public void onAnswer(Answer answer) {
