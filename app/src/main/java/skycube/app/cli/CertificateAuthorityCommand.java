@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,6 +77,7 @@ public final class CertificateAuthorityCommand implements Subcommand {
     }
 
     private void awaitAllNodes(String files, Predicate<JsonNode> usesThem) {
+        requireWholeFleetInFile();
         var lacking = new ArrayList<>(Identity.allIn(cluster.topology()));
         lacking.removeIf(node -> leftOut.contains(node.node()) || leftOut.contains(node.member()));
         List<FailoverClient> hubs = cluster.hubs().each();
@@ -98,6 +101,32 @@ public final class CertificateAuthorityCommand implements Subcommand {
             }
             LockSupport.parkNanos(PAUSE.toNanos());
         }
+    }
+
+    private void requireWholeFleetInFile() {
+        var unlisted = new TreeSet<>(membersIn(cluster.hubs().get("/v1/status")));
+        Identity.allIn(cluster.topology()).forEach(node -> unlisted.remove(node.member()));
+        leftOut.forEach(unlisted::remove);
+        if (!unlisted.isEmpty()) {
+            throw new CommandFailure(
+                    CommandFailure.REFUSED,
+                    ("nothing has changed, because the topology lacks %s, which this step would lock out. Use the"
+                                    + " present file, or name them in --without")
+                            .formatted(NodesCommand.some(List.copyOf(unlisted))));
+        }
+    }
+
+    /** The hubs in a hub's status, and the sites that have not left. */
+    static List<String> membersIn(JsonNode status) {
+        Stream<JsonNode> sites = status.path("sites")
+                .valueStream()
+                .filter(site -> !site.path("retired").asBoolean()
+                        || site.path("since").asLong() > status.path("time").asLong())
+                .map(site -> site.path("site"));
+        return Stream.concat(Stream.of(status.path("hub"), status.path("peer")), sites)
+                .filter(JsonNode::isTextual)
+                .map(JsonNode::asText)
+                .toList();
     }
 
     /** A site is believed only about its own nodes. Returns a remark if the hub cannot be asked. */

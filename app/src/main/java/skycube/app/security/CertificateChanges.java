@@ -3,7 +3,6 @@ package skycube.app.security;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -100,7 +99,7 @@ public final class CertificateChanges {
         if (Files.exists(secrets.nextAuthorityKey())) {
             precondition.run();
             try {
-                Files.move(secrets.nextAuthorityKey(), secrets.authorityKey(), StandardCopyOption.ATOMIC_MOVE);
+                SecretsFolder.rename(secrets.nextAuthorityKey(), secrets.authorityKey());
             } catch (IOException e) {
                 throw new CommandFailure("cannot replace " + secrets.authorityKey() + ": " + e);
             }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import skycube.app.CommandFailure;
 import skycube.app.topology.Topology;
 
 /** Fills a secrets folder with what a topology needs. */
@@ -61,6 +62,11 @@ public final class Provisioning {
     /** A certificate without its key is a node's copy of the folder, and a second authority would split the cluster. */
     private void ensureAuthority(ClusterId cluster) {
         if (Files.notExists(secrets.authorityCertificate())) {
+            if (Files.exists(secrets.authorityKey())) {
+                throw new CommandFailure(secrets.authorityCertificate()
+                        + " is missing, and one that is made from ca.key would lack the revocations. Copy ca.pem from a running node."
+                        + " If no node has ever had these secrets, empty the folder instead");
+            }
             write(
                     secrets.authorityKey(),
                     false,

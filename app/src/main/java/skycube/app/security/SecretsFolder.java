@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import skycube.app.CommandFailure;
+import skycube.cube.FileOperations;
 
 /** The secrets folder. Whatever is written here is readable by its owner alone, and appears whole or not at all. */
 public record SecretsFolder(Path folder) {
@@ -116,9 +117,15 @@ public record SecretsFolder(Path folder) {
                     parent, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             Path draft = Files.createTempFile(parent, ".", ".draft"); // for its owner alone from the start
             Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            rename(draft, file);
         } catch (IOException e) {
             throw new CommandFailure("cannot write " + file + ": " + e);
         }
+    }
+
+    /** Renames a file within its folder, so that it outlasts a loss of power. */
+    static void rename(Path from, Path to) throws IOException {
+        Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+        FileOperations.sync(requireNonNull(to.toAbsolutePath().getParent()));
     }
 }

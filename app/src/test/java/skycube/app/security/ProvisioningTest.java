@@ -62,6 +62,15 @@ class ProvisioningTest {
     }
 
     @Test
+    void aLostTrustFileIsNotMadeAgainWithoutItsRevocations() throws IOException {
+        Files.delete(cluster.secrets().authorityCertificate());
+
+        assertThatThrownBy(() -> Provisioning.fill(cluster.topology(), cluster.id()))
+                .hasMessageContaining("revocations");
+        assertThat(cluster.secrets().authorityCertificate()).doesNotExist();
+    }
+
+    @Test
     void aCredentialNeverPrintsItsKey() {
         assertThat(cluster.authority()).hasToString("Authority[credential=CN=skycube,OU=" + cluster.id() + "]");
     }

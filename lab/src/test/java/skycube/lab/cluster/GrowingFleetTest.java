@@ -123,13 +123,25 @@ class GrowingFleetTest {
             assertThat(cluster.clients().node("s1-1").open("/v1/records?from=0&to=" + (since + 600_000)))
                     .asString(UTF_8)
                     .contains("\"city\":\"ulm.bw.de\",\"origin_us\":7");
+
+            assertThatAFileWithoutS1ReplacesNoAuthority();
         }
     }
 
+    private void assertThatAFileWithoutS1ReplacesNoAuthority() throws IOException {
+        blueprint.root().withArrayProperty("sites").remove(1);
+        assertThat(run("authority", "add")).contains("Give ca.pem");
+        assertThat(run("authority", "use")).contains("nothing has changed, because the topology lacks s1");
+    }
+
     private String apply(String... what) throws IOException {
+        return run("apply", what);
+    }
+
+    private String run(String command, String... what) throws IOException {
         Path file = folder.resolve(Cluster.TOPOLOGY);
         blueprint.write(file);
-        String[] arguments = Stream.concat(Stream.of("apply", "--topology", file.toString()), Stream.of(what))
+        String[] arguments = Stream.concat(Stream.of(command, "--topology", file.toString()), Stream.of(what))
                 .toArray(String[]::new);
         var said = new StringWriter();
         var out = new PrintWriter(said, true);
