@@ -407,6 +407,7 @@ paths:
     put:
       tags: [hub]
       summary: Add dimensions, levels and measures for good, with an administrator's token
+      parameters: [{name: erase, in: query, description: "The added dimensions, with commas between them, that `rollup: false` may erase from the roll-up.", schema: {type: string}}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}}
       responses:
         "200": {description: The schema in force., content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}}

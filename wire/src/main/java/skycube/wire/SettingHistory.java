@@ -35,6 +35,10 @@ public record SettingHistory(List<Entry> entries) {
         return entries.isEmpty() ? 0 : entries.getLast().number();
     }
 
+    public boolean hasReplaced(String setting, String value) {
+        return entries.stream().anyMatch(old -> old.setting.equals(setting) && old.value.equals(value));
+    }
+
     /** Adds each value that a change replaces. */
     public SettingHistory after(SortedMap<String, String> before, Map<String, String> changed) {
         var next = new ArrayList<>(entries);

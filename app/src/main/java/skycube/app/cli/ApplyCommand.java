@@ -3,8 +3,11 @@ package skycube.app.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
@@ -26,14 +29,24 @@ public final class ApplyCommand implements Subcommand {
     private Terminal terminal = new Terminal();
 
     @Command(description = "Add the columns that only the topology's schema has. This cannot be undone.")
-    void schema() throws IOException {
+    void schema(
+            @Option(
+                            names = "--erase",
+                            paramLabel = "DIMENSION",
+                            split = ",",
+                            description = "Let `rollup: false` erase that added dimension from the roll-up, for good.")
+                    @Nullable
+                    List<String> toErase)
+            throws IOException {
         var _ = Topology.load(cluster.topologyFile()); // It names any mistake by its key.
         ConfigValueReader schema = YamlFile.read(cluster.topologyFile()).get("schema");
         if (!schema.isPresent()) {
             throw new CommandFailure(
                     "the topology has no `schema`. Start from what `skycube schema` prints, and add your columns");
         }
-        terminal.print(cluster.hubs().send("PUT", "/v1/schema", schema.value()).json(), SchemaCommand::asInTopology);
+        String query = toErase == null ? "" : "?erase=" + FailoverClient.encode(String.join(",", toErase));
+        terminal.print(
+                cluster.hubs().send("PUT", "/v1/schema" + query, schema.value()).json(), SchemaCommand::asInTopology);
     }
 
     @Command(description = "Add the site, or give it the `since`, `until` and `region` that the topology has.")

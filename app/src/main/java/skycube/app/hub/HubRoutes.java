@@ -106,7 +106,7 @@ final class HubRoutes {
     private static void addFleet(Routes routes, SiteHandlers sites, SchemaHandlers schema, NodeHandlers nodes) {
         routes.add("GET", "/v1/status", SCOPED, sites::status)
                 .add("GET", "/v1/schema", SCOPED, schema::get)
-                .add("PUT", "/v1/schema", ADMIN, schema::put)
+                .add("PUT", "/v1/schema", ADMIN, schema::put, "erase")
                 .add("PUT", "/v1/sites/{site}", ADMIN, sites::put)
                 .add("GET", "/v1/nodes", OPERATOR, nodes::list)
                 .add("POST", "/v1/confirm-release", ADMIN, nodes::confirmRelease)

@@ -3,7 +3,9 @@ package skycube.app.hub;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import skycube.app.NodeSetup;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
@@ -26,8 +28,11 @@ record SchemaHandlers(HubCaller hubCaller, NodeSetup node) {
         ConfigValueReader body = call.json("table", "dimensions", "measures");
         Schema wanted = Problem.ifInvalid(() -> SchemaReader.read(body));
         RollUpDimensionFlags marks = Problem.ifInvalid(() -> SchemaReader.rollUpMarks(body));
+        Set<String> toErase =
+                call.parameter("erase") instanceof String names ? Set.copyOf(List.of(names.split(",", -1))) : Set.of();
         SiteHandlers.requireMade(hubCaller.await((hub, now) -> hub.growSchema(
-                present -> SchemaGrowth.grown(present, wanted, marks.chooseAdded(present, node.isFromFirstRelease())),
+                present -> SchemaGrowth.grown(
+                        present, wanted, marks.chooseAdded(present, toErase, node.isFromFirstRelease())),
                 now)));
         call.reply(200, json(hubCaller.hub().schema()));
     }
@@ -57,6 +62,8 @@ record SchemaHandlers(HubCaller hubCaller, NodeSetup node) {
         }
         if (isRolledUp(field, schema)) {
             json.put("rollup", true);
+        } else if (node.isFromFirstRelease() && !schema.isAdded(field)) {
+            json.put("rollup", false); // Such a cluster keeps every dimension without a mark.
         }
         schema.levels().stream()
                 .filter(level -> level.source().equals(field))

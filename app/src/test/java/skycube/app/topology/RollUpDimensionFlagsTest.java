@@ -1,11 +1,13 @@
 package skycube.app.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import skycube.app.security.ClusterId;
 import skycube.cube.Column;
 import skycube.cube.Schema;
+import skycube.cube.SchemaGrowth;
 
 class RollUpDimensionFlagsTest {
     @TempDir
@@ -51,6 +54,19 @@ class RollUpDimensionFlagsTest {
     }
 
     @Test
+    void aMarkErasesAnAddedDimensionOnlyIfTheOperatorNamesItToo() throws IOException {
+        Schema founding = SchemaReader.read(schemaWith(""));
+        ConfigValueReader outdated = schemaWith(", {name: country, rollup: false}");
+        Schema present = SchemaGrowth.grown(founding, SchemaReader.read(outdated), _ -> true);
+        RollUpDimensionFlags marks = SchemaReader.rollUpMarks(outdated);
+
+        assertThatThrownBy(() -> marks.chooseAdded(present, Set.of("domain"), false))
+                .hasMessageContaining("--erase country");
+        assertThat(marks.chooseAdded(present, Set.of("country"), false))
+                .rejects((Column.Field) present.column("country").orElseThrow());
+    }
+
+    @Test
     void aClustersIdTellsWhichReleaseFoundedIt() {
         assertThat(ClusterId.random().isFromFirstRelease()).isFalse();
         assertThat(new ClusterId("9d41c07be2a6f358").isFromFirstRelease()).isTrue();
@@ -58,5 +74,10 @@ class RollUpDimensionFlagsTest {
 
     private static String names(List<Column.Field> fields) {
         return fields.stream().map(Column::name).collect(Collectors.joining(" "));
+    }
+
+    private ConfigValueReader schemaWith(String dimensions) throws IOException {
+        return YamlFile.read(Files.writeString(
+                folder.resolve("schema.yaml"), "{dimensions: [{name: domain}" + dimensions + "], measures: [bytes]}"));
     }
 }

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import skycube.cube.SchemaGrowth;
@@ -60,7 +61,7 @@ record TopologyFileEdits(Fleet last, Fleet file) {
         if (!edits.outdatedIn(fleet).isEmpty()) {
             throw new TopologyRefusedException(
                     "the cluster has already replaced that value for " + String.join(" and ", edits.outdatedIn(fleet))
-                            + ". If it is meant, give one that the cluster has not had");
+                            + ", so the file may be outdated. To go back to a region, change nothing else with it. For a time, give one that the cluster has not had");
         }
         Fleet next = edits.applyTo(fleet, agreedBy);
         if (next.site(wanted.name())
@@ -94,7 +95,23 @@ record TopologyFileEdits(Fleet last, Fleet file) {
                         FleetSettings.of(last),
                         last.history().count(),
                         FleetSettings.of(fleet),
-                        keepingLessThan(fleet));
+                        notToGoBackIn(fleet));
+    }
+
+    /** A file that has a replaced region beside a new edit is an old copy in which only that edit was meant. */
+    private Set<String> notToGoBackIn(Fleet fleet) {
+        Set<String> settings = keepingLessThan(fleet);
+        if (asksForNewValue(fleet)) {
+            file.sites().forEach(site -> settings.add(FleetSettings.regionOf(site)));
+        }
+        return settings;
+    }
+
+    private boolean asksForNewValue(Fleet fleet) {
+        Map<String, String> before = FleetSettings.of(last);
+        return FleetSettings.of(file).entrySet().stream()
+                .anyMatch(edit -> !edit.getValue().equals(before.get(edit.getKey()))
+                        && !fleet.history().hasReplaced(edit.getKey(), edit.getValue()));
     }
 
     /** The settings in which the file would delete final answers sooner, or leave more of a site's records uncounted. */

@@ -95,6 +95,26 @@ class TopologyFileEditsTest {
                 .hasMessageContaining("256 changes of region");
     }
 
+    @Test
+    void aRetirementThatIsPlannedInAnOlderFileDoesNotUndoAChangeOfRegion() {
+        Fleet older = fileIn("europe");
+        Fleet fleet = new TopologyFileEdits(older, fileIn("america"))
+                .applyTo(older.founded(0), 0)
+                .succeeding(older.founded(0), 2);
+        Fleet edited = fileServing(Long.MIN_VALUE, 90_000);
+
+        assertThatThrownBy(
+                        () -> TopologyFileEdits.withSite(fleet, edited.sites().getFirst(), 0))
+                .hasMessageContaining("already replaced that value for the region of fra");
+        assertThat(FleetSettings.of(new TopologyFileEdits(fileIn("america").withHistory(fleet.history()), edited)
+                        .applyTo(fleet, 0)))
+                .containsEntry("the region of fra", "america")
+                .containsEntry("the until of fra", "90000");
+        assertThat(FleetSettings.of(
+                        TopologyFileEdits.withSite(fleet, older.sites().getFirst(), 0)))
+                .containsEntry("the region of fra", "europe");
+    }
+
     /** The cluster has gone from the older file to the newer, with which this hub last started. */
     private static void assertOnlyTheEditAsks(Fleet older, Fleet newer, Fleet edited) {
         Fleet fleet = newer.founded(0).succeeding(older.founded(0), 2);
