@@ -1,15 +1,30 @@
-# A DELETE was 404, and the query then came back
+# A deleted query came back
 
-**How it showed.** A query was stored at one hub and one site. That hub lost its disk while the site was cut off. A `DELETE` was 404, so the
-client stopped trying, and the query returned with the site. The independent check of the operator's tools found it.
+**Found** by the simulator (seed 3000394), and on real processes by an independent test of the hubs.
 
-**Cause.** The other hub's reply counted as proof that there is no such query. [The same mistake](deletion-at-absent-site.md) had been mended for `PUT` only.
+**How it showed.** A DELETE got 204 with the other hub down and one site in reach. The hub lost its disk while that site was away. Both hubs had the query again, and kept it once the site was written off.
 
-**Fix.** After a hub may have lost its disk, the `DELETE` of an unknown query is 503 until every site in service has replied. A repeat of a
-deletion that was made since then does not wait.
+**Cause.** One site confirmed a deletion.
 
-**Not chosen.** Storing the id as deleted would never refuse. But it would skip the check of the owner, and let any request grow the catalog.
+| option | verdict |
+| --- | --- |
+| Keep one site, and have a hub that may have missed a deletion refuse the queries in doubt | That is every query, after any reboot with any site away. And after a write-off no node that remains has heard of the deletion |
+| A quorum of the sites | 31 of 60 is far more than one lost disk and one absent site call for |
+| **The other hub, or else two sites** | Chosen |
 
-**Cost.** That 503, also in a new cluster until each site has been heard once.
+**Cost.** With the other hub out of reach and only one of several sites in reach, a DELETE is 503. It still takes effect at that hub and that site, and spreads when the links return.
+In a cluster of one hub and two sites, one absent site is enough for that.
 
-**Test.** `QueryNamesTest.aQueryThatOnlyAnAbsentSiteRemembersIsNotCalledUnknownByADeletion`.
+An outside script, `put-after-delete` with `APART=1`, waited for a 204 in just that state, with one hub and one of two sites. No fix can give it one. Its replacement has three sites, of which east reaches two and west the third,
+so the DELETE is still acknowledged where west cannot hear of it:
+
+```diff
+-    cluster = Cluster(project, sites=2)
++    cluster = Cluster(project, sites=3)
+-            rounds["hubs-apart"] = [*between, wires["s0", "west"], wires["s1", "east"]]
++            rounds["hubs-apart"] = [*between, wires["s0", "west"], wires["s2", "west"], wires["s1", "east"]]
+```
+
+**What remains.** A new query still takes one site, as promised, and is lost if that site and the hub's disk both are.
+
+**Test.** `CatalogChangesTest.withoutTheOtherHubADeletionTakesTwoSitesAndThenOutlastsOneOfThemAndTheHubsDisk`.

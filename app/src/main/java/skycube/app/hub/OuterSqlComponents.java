@@ -31,6 +31,9 @@ record OuterSqlComponents(
 
     private static final int CHILDREN_FOR_STANDING_QUERIES = 4;
 
+    /** It covers the wait for a hub that has just failed, and then a round trip to the sites. */
+    private static final long LOOKUP_CHECK_MILLIS = 3_000;
+
     static OuterSqlComponents of(HubCaller hubCaller) {
         var questions = new DuckDbPool(DuckDbPool.Limits.of(CHILDREN_FOR_QUESTIONS));
         var answers = new DuckDbPool(DuckDbPool.Limits.of(CHILDREN_FOR_STANDING_QUERIES));
@@ -48,8 +51,12 @@ record OuterSqlComponents(
                 (owner, views) -> hubCaller.ask((hub, _) -> hub.bytesPerMinute(owner, views)), SystemClock::elapsed);
         var sites = new HubPartSource(hubCaller);
         Function<ReaderScope, OneTimeSqlRunner> oneTime = scope -> {
+            var checkedLookups = new QuestionLookups(
+                    lookups,
+                    time -> hubCaller.await(
+                            (hub, now) -> hub.awaitCatalogChangesAfter(time, LOOKUP_CHECK_MILLIS, now)));
             TableCatalog tables =
-                    AnswersTable.catalog(hubCaller, standing, scope).or(scope.lookupsOf(lookups.catalog()));
+                    AnswersTable.catalog(hubCaller, standing, scope).or(scope.lookupsOf(checkedLookups));
             return new OneTimeSqlRunner(
                     hubCaller.hub().schema(), questions, quotas.limiting(sites, scope), tables, scope);
         };

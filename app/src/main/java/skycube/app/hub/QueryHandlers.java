@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,8 @@ import skycube.wire.QueryDefinition;
 record QueryHandlers(
         HubCaller hubCaller, HubStatusCache statusCache, StandingAnswerService standing, QuotaEnforcer quotas) {
     private static final String AMBIGUOUS =
-            "an earlier query named \"%1$s\" has been deleted, and another has that name now, so nothing was changed. If"
-                    + " this request was a repeat, there is nothing left to do. To delete the query that has the name now,"
+            "this request may be meant for another query named \"%1$s\": one that was deleted, or one at the other hub, which is"
+                    + " out of reach. Nothing was changed. To delete the query that has the name here and now,"
                     + " take its id from GET /v1/queries/%1$s, and send DELETE /v1/queries/%1$s?id=ID";
 
     private static final String NOT_FREE = "that name is not free; choose another";
@@ -45,8 +46,9 @@ record QueryHandlers(
     static final String UNCONFIRMED =
             "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
     private static final String MAY_BE_DELETED =
-            ". A query that exists already is confirmed by the other hub, or else by"
-                    + " all sites, since it may have just been deleted there. After a hub has rebooted, lost its disk or been removed, every site in service must be heard once";
+            ". A query that exists already, or that reads a lookup, is confirmed by the other hub, or else by"
+                    + " all sites, since either may have just been changed there. After a hub has rebooted, lost its disk or been removed,"
+                    + " every site in service must be heard once. For a new query it is then enough to upload its lookups again";
 
     void put(HttpCall call) throws IOException, InterruptedException {
         ReaderScope scope = call.scope();
@@ -123,29 +125,33 @@ record QueryHandlers(
         String name = call.segment("name");
         TokenGrant grant = call.grant();
         OptionalLong id = id(call);
-        DeletionResult deletion = hubCaller.await((hub, now) -> {
-            Optional<QueryDefinition> target = id.isEmpty()
-                    ? Optional.ofNullable(hub.definitions().get(name))
-                    : hub.definitions().values().stream()
-                            .filter(definition -> definition.id() == id.getAsLong())
-                            .findAny();
-            if (!target.map(grant.scope()::includes).orElse(true)) {
-                throw unknown(name);
-            }
-            String owner = target.map(QueryDefinition::owner).orElse(grant.owner());
-            if (!grant.mayChangeWhatBelongsTo(owner)) {
-                throw new Problem(
-                        403,
-                        "\"%s\" belongs to %s; only that token or operator.token may delete it".formatted(name, owner));
-            }
-            return hub.delete(name, id, now);
-        });
+        Predicate<QueryDefinition> mayDelete =
+                query -> grant.scope().includes(query) && grant.mayChangeWhatBelongsTo(query.owner());
+        DeletionResult deletion = hubCaller.await((hub, now) -> hub.delete(name, id, mayDelete, now));
         switch (deletion) {
             case DELETED -> call.replyNoContent();
             case UNKNOWN -> throw unknown(id.isEmpty() ? name : name + "\" with the id \"" + call.parameter("id"));
-            case UNCONFIRMED -> throw new Problem(503, UNCONFIRMED);
+            case UNCONFIRMED ->
+                throw new Problem(503, UNCONFIRMED + ". A deletion takes the other hub, or else two sites");
             case AMBIGUOUS -> throw new Problem(409, AMBIGUOUS.formatted(name));
+            case FORBIDDEN -> throw forbidden(name, id, grant.scope());
         }
+    }
+
+    /** A token does not learn of a query outside its scope. */
+    private Problem forbidden(String name, OptionalLong id, ReaderScope scope) {
+        return hubCaller.hub().definitions().entrySet().stream()
+                .filter(query -> id.isPresent()
+                        ? query.getValue().id() == id.getAsLong()
+                        : query.getKey().equals(name))
+                .map(Map.Entry::getValue)
+                .filter(scope::includes)
+                .findAny()
+                .map(query -> new Problem(
+                        403,
+                        "\"%s\" belongs to %s; only that token or operator.token may delete it"
+                                .formatted(name, query.owner())))
+                .orElseGet(() -> unknown(name));
     }
 
     static OptionalLong id(HttpCall call) {

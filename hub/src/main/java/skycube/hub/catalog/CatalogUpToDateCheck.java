@@ -20,8 +20,8 @@ import skycube.wire.Session;
 /**
  * Keeps a hub from answering a PUT or a DELETE by a catalog that lacks a change which the other hub has acknowledged.
  *
- * <p>A deletion is acknowledged once the other hub or one site in service has stored it. So a hub learns of every such
- * deletion by asking the other hub, or else all sites in service. Once a hub may have lost its disk, one site can have the
+ * <p>A new query or lookup is acknowledged once the other hub or one site in service has stored it. So a hub learns of every such
+ * change by asking the other hub, or else all sites in service. Once a hub may have lost its disk, one site can have the
  * only copy of an earlier deletion or query. So every site is asked then, and until all have replied the hubs' word is not enough.
  * A site that is written off is not asked, so what only it has by then is given up. A retired one is asked for as long as it
  * votes, and it votes until a hub has had its catalog.
@@ -37,6 +37,8 @@ final class CatalogUpToDateCheck {
     /** A site can be away for days, and each check looks at all sites. */
     private static final long CHECK_MILLIS = 250;
 
+    private static final int SITES_FOR_A_DELETION = 2;
+
     private static final byte[] KEY = StoreTable.CATALOG_REPLIES.prefix();
 
     private final Store store;
@@ -48,6 +50,7 @@ final class CatalogUpToDateCheck {
     private long madeUpLoss;
     private long requestAfterLoss;
     private long checkedAt = Now.LONG_AGO;
+    private Catalog sharedWithOtherHub = Catalog.EMPTY;
 
     CatalogUpToDateCheck(Store store, LinkComponents links, Supplier<Now> polledAt) {
         this.store = store;
@@ -57,7 +60,12 @@ final class CatalogUpToDateCheck {
     }
 
     /** Call it when the entries that have arrived are stored. */
-    void poll(Now now) {
+    void poll(Catalog stored, Now now) {
+        if (peer().filter(session ->
+                        session.peerHasStoredAll(stored) && session.unstored().isEmpty())
+                .isPresent()) {
+            sharedWithOtherHub = stored;
+        }
         long loss = links.membership().diskLosses().atEitherHub();
         if (loss == madeUpLoss || now.since(checkedAt) < CHECK_MILLIS) {
             return;
@@ -89,16 +97,30 @@ final class CatalogUpToDateCheck {
                 && isPassedOver(site);
     }
 
-    /** Whether that deletion is stored where the other hub's {@link #inquire} would find it. */
+    /**
+     * Whether that deletion is stored at the other hub, or else at two sites. A hub answers every query that it knows, without asking
+     * anyone. So with one site, a lost disk would bring the query back for as long as that site is away.
+     */
     boolean isConfirmed(QueryDefinition tombstone) {
-        if (isOnlyHub()) {
-            return links.catalogs().isStoredElsewhere(tombstone);
+        if (peer().filter(session -> session.peerHasStored(tombstone)).isPresent()) {
+            return true;
         }
-        return peer().filter(session -> session.peerHasStored(tombstone)).isPresent()
-                || links.catalogs()
+        List<String> keepers =
+                sitesToAsk().stream().filter(site -> !hasLeft(site)).toList();
+        if (keepers.isEmpty()) {
+            return isOnlyHub() && links.catalogs().isStoredElsewhere(tombstone);
+        }
+        return links.catalogs()
                         .sitesThatStored(tombstone)
-                        .anyMatch(site ->
-                                sitesToAsk().contains(site) && !links.sites().hasRetired(site, polledAt.get()));
+                        .distinct()
+                        .filter(keepers::contains)
+                        .count()
+                >= Math.min(SITES_FOR_A_DELETION, keepers.size());
+    }
+
+    /** Whether the two hubs have had equal catalogs with that query in them, so that neither can know its name as another's. */
+    boolean wasSharedWithOtherHub(QueryDefinition query) {
+        return isOnlyHub() || sharedWithOtherHub.find(query.id()).isPresent();
     }
 
     /**
@@ -113,10 +135,15 @@ final class CatalogUpToDateCheck {
         };
     }
 
-    /** As {@link #inquire}, and the condition also rules out a deletion of that query which a hub lost with its disk. */
-    BooleanSupplier inquireAbout(QueryDefinition query, Now began) {
+    /** As {@link #inquire}, and the condition also rules out a change after that time which a hub lost with its disk. */
+    BooleanSupplier inquireAfter(long time, Now began) {
         BooleanSupplier hasChanges = inquire(began);
-        return () -> hasChanges.getAsBoolean() && !mayHaveLostChangeAfter(query.createdAt());
+        return () -> hasChanges.getAsBoolean() && !mayHaveLostChangeAfter(time);
+    }
+
+    /** That time, or a later one if a change that a hub lost with its disk can be as late. */
+    long afterLostChanges(long time) {
+        return mayHaveLostChangeAfter(time) ? links.membership().diskLosses().atEitherHub() : time;
     }
 
     /** Whether a site that has yet to reply can have the only copy of a change that a hub made after that time. */

@@ -95,7 +95,7 @@ public final class CatalogWriter {
             clearedAt = now.elapsed();
             removeUnneededEntries();
         }
-        upToDateCheck.poll(now);
+        upToDateCheck.poll(catalogStore.synced(), now);
         waits.poll(now);
     }
 
@@ -109,10 +109,16 @@ public final class CatalogWriter {
                 .filter(links.catalogs()::isStoredElsewhere)
                 .map(DeletedIds::of)
                 .toList());
-        boolean isInTouch = links.peer().name().isEmpty() || links.peer().isUp();
-        learn(lookups.takeUnneeded(isInTouch, links.sites().time().sealed()).stream()
-                .map(DeletedIds::of)
-                .toList());
+        boolean isInTouch = links.peer().name().isEmpty() || links.hasPeersCatalog();
+        learn(
+                lookups
+                        .takeUnneeded(
+                                isInTouch,
+                                upToDateCheck::mayHaveLostChangeAfter,
+                                links.sites().time().sealed())
+                        .stream()
+                        .map(DeletedIds::of)
+                        .toList());
     }
 
     public LookupIndex lookups() {
@@ -128,12 +134,19 @@ public final class CatalogWriter {
         // The other hub may just have taken an upload, which this one must come after.
         return awaitChanges(now).thenCompose(isCurrent -> {
             Optional<LookupUpload> latest = lookups().latest(name);
-            boolean hadLookup = lookups().current(name).isPresent();
+            Optional<String> holder = lookups().current(name).map(LookupUpload::owner);
+            if (!holder.orElse(owner).equals(owner)) {
+                // The caller has checked the client's right to a lookup that had another owner, or none.
+                return CompletableFuture.completedFuture(new LookupChangeResult.Unconfirmed());
+            }
+            // Equal content is written anew if an absent site may have a later change, which this one must come after.
             boolean isKnown =
-                    Arrays.equals(content, latest.map(LookupUpload::content).orElse(new byte[0]));
+                    Arrays.equals(content, latest.map(LookupUpload::content).orElse(new byte[0]))
+                            && !upToDateCheck.mayHaveLostChangeAfter(
+                                    latest.map(LookupUpload::createdAt).orElse(Long.MIN_VALUE));
             List<QueryDefinition> pieces = isKnown
                     ? latest.map(LookupUpload::pieces).orElse(List.of())
-                    : lookups.draft(name, content, owner, nextId, time());
+                    : lookups.draft(name, content, owner, nextId, upToDateCheck.afterLostChanges(time()));
             if (!isKnown
                     && content.length > 0
                     && catalogStore.quota().refusal(pieces).orElse(null) instanceof String refusal) {
@@ -146,9 +159,14 @@ public final class CatalogWriter {
                             confirmMillis,
                             polledAt.get())
                     .thenApply(isStored -> isStored && (isCurrent || !isKnown)
-                            ? new LookupChangeResult.Stored(hadLookup)
+                            ? new LookupChangeResult.Stored(holder.isPresent())
                             : new LookupChangeResult.Unconfirmed());
         });
+    }
+
+    /** Completes with whether every change has arrived that was acknowledged between that time and now, also if a hub has lost it. */
+    public CompletableFuture<Boolean> awaitChangesAfter(long time, long waitMillis, Now now) {
+        return waits.await(upToDateCheck.inquireAfter(time, now), waitMillis, now);
     }
 
     /** Completes with whether every change has arrived that was acknowledged before now. */

@@ -63,14 +63,16 @@ public final class LookupUploadManager {
      * upload that it knows to be replaced, and in that minute each has heard of the other's uploads and queries.
      *
      * @param isInTouch whether the other hub, if there is one, is connected
+     * @param mayHaveLostChangeAfter whether an absent site can have the only copy of a query or an upload from after a time
      */
-    List<QueryDefinition> takeUnneeded(boolean isInTouch, long time) {
+    List<QueryDefinition> takeUnneeded(boolean isInTouch, LongPredicate mayHaveLostChangeAfter, long time) {
         Set<Long> used = catalog.get().live().stream()
                 .flatMap(query -> query.cut().stream())
                 .flatMap(cut -> cut.lookups().stream())
                 .collect(Collectors.toSet());
         List<LookupUpload> unneeded = index().all().stream()
                 .filter(upload -> isInTouch && isUnneeded(upload, used::contains, time))
+                .filter(upload -> !mayHaveLostChangeAfter.test(neededByChangesAfter(upload)))
                 .toList();
         List<QueryDefinition> pieces = unneeded.stream()
                 .filter(upload -> wereUnneeded.contains(upload.id()))
@@ -78,6 +80,11 @@ public final class LookupUploadManager {
                 .toList();
         wereUnneeded = unneeded.stream().map(LookupUpload::id).collect(Collectors.toSet());
         return pieces;
+    }
+
+    /** A later query may use an upload, and a deletion may have to hide an upload of any age. */
+    private static long neededByChangesAfter(LookupUpload upload) {
+        return upload.isDeletion() ? Long.MIN_VALUE : upload.createdAt();
     }
 
     /** A deletion is needed while an upload that it hides is there. */

@@ -89,20 +89,6 @@ final class NameIndex {
                         .orElse(0);
     }
 
-    /**
-     * When a query was last deleted under the name that the holder has, or the least long if none was. If the tombstone is
-     * gone, it gives the latest time that is possible.
-     */
-    long newestDeletion(String name, QueryDefinition holder) {
-        return deletedAs(name).stream()
-                .mapToLong(QueryDefinition::deletedAt)
-                .max()
-                .orElse(
-                        holder.priorDeletions() > 0 && holder.name().equals(name)
-                                ? holder.createdAt()
-                                : Long.MIN_VALUE);
-    }
-
     /** The tombstones on which no live query's name depends, the most recently deleted first. */
     List<QueryDefinition> dispensableTombstones() {
         var dispensable = new ArrayList<QueryDefinition>();

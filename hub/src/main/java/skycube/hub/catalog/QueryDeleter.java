@@ -5,44 +5,44 @@ import static skycube.hub.catalog.CatalogWriter.CONFIRM_MILLIS;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.hub.links.LinkComponents;
 import skycube.hub.model.DeletionResult;
 import skycube.wire.QueryDefinition;
 
 /** Deletes standing queries. A DELETE that a client repeats must not hit a newer query of the same name. */
 public final class QueryDeleter {
-    /** A client that got no reply to its DELETE is taken to repeat it for no longer than this. */
-    private static final long REPEAT_MILLIS = 3_600_000;
 
     private final CatalogWriter writer;
     private final HubCatalogStore catalogStore;
-    private final LinkComponents links;
-    private final Supplier<Now> polledAt;
-    private final UnconfirmedDeletions unconfirmedDeletions = new UnconfirmedDeletions();
 
-    public QueryDeleter(
-            CatalogWriter writer, HubCatalogStore catalogStore, LinkComponents links, Supplier<Now> polledAt) {
+    private final Supplier<Now> polledAt;
+
+    public QueryDeleter(CatalogWriter writer, HubCatalogStore catalogStore, Supplier<Now> polledAt) {
         this.writer = writer;
         this.catalogStore = catalogStore;
-        this.links = links;
+
         this.polledAt = polledAt;
     }
 
-    public CompletableFuture<DeletionResult> delete(String name, OptionalLong id, Now now) {
-        if (targetOf(name, id) != null) {
-            return deleteAsKnown(name, id, now);
+    /** @param mayDelete whether the client may delete a query. The one that has the name can change while the request waits. */
+    public CompletableFuture<DeletionResult> delete(
+            String name, OptionalLong id, Predicate<QueryDefinition> mayDelete, Now now) {
+        QueryDefinition known = targetOf(name, id);
+        if (known != null && (id.isPresent() || writer.upToDateCheck().wasSharedWithOtherHub(known))) {
+            return deleteAsKnown(name, id, mayDelete, now);
         }
-        // The query may just have been added at the other hub.
+        // The other hub may just have added the query, or have given its name to another.
+        DeletionResult inDoubt = known == null ? DeletionResult.UNCONFIRMED : DeletionResult.AMBIGUOUS;
         return writer.awaitChanges(now)
                 .thenCompose(isCurrent -> isCurrent && targetOf(name, id) == null
                         ? awaitLostAdditions(name, id)
                         : CompletableFuture.completedFuture(isCurrent))
                 .thenCompose(isCurrent -> isCurrent
-                        ? deleteAsKnown(name, id, polledAt.get())
-                        : CompletableFuture.completedFuture(DeletionResult.UNCONFIRMED));
+                        ? deleteAsKnown(name, id, mayDelete, polledAt.get())
+                        : CompletableFuture.completedFuture(inDoubt));
     }
 
     /** A hub may have lost the query with its disk. Completes with true once no site can still bring it back. */
@@ -62,7 +62,8 @@ public final class QueryDeleter {
                 : catalogStore.byName().get(name);
     }
 
-    private CompletableFuture<DeletionResult> deleteAsKnown(String name, OptionalLong id, Now now) {
+    private CompletableFuture<DeletionResult> deleteAsKnown(
+            String name, OptionalLong id, Predicate<QueryDefinition> mayDelete, Now now) {
         NameIndex names = catalogStore.names();
         QueryDefinition target = targetOf(name, id);
         if (target == null) {
@@ -71,6 +72,9 @@ public final class QueryDeleter {
         }
         if (target.deleted()) {
             return confirm(List.of(target), DeletionResult.DELETED, now);
+        }
+        if (!mayDelete.test(target)) {
+            return CompletableFuture.completedFuture(DeletionResult.FORBIDDEN);
         }
         if (id.isEmpty() && mayRepeatAnotherDeletion(name, target)) {
             return CompletableFuture.completedFuture(DeletionResult.AMBIGUOUS);
@@ -93,26 +97,16 @@ public final class QueryDeleter {
         return name.split("~", 2)[0];
     }
 
-    /** Whether a query was deleted under that name lately, or without the holder's hub knowing, or without a client being told. */
+    /** Whether a query was ever deleted under that name. Nothing tells a late repeat of that request from a new one. */
     private boolean mayRepeatAnotherDeletion(String name, QueryDefinition holder) {
-        List<QueryDefinition> deleted = catalogStore.names().deletedAs(name);
-        return catalogStore.names().newestDeletion(name, holder)
-                        > links.sites().time().sealed() - REPEAT_MILLIS
-                || catalogStore.names().deletionsOf(name) > holder.priorDeletions()
-                || deleted.stream().map(QueryDefinition::id).anyMatch(unconfirmedDeletions::mayContain);
+        return !catalogStore.names().deletedAs(name).isEmpty()
+                || (holder.priorDeletions() > 0 && holder.name().equals(name));
     }
 
     private CompletableFuture<DeletionResult> confirm(
             List<QueryDefinition> tombstones, DeletionResult outcome, Now now) {
         return writer.await(
                         () -> tombstones.stream().allMatch(writer.upToDateCheck()::isConfirmed), CONFIRM_MILLIS, now)
-                .thenApply(stored -> {
-                    if (stored) {
-                        tombstones.forEach(tombstone -> unconfirmedDeletions.remove(tombstone.id()));
-                    } else {
-                        tombstones.forEach(tombstone -> unconfirmedDeletions.add(tombstone.id()));
-                    }
-                    return stored ? outcome : DeletionResult.UNCONFIRMED;
-                });
+                .thenApply(stored -> stored ? outcome : DeletionResult.UNCONFIRMED);
     }
 }

@@ -3,12 +3,15 @@ package skycube.hub.catalog;
 import static skycube.hub.catalog.CatalogWriter.CONFIRM_MILLIS;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.WindowSeries;
 import skycube.hub.links.LinkComponents;
+import skycube.hub.model.LookupUpload;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.RegistrationResult;
 import skycube.hub.model.RegistrationResult.NameTaken;
@@ -17,6 +20,7 @@ import skycube.hub.model.RegistrationResult.Unconfirmed;
 import skycube.hub.model.SlidingPanePolicy;
 import skycube.sql.Plan;
 import skycube.wire.QueryDefinition;
+import skycube.wire.StoredQueryDecomposition;
 
 /** Adds standing queries. A request that repeats the query which has its name succeeds too, and adds nothing. */
 public final class QueryRegistrar {
@@ -41,6 +45,30 @@ public final class QueryRegistrar {
     public CompletableFuture<RegistrationResult> register(QueryRequest request, Now now) {
         request.parts()
                 .forEach(sql -> Plan.compileStanding(links.sites().fleet().schema(), sql));
+        OptionalLong oldestUpload =
+                uploadsOf(request.cut()).mapToLong(LookupUpload::createdAt).min();
+        if (oldestUpload.isEmpty()) {
+            return registerOnceTimeIsKnown(request, now);
+        }
+        // A query keeps its lookups' versions for good, so this hub must not have missed an upload.
+        return writer.awaitChangesAfter(oldestUpload.getAsLong(), CONFIRM_MILLIS, now)
+                .thenCompose(isCurrent -> isCurrent
+                        ? registerOnceTimeIsKnown(request, polledAt.get())
+                        : CompletableFuture.completedFuture(new Unconfirmed()));
+    }
+
+    private Stream<LookupUpload> uploadsOf(Optional<StoredQueryDecomposition> cut) {
+        return cut.stream().flatMap(it -> it.lookups().stream()).flatMap(id -> writer.lookups().whole(id).stream());
+    }
+
+    /** A query cannot be answered without its lookups, whose uploads may have got only a 503. */
+    private boolean isStoredElsewhere(QueryDefinition query) {
+        return Stream.concat(
+                        Stream.of(query), uploadsOf(query.cut()).flatMap(upload -> upload.pieces().reversed().stream()))
+                .allMatch(writer.upToDateCheck()::isStoredElsewhere);
+    }
+
+    private CompletableFuture<RegistrationResult> registerOnceTimeIsKnown(QueryRequest request, Now now) {
         if (links.sites().time().hasSecondClock(now) || catalogStore.byName().containsKey(request.name())) {
             // The query that has the name may just have been deleted at the other hub.
             return register(request, CONFIRM_MILLIS, now)
@@ -78,12 +106,8 @@ public final class QueryRegistrar {
         // The second machine may know more than this hub did: that the holder is deleted, or that an older one has the
         // name.
         BooleanSupplier knowsDeletions =
-                isNew ? () -> true : writer.upToDateCheck().inquireAbout(holder, now);
-        return writer.await(
-                        () -> knowsDeletions.getAsBoolean()
-                                && writer.upToDateCheck().isStoredElsewhere(holder),
-                        confirmMillis,
-                        now)
+                isNew ? () -> true : writer.upToDateCheck().inquireAfter(holder.createdAt(), now);
+        return writer.await(() -> knowsDeletions.getAsBoolean() && isStoredElsewhere(holder), confirmMillis, now)
                 .thenApply(stored -> catalogStore
                         .names()
                         .nameOf(holder)

@@ -5,6 +5,8 @@ public enum DeletionResult {
     DELETED,
     UNKNOWN,
     UNCONFIRMED,
+    /** The client may not delete that query. Nothing was changed. */
+    FORBIDDEN,
     /** It came without an id, and may repeat the deletion of another query of that name. Nothing was changed. */
     AMBIGUOUS
 }

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
-import skycube.hub.model.DeletionResult;
 import skycube.hub.model.QueryRequest;
+import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedProcess;
 import skycube.lab.sim.world.TestHooks;
@@ -24,22 +24,6 @@ import skycube.testing.KnownBug;
 @Execution(CONCURRENT)
 class OpenBugsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
-
-    @Test
-    @KnownBug(value = "hubs that are apart each take it for the first request", failsWith = "the newer query")
-    void aDeletionByNameThatIsRepeatedAtAHubThatIsApartSparesItsQuery() {
-        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
-        hubs.cut(EAST, "west", "s1", "s2");
-        hubs.cut(TwoHubs.WEST, "s0");
-        hubs.run(20);
-        hubs.put(TwoHubs.WEST, "q", COUNT);
-        hubs.put(EAST, "q", COUNT + " WHERE status = 500");
-        deleteByName(hubs, TwoHubs.WEST); // The client does not get this reply.
-
-        deleteByName(hubs, EAST);
-
-        assertThat(hubs.hub(EAST).query("q")).as("the newer query").isPresent();
-    }
 
     @Test
     @KnownBug(value = "each start of a hub begins a new range of ids", failsWith = "entries")
@@ -79,21 +63,20 @@ class OpenBugsTest {
     }
 
     @Test
-    @KnownBug(value = "both machines that had the deletion are gone", failsWith = "the deleted query")
-    void aDeletionOutlastsTheHubAndTheSiteThatHadIt() {
+    @KnownBug(value = "both machines that had the query are gone", failsWith = "the acknowledged query")
+    void aNewQueryOutlastsTheHubAndTheSiteThatHadIt() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED);
-        hubs.put(EAST, "q", COUNT);
         hubs.cut(EAST, "west", "s0", "s2");
         hubs.cut(TwoHubs.WEST, "s1");
         hubs.run(10);
-        assertThat(deleteByName(hubs, EAST)).isEqualTo(DeletionResult.DELETED);
+        assertThat(hubs.put(EAST, "q", COUNT)).isInstanceOf(RegistrationResult.Registered.class);
 
         hubs.stopSite(1);
         hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.reconnect(EAST);
         hubs.call(EAST, (hub, now) -> hub.writeOff("s1", TwoHubs.at(20), now));
 
-        assertThat(hubs.hub(EAST).query("q")).as("the deleted query").isEmpty();
+        assertThat(hubs.hub(EAST).query("q")).as("the acknowledged query").isPresent();
     }
 
     @Test
@@ -104,18 +87,6 @@ class OpenBugsTest {
         assertThat(LongStream.of(6_900, 7_050, 7_200).boxed().flatMap(OpenBugsTest::sitesMissingIfCutAfter))
                 .as("the late sites")
                 .isEmpty();
-    }
-
-    @Test
-    @KnownBug(value = "an emptied hub knows only the sites of its file", failsWith = "the emptied hub")
-    void anEmptiedHubCatchesUpFromASiteThatItsFileLacks() {
-        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
-        hubs.cut(TwoHubs.WEST, "east", "s0", "s1");
-        hubs.machine(TwoHubs.WEST).setFile(TopologyEdits.without(hubs.world().layout(), "s2"));
-        hubs.restartOn(TwoHubs.WEST, new SimulatedHubStore());
-        hubs.run(30);
-
-        assertThat(hubs.machine(TwoHubs.WEST).serving()).as("the emptied hub").isPresent();
     }
 
     @Test
@@ -168,9 +139,5 @@ class OpenBugsTest {
         hubs.put(EAST, "other", COUNT + " WHERE status = 500");
         hubs.run(15);
         return shown.stream().flatMap(answer -> answer.missing().stream());
-    }
-
-    private static DeletionResult deleteByName(TwoHubs hubs, int at) {
-        return hubs.call(at, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
     }
 }

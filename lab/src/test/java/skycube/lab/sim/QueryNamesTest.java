@@ -71,7 +71,7 @@ class QueryNamesTest {
     }
 
     @Test
-    void theNameIsEnoughAgainAnHourAfterTheEarlierDeletion() {
+    void aDeletionByNameThatIsRepeatedAfterAnHourSparesANewerQueryToo() {
         hubs.put(EAST, "q", FIRST);
         delete(EAST, "q");
         var hourly = new QueryRequest("q", SECOND, 3_600_000, 3_600_000, 10_000, false, OptionalLong.empty(), "test");
@@ -79,10 +79,26 @@ class QueryNamesTest {
 
         hubs.stopSite(1);
         hubs.stopSite(2);
-        hubs.run(3_560);
+        hubs.run(3_620);
+
         assertThat(delete(EAST, "q")).isEqualTo(AMBIGUOUS);
-        hubs.run(60);
-        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+        assertThat(delete(EAST, "q", idAt(EAST))).isEqualTo(DELETED);
+    }
+
+    @Test
+    void aDeletionByNameThatIsRepeatedAtAHubThatIsApartSparesItsQuery() {
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.cut(WEST, "s0");
+        hubs.run(20);
+        hubs.put(WEST, "q", FIRST);
+        hubs.put(EAST, "q", SECOND);
+
+        assertThat(delete(WEST, "q")).isEqualTo(AMBIGUOUS);
+        assertThat(delete(EAST, "q")).isEqualTo(AMBIGUOUS);
+        assertThat(delete(WEST, "q", idAt(WEST))).isEqualTo(DELETED);
+
+        hubs.reconnect(EAST);
+        assertBothList("q~ " + SECOND);
     }
 
     @Test
@@ -166,7 +182,7 @@ class QueryNamesTest {
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.cut(WEST, "s0");
         hubs.run(20);
-        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+        assertThat(delete(EAST, "q")).isEqualTo(UNCONFIRMED);
 
         assertThat(hubs.put(WEST, "q", FIRST)).isEqualTo(new RegistrationResult.Unconfirmed());
         hubs.reconnect(EAST);
@@ -184,7 +200,7 @@ class QueryNamesTest {
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.cut(WEST, "s0");
         hubs.run(20);
-        assertThat(delete(EAST, "q")).isEqualTo(DeletionResult.DELETED);
+        assertThat(delete(EAST, "q")).isEqualTo(UNCONFIRMED);
         hubs.cut(EAST, "s0");
         hubs.join("east", "west", "s1", "s2");
         hubs.restartOn(EAST, new SimulatedHubStore());
@@ -247,7 +263,7 @@ class QueryNamesTest {
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.cut(WEST, "s0");
         hubs.run(20);
-        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+        assertThat(delete(EAST, "q")).isEqualTo(UNCONFIRMED);
         loseEastsDiskAndWriteOffS0();
         assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(RegistrationResult.Registered.class);
 

@@ -1,0 +1,66 @@
+package skycube.app.hub;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import skycube.duckdb.TypedColumn;
+import skycube.outer.Lookups;
+import skycube.outer.cut.TableCatalog;
+import skycube.outer.cut.TableName;
+
+/**
+ * The lookups that one one-time question reads at a hub. The hub first asks for the uploads that it may have missed. If it cannot
+ * rule one out, the question gets the version that is at hand, and its answer is not final.
+ */
+final class QuestionLookups implements TableCatalog {
+    private final Lookups lookups;
+    private final LongPredicate awaitChangesAfter;
+    private final Map<TableName, Optional<Entry>> found = new ConcurrentHashMap<>();
+
+    /** @param awaitChangesAfter returns whether the hub has every change of its catalog that was acknowledged after a time */
+    QuestionLookups(Lookups lookups, LongPredicate awaitChangesAfter) {
+        this.lookups = lookups;
+        this.awaitChangesAfter = awaitChangesAfter;
+    }
+
+    @Override
+    public Optional<Entry> find(TableName name) {
+        return found.computeIfAbsent(
+                name,
+                _ -> lookups.named(name).flatMap(known -> {
+                    boolean isCurrent = awaitChangesAfter.test(known.upload().createdAt());
+                    return lookups.named(name)
+                            .map(newest -> isCurrent ? newest.table() : new PossiblyReplaced(newest.table()));
+                }));
+    }
+
+    private record PossiblyReplaced(Entry lookup) implements Entry {
+        @Override
+        public boolean isFinal() {
+            return false;
+        }
+
+        @Override
+        public List<TypedColumn> columns() {
+            return lookup.columns();
+        }
+
+        @Override
+        public Iterable<? extends List<?>> rows(OptionalLong from, OptionalLong to) {
+            return lookup.rows(from, to);
+        }
+
+        @Override
+        public Optional<String> version() {
+            return lookup.version();
+        }
+
+        @Override
+        public boolean isUnique(String column) {
+            return lookup.isUnique(column);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package skycube.lab.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.COUNT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.model.DeletionResult;
+import skycube.hub.model.LookupChangeResult;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.RegistrationResult;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.TestHooks;
+import skycube.wire.StoredQueryDecomposition;
+
+/** An acknowledged change of the catalog outlasts one lost disk and one absent site, and no hub acts as if it could not have missed one. */
+@Execution(CONCURRENT)
+class CatalogChangesTest {
+    /** Unneeded uploads are cleared away within two minutes. */
+    private static final int CLEARING_SECONDS = 150;
+
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
+
+    @Test
+    void aChangeOfALookupIsNotUndoneByAnEarlierOneThatOnlyAnAbsentSiteHas() {
+        upload(EAST, "old", "first");
+        upload(EAST, "prices", "first");
+        leaveEastWithS0();
+        upload(EAST, "new", "first");
+        upload(EAST, "old", "");
+        upload(EAST, "prices", "second");
+        loseEastsDiskAndS0();
+
+        upload(WEST, "new", "");
+        upload(WEST, "old", "first");
+        upload(EAST, "prices", "first");
+        hubs.run(CLEARING_SECONDS);
+        bringBackS0();
+
+        assertThat(lookupsAt(EAST)).containsExactly("old first", "prices first").isEqualTo(lookupsAt(WEST));
+    }
+
+    @Test
+    void aVersionIsKeptWhileAnAbsentSiteMayHaveAQueryOverIt() {
+        upload(EAST, "customers", "first");
+        long first = uploadAt(EAST);
+        hubs.run(5);
+        hubs.machine(WEST).kill();
+        var reply = hubs.hub(EAST)
+                .register(requestOverLookup(EAST), hubs.machine(EAST).machine().now());
+        hubs.runWhile(() -> hubs.hub(EAST).definition("bill").isEmpty());
+        hubs.cut(EAST, "s1", "s2");
+        hubs.cut(WEST, "east", "s0");
+        hubs.run(20);
+        assertThat(reply.getNow(null)).isInstanceOf(RegistrationResult.Registered.class);
+        hubs.machine(WEST).start();
+        loseEastsDiskAndS0();
+        assertThat(hubs.hub(EAST).query("bill")).isEmpty();
+
+        upload(EAST, "customers", "second");
+        long second = uploadAt(EAST);
+        upload(EAST, "customers", "third");
+        hubs.run(CLEARING_SECONDS);
+
+        assertThat(hubs.hub(EAST).lookups().whole(second)).isEmpty();
+        bringBackS0();
+        assertThat(hubs.hub(EAST).query("bill")).isPresent();
+        assertThat(hubs.hub(EAST).lookups().whole(first)).isPresent();
+    }
+
+    @Test
+    void aHubThatMayHaveMissedAnUploadAddsNoQueryOverThatLookup() {
+        upload(EAST, "customers", "old");
+        leaveEastWithS0();
+        upload(WEST, "customers", "new");
+
+        assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
+        hubs.reconnect(EAST);
+
+        assertThat(hubs.hub(EAST).query("bill")).isEmpty();
+        assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Registered.class);
+    }
+
+    @Test
+    void afterALostDiskAQueryOverALookupNeedsTheAbsentSiteOrANewUpload() {
+        upload(EAST, "customers", "old");
+        leaveEastWithS0();
+        upload(EAST, "customers", "new");
+        loseEastsDiskAndS0();
+
+        assertThat(putOverLookup(WEST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
+        upload(WEST, "customers", "old");
+        assertThat(putOverLookup(WEST)).isInstanceOf(RegistrationResult.Registered.class);
+    }
+
+    @Test
+    void withoutTheOtherHubADeletionTakesTwoSitesAndThenOutlastsOneOfThemAndTheHubsDisk() {
+        hubs.put(EAST, "q", COUNT);
+        long id = hubs.hub(EAST).definition("q").orElseThrow().id();
+        leaveEastWithS0();
+        assertThat(delete(id)).isEqualTo(DeletionResult.UNCONFIRMED);
+        hubs.cut(WEST, "s1");
+        hubs.join("east", "s1");
+        hubs.run(10);
+        assertThat(delete(id)).isEqualTo(DeletionResult.DELETED);
+
+        loseEastsDiskAndS0();
+
+        assertThat(hubs.hub(EAST).queries()).isEmpty();
+        assertThat(hubs.hub(WEST).queries()).isEmpty();
+    }
+
+    @Test
+    void aClientDeletesNoQueryOfAnotherOwnerThatArrivesWhileItsRequestWaits() {
+        var request = new QueryRequest("q", COUNT, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "ann");
+        var _ = hubs.hub(EAST).register(request, hubs.machine(EAST).machine().now());
+
+        DeletionResult result = hubs.call(
+                WEST,
+                (hub, now) -> hub.delete(
+                        "q", OptionalLong.empty(), query -> query.owner().equals("bob"), now));
+
+        assertThat(result).isEqualTo(DeletionResult.FORBIDDEN);
+        assertThat(hubs.hub(WEST).query("q")).isPresent();
+    }
+
+    private void leaveEastWithS0() {
+        hubs.run(5);
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.cut(WEST, "s0");
+        hubs.run(20);
+    }
+
+    private void loseEastsDiskAndS0() {
+        hubs.cut(EAST, "s0");
+        hubs.join("east", "west", "s1", "s2");
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.run(30);
+    }
+
+    private void bringBackS0() {
+        hubs.join("s0", "east", "west");
+        hubs.run(30);
+    }
+
+    private DeletionResult delete(long id) {
+        return hubs.call(EAST, (hub, now) -> hub.delete("q", OptionalLong.of(id), now));
+    }
+
+    private void upload(int at, String name, String content) {
+        LookupChangeResult result =
+                hubs.call(at, (hub, now) -> hub.putLookup(name, content.getBytes(UTF_8), "test", 8_000, now));
+        assertThat(result).isInstanceOf(LookupChangeResult.Stored.class);
+    }
+
+    private long uploadAt(int hub) {
+        return hubs.hub(hub).lookups().current("customers").orElseThrow().id();
+    }
+
+    private List<String> lookupsAt(int hub) {
+        return hubs.hub(hub).lookups().current().stream()
+                .map(upload -> upload.name() + " " + new String(upload.content(), UTF_8))
+                .toList();
+    }
+
+    private RegistrationResult putOverLookup(int at) {
+        return hubs.call(at, (hub, now) -> hub.register(requestOverLookup(at), now));
+    }
+
+    private QueryRequest requestOverLookup(int at) {
+        return new QueryRequest("bill", COUNT, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test")
+                .withCut(Optional.of(new StoredQueryDecomposition(List.of(COUNT), true, "{}", List.of(uploadAt(at)))));
+    }
+}
