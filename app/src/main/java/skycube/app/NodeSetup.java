@@ -94,27 +94,23 @@ public record NodeSetup(
     }
 
     /**
-     * For a hub's link port: it trusts the topology's site nodes and the other hub. The topology may be outdated, so it
-     * also trusts the fleet's hubs, and those of the fleet's sites that have not left. A removed hub is let
-     * in only to be told so.
-     *
-     * @param isStillNeeded whether a site has yet to leave, although its service may have ended
+     * For a hub's link port: it trusts the topology's site nodes and the other hub. The topology may be outdated, so it also trusts the
+     * fleet's hubs, and the nodes of every site that it does not list. The hub shows no more than the fleet to a removed hub, or to such a
+     * site while that is out of service.
      */
-    public Tls linkTls(Supplier<Fleet> fleet, Predicate<String> isStillNeeded) {
+    public Tls linkTls(Supplier<Fleet> fleet) {
         var listed = Set.copyOf(Identity.allIn(topology));
-        return tls(peer ->
-                !peer.equals(identity) && (listed.contains(peer) || isOnlyIn(fleet.get(), isStillNeeded, peer)));
+        return tls(peer -> !peer.equals(identity) && (listed.contains(peer) || mayBeUnlisted(peer, fleet.get())));
     }
 
-    private boolean isOnlyIn(Fleet fleet, Predicate<String> isStillNeeded, Identity peer) {
+    /** A connection is known by its member's name alone, so no site may have that of a hub. */
+    private boolean mayBeUnlisted(Identity peer, Fleet fleet) {
+        boolean namesHub = fleet.hub(peer.member()).isPresent() || fleet.hasRemoved(peer.member());
         return peer.role() == Identity.Role.HUB
-                ? fleet.hub(peer.member()).isPresent() || fleet.hasRemoved(peer.member())
-                : topology.layout().site(peer.member()).isEmpty()
-                        && fleet.site(peer.member())
-                                .filter(site -> isStillNeeded.test(site.name())
-                                        || site.isInServiceAt(Math.max(
-                                                site.since(), SystemClock.now().wall())))
-                                .isPresent();
+                ? namesHub
+                : !namesHub
+                        && !topology.layout().hubs().contains(peer.member())
+                        && topology.layout().site(peer.member()).isEmpty();
     }
 
     /** Dials hubs, by way of this node's {@code via} if it has one, and checks that the right hub answers. */

@@ -229,6 +229,16 @@ public record Fleet(
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    /** The voters of the earlier version that retire sooner in this one, and that it does not write off. */
+    public List<String> votersRetiringSoonerThanIn(Fleet earlier) {
+        return sites.stream()
+                .filter(site -> site.until() < earlier.orAbsent(site).until()
+                        && site.writeOff().isEmpty())
+                .map(FleetSite::name)
+                .filter(name -> earlier.voters().contains(name))
+                .toList();
+    }
+
     /** Whether this version adds a site, or moves a {@code since} or an {@code until}. */
     public boolean changesTimesOf(Fleet earlier) {
         return sites.stream()

@@ -50,6 +50,11 @@ public final class VoterState {
         };
     }
 
+    /** The successor of that version which this voter has accepted. It may have been decided without the voter hearing of it. */
+    public Optional<Fleet> acceptedAfter(Fleet present) {
+        return accepted.flatMap(FleetMotion::next).filter(_ -> present.version() == version);
+    }
+
     public FinalWindowClaims claims() {
         return claims;
     }

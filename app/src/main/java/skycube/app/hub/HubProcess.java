@@ -57,7 +57,7 @@ record HubProcess(HttpServer http) {
         var alerts = new AlertService(node, new HubAnswerFeed(hub, sql.standing()::follow), hub.store());
         warmUp.await();
         var addresses = node.topology().hub(node.name());
-        new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet, hub::isStillNeeded));
+        new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));
         var directory = new NodeInfoEndpoint(
                 hub, node::asHub, peer -> hub.fleet().site(peer).isEmpty());
         loop.start(directory);

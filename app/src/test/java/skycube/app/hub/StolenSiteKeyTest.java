@@ -70,8 +70,7 @@ class StolenSiteKeyTest {
         NodeSetup east = cluster.open("east");
         store = RocksStore.open(new StoreFolder(east.data().path()), new FullDiskGuard(folder, 0, () -> 0));
         hub = new Hub(HubProcess.parts(east, hubLoop, store), SystemClock.now());
-        listener =
-                new LinkListener(hubLoop, cluster.topology().hub("east").link(), east.linkTls(hub::fleet, _ -> false));
+        listener = new LinkListener(hubLoop, cluster.topology().hub("east").link(), east.linkTls(hub::fleet));
         hubLoop.start(hub);
 
         NodeSetup thief = cluster.open("fra-3");

@@ -1,6 +1,7 @@
 package skycube.app.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.EOFException;
@@ -105,8 +106,7 @@ class LinkSecurityTest {
     void namesOutsideTheTopologyAreRefused() {
         assertRefused(
                 showing(valid(new Identity(Identity.Role.SITE, "gru", "fra-1"))).context());
-        assertRefused(
-                showing(valid(new Identity(Identity.Role.SITE, "syd", "syd-1"))).context());
+
         assertRefused(
                 showing(valid(new Identity(Identity.Role.SITE, "west", "west"))).context());
         assertRefused(showing(valid(Identity.hub("east"))).context());
@@ -119,7 +119,7 @@ class LinkSecurityTest {
         Fleet present = Fleet.draft(cluster.topology().layout(), 1);
         Fleet earlier = present.withHubs(List.of(new Fleet.Hub("east", 1), new Fleet.Hub("north", 1)));
         var trust = cluster.open("east")
-                .linkTls(() -> present.succeeding(earlier, 3), _ -> false)
+                .linkTls(() -> present.succeeding(earlier, 3))
                 .trust();
 
         trust.checkClientTrusted(
@@ -127,6 +127,18 @@ class LinkSecurityTest {
         assertThatThrownBy(() -> trust.checkClientTrusted(
                         new X509Certificate[] {valid(Identity.hub("south")).certificate()}, "EC"))
                 .isInstanceOf(CertificateException.class);
+    }
+
+    @Test
+    void aSiteThatNeitherTheFileNorTheFleetListsIsLetInSoThatItCanBeTold() {
+        var trust = cluster.open("east")
+                .linkTls(() -> Fleet.draft(cluster.topology().layout(), 1))
+                .trust();
+        var chain = new X509Certificate[] {
+            valid(new Identity(Identity.Role.SITE, "syd", "syd-1")).certificate()
+        };
+
+        assertThatCode(() -> trust.checkClientTrusted(chain, "EC")).doesNotThrowAnyException();
     }
 
     @Test

@@ -35,7 +35,7 @@ final class Peer implements Endpoint, AutoCloseable {
             listener = new LinkListener(
                     loop,
                     node.topology().hub(node.name()).link(),
-                    node.linkTls(() -> Fleet.draft(node.topology().layout(), 1), _ -> false));
+                    node.linkTls(() -> Fleet.draft(node.topology().layout(), 1)));
         }
         loop.start(this);
     }

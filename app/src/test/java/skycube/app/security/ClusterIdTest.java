@@ -109,7 +109,7 @@ class ClusterIdTest {
         X509Certificate[] shown = {Credential.readCertificate(staging.secrets().credential("fra-1"))};
 
         assertThatThrownBy(() -> cluster.open("east")
-                        .linkTls(() -> Fleet.draft(new ClusterLayout(Schema.CDN, List.of(), List.of()), 1), _ -> false)
+                        .linkTls(() -> Fleet.draft(new ClusterLayout(Schema.CDN, List.of(), List.of()), 1))
                         .trust()
                         .checkClientTrusted(shown, "EC"))
                 .hasMessageContaining("of cluster %s, but this is cluster %s", staging.id(), id);

@@ -10,6 +10,7 @@ import skycube.hub.fleet.ChangeOutcome.Refused;
 import skycube.hub.fleet.ChangeOutcome.Unsettled;
 import skycube.hub.links.LinkComponents;
 import skycube.wire.Fleet;
+import skycube.wire.FleetSettings;
 import skycube.wire.Session;
 import skycube.wire.TopologyRefusedException;
 import skycube.wire.vote.Quorum;
@@ -28,6 +29,9 @@ final class FleetChangeQueue {
     private static final long COMMAND_MILLIS = 8_000;
     private static final long ROLL_MILLIS = 500;
 
+    /** Finals wait during each vote, so a site that is heard but accepts nothing must not cause one after another. */
+    private static final long RETIREMENT_PAUSE_MILLIS = 10_000;
+
     /** Returns the fleet unchanged if it already is as asked. It may throw a {@link TopologyRefusedException}. */
     interface Edit {
         Fleet apply(Fleet fleet, long agreedBy, Now now);
@@ -42,6 +46,8 @@ final class FleetChangeQueue {
         boolean isProposed;
         /** Whether it was ever proposed, or was found in force. */
         boolean mayHold;
+
+        long proposedAt = Now.LONG_AGO;
         /** Why it was not proposed when it was last looked at. */
         String obstacle = "another change of the fleet is being decided";
 
@@ -164,7 +170,9 @@ final class FleetChangeQueue {
             Fleet next = change.edit.apply(fleet, time + AGREEMENT_MILLIS, now);
             if (next.equals(fleet)) {
                 change.mayHold = true;
-                return isStoredElsewhere(fleet) ? Optional.of(new Made()) : Optional.empty();
+                return isStoredElsewhere(fleet) && !mayBeUndoneByOpenVote(change, time, now)
+                        ? Optional.of(new Made())
+                        : Optional.empty();
             }
             if (change.isProposed && consent.takeRejection().orElse(null) instanceof String reason) {
                 return Optional.of(new Refused(reason));
@@ -179,6 +187,16 @@ final class FleetChangeQueue {
         } catch (TopologyRefusedException refusal) {
             return refuse(change, String.valueOf(refusal.getMessage()));
         }
+    }
+
+    /** A command that repeats the values in force may be meant to call off an earlier one, which can still be decided. */
+    private boolean mayBeUndoneByOpenVote(Change change, long time, Now now) {
+        return change.isCommand
+                && open.versions().stream().anyMatch(undecided -> {
+                    Fleet asked = change.edit.apply(undecided, time + AGREEMENT_MILLIS, now);
+                    return !FleetSettings.of(asked).equals(FleetSettings.of(undecided))
+                            || !asked.schema().equals(undecided.schema());
+                });
     }
 
     /** A refusal says that nothing changes. So it waits for the end of a vote that may be on this very change. */
@@ -198,6 +216,16 @@ final class FleetChangeQueue {
             return Optional.of(
                     "both hubs must agree and the other is out of reach. Bring it back, or replace or remove it in the"
                             + " topology. If this hub's topology has left it out already, the hub's status says why that has not removed it");
+        }
+        List<String> retiring = next.votersRetiringSoonerThanIn(fleet);
+        List<String> absent = links.voters().outOfReach(retiring, now);
+        if (!absent.isEmpty()) {
+            return Optional.of("a site must take part in its own retirement, or it would go on confirming records, and "
+                    + absent + " are out of reach. Bring them back, or write them off");
+        }
+        if (!retiring.isEmpty() && !change.isCommand && now.since(change.proposedAt) < RETIREMENT_PAUSE_MILLIS) {
+            return Optional.of(
+                    "the sites " + retiring + " did not accept their retirement in time, and will be asked again");
         }
         // A region holds from a time that this hub chooses, and one that lies far ahead would block all later changes.
         if (movesSite && !links.sites().time().isVouchedFor(now)) {
@@ -226,6 +254,7 @@ final class FleetChangeQueue {
         consent.propose(eligibility.update(next, now).succeeding(fleet, version), now);
         changes.forEach(each -> each.isProposed = each == change);
         change.mayHold = true;
+        change.proposedAt = now.elapsed();
         change.obstacle = "the sites have yet to vote on it";
     }
 

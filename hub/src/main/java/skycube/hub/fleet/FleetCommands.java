@@ -143,8 +143,14 @@ public final class FleetCommands {
                 && !links.catalogs().hasCatalogOf(site.name());
     }
 
+    void poll(Now now) {
+        pendingWriteOffs.forgetThoseOf(
+                site -> links.voters().isInReach(site, now) && links.catalogs().hasCatalogOf(site));
+        acceptDeclaredLosses(now);
+    }
+
     /** An operator who accepted a loss at the site need not accept it again here. */
-    void acceptDeclaredLosses(Now now) {
+    private void acceptDeclaredLosses(Now now) {
         for (SiteReceiver receiver : links.sites().active()) {
             String site = receiver.site().name();
             if (receiver.fork().filter(CountedLogPrefix.Fork::isDeclared).isPresent()

@@ -154,7 +154,7 @@ public final class FleetManager {
             } else if (isRequestSettled && !isHistoryNoted && isFleetConfirmed(isPatient, now)) {
                 settleRequest();
             }
-            commands.acceptDeclaredLosses(now);
+            commands.poll(now);
         }
 
         if (refusal.isPresent() && !isRequestSettled) {

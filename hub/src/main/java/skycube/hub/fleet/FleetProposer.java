@@ -41,6 +41,7 @@ final class FleetProposer {
     /** The highest ballot that a voter is known to have promised under the present version. */
     private Optional<Ballot> fence = Optional.empty();
 
+    private boolean hasRetiringSiteFailed;
     private long purposeSince;
     private long ableSince;
     private long pausedUntil = Now.LONG_AGO;
@@ -92,6 +93,10 @@ final class FleetProposer {
     /** Returns the next version once it is decided. */
     Optional<Fleet> poll(Now now) {
         followPurpose(now);
+        if (attempt != null && attempt.isStuckAtRetiringSite(now)) {
+            attempt = null;
+            hasRetiringSiteFailed = true;
+        }
         if ((open.isEmpty() && fence.isEmpty()) || !isAble(now)) {
             ableSince = now.elapsed();
         } else if (attempt == null
@@ -102,7 +107,7 @@ final class FleetProposer {
             fence = Optional.of(ballot);
             consent.onNewBallot();
             attempt = new PaxosRound(
-                    active.digest(), ballot, electorate(), claims::areKnownTo, links.voters(), parts.signer(), now);
+                    active, ballot, electorate(), claims::areKnownTo, links.voters(), parts.signer(), now);
         }
         if (attempt != null
                 && open.consent()
@@ -121,6 +126,7 @@ final class FleetProposer {
         if (!present.equals(purpose)) {
             fence = fence.filter(_ -> present.fleetDigest == purpose.fleetDigest);
             purpose = present;
+            hasRetiringSiteFailed = false;
             purposeSince = now.elapsed();
             attempt = null;
             ableSince = now.elapsed();
@@ -175,7 +181,7 @@ final class FleetProposer {
         if (open.state() == State.AGREED || (open.state() == State.CONSENTED && claims.areKnownTo(byVoter))) {
             Fleet next = open.newest()
                     .withVoting(open.newest().voters(), claims.collect(open.newest(), byVoter, open.consent(), now));
-            if (isInTime(next, now)) {
+            if (isInTime(next, now) && !hasRetiringSiteFailed) {
                 return next;
             }
         }

@@ -23,12 +23,19 @@ import skycube.wire.vote.FinalWindowClaims;
 /**
  * One ballot of Paxos on the successor of one version of the fleet. Its first phase fences that version, so that the voters
  * grant no more claims under it, and collects the claims that they hold. Its second has them accept the successor.
+ *
+ * <p>A site that the successor retires sooner accepts it before any other is asked to. So no ballot can decide on a retirement of which
+ * that site has not heard, and the site gives no receipt for a record that the retirement would leave uncounted.
  */
 final class PaxosRound {
     private static final long RESEND_MILLIS = 700;
     /** A voter's own claims are worth this wait, since assuming the worst of them can cost windows their finals. */
     private static final long PATIENCE_MILLIS = 2_000;
 
+    /** No final is made during a vote, so it waits no longer for one site. */
+    private static final long RETIRING_SITE_MILLIS = 3_000;
+
+    private final Fleet present;
     private final VoterLinks links;
     private final CatalogSigner signer;
     private final Electorate electorate;
@@ -41,12 +48,14 @@ final class PaxosRound {
     private final Set<String> accepting = new TreeSet<>();
     private Optional<FleetMotion> acceptedEarlier = Optional.empty();
     private Optional<Fleet> chosen = Optional.empty();
+    private List<String> acceptingFirst = List.of();
+    private long chosenAt;
     private VoteRequest request;
     private long sentAt = Now.LONG_AGO;
 
     /** @param knowAllClaims whether the voters that hold those claims are enough to know of every claim */
     PaxosRound(
-            long fleetDigest,
+            ActiveFleet active,
             Ballot ballot,
             Electorate electorate,
             Predicate<Map<String, FinalWindowClaims>> knowAllClaims,
@@ -57,7 +66,8 @@ final class PaxosRound {
         this.signer = signer;
         this.knowAllClaims = knowAllClaims;
         this.electorate = electorate;
-        fence = signer.sign(FleetMotion.unsigned(fleetDigest, ballot, Optional.empty()));
+        present = active.get();
+        fence = signer.sign(FleetMotion.unsigned(active.digest(), ballot, Optional.empty()));
         request = new VoteRequest.Fence(ballot.nonce(), fence);
         beganAt = now.elapsed();
     }
@@ -73,7 +83,8 @@ final class PaxosRound {
             return;
         }
         if (chosen.isPresent()) {
-            accepting.add(site);
+            boolean isOthersTurn = accepting.add(site) && acceptingFirst.contains(site) && !awaitsRetiringSite();
+            sentAt = isOthersTurn ? Now.LONG_AGO : sentAt;
         } else if (vote.accepted().map(this::isGenuine).orElse(true)) {
             fenced.put(site, vote.claims());
             acceptedEarlier = List.of(acceptedEarlier, vote.accepted()).stream()
@@ -91,6 +102,10 @@ final class PaxosRound {
     Optional<Fleet> poll(Function<Map<String, FinalWindowClaims>, Fleet> choice, BooleanSupplier mayOverride, Now now) {
         if (chosen.isEmpty() && hasHeardEnough(now) && isDecidedBy(fenced.keySet(), mayOverride)) {
             chosen = acceptedEarlier.flatMap(FleetMotion::next).or(() -> Optional.of(choice.apply(fenced)));
+            chosenAt = now.elapsed();
+            acceptingFirst = acceptedEarlier.isPresent()
+                    ? List.of()
+                    : chosen.orElseThrow().votersRetiringSoonerThanIn(present);
             request = new VoteRequest.Accept(
                     request.id() + 1, signer.sign(FleetMotion.unsigned(fence.fleetDigest(), ballot(), chosen)));
             sentAt = Now.LONG_AGO;
@@ -100,6 +115,15 @@ final class PaxosRound {
             awaited(now).forEach(voter -> links.send(voter, request, now));
         }
         return chosen.filter(_ -> isDecidedBy(accepting, mayOverride));
+    }
+
+    /** Whether a site has failed to accept its own retirement in time. Only another ballot can then end the vote. */
+    boolean isStuckAtRetiringSite(Now now) {
+        return awaitsRetiringSite() && now.since(chosenAt) >= RETIRING_SITE_MILLIS;
+    }
+
+    private boolean awaitsRetiringSite() {
+        return !accepting.containsAll(acceptingFirst);
     }
 
     /** A voter that stays is waited for even if it is out of reach, since this hub may have only just started. */
@@ -117,9 +141,10 @@ final class PaxosRound {
 
     private List<String> awaited(Now now) {
         Set<String> replied = chosen.isPresent() ? accepting : fenced.keySet();
-        return electorate.voters().stream()
-                .filter(voter -> !replied.contains(voter) && links.isInReach(voter, now))
-                .toList();
+        return (awaitsRetiringSite() ? acceptingFirst : electorate.voters())
+                .stream()
+                        .filter(voter -> !replied.contains(voter) && links.isInReach(voter, now))
+                        .toList();
     }
 
     private boolean isGenuine(FleetMotion accepted) {

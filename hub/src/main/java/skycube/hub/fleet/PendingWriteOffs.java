@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import skycube.cube.Now;
 
 /**
@@ -19,6 +20,11 @@ final class PendingWriteOffs {
 
     void add(String site, long from, Now now) {
         bySite.put(site, new Request(from, now.elapsed()));
+    }
+
+    /** A site that has come back was not lost, and its next outage is no reason to write it off. */
+    void forgetThoseOf(Predicate<String> isBack) {
+        bySite.keySet().removeIf(isBack);
     }
 
     /** Says in the outcome of the request of that time if it stays noted. A request that is settled does not. */

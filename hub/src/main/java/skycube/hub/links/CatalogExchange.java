@@ -26,11 +26,18 @@ public final class CatalogExchange {
     private final Connections connections;
     private final PeerHub peer;
     private final SiteReceiverRegistry sites;
+    private final SiteAdmission admission;
     private final CatalogEntryVerifier entryCheck;
     /** The session on which the other hub last finished telling what it has heard of the sites' logs. */
     private @Nullable Session logsHeardOn;
 
-    CatalogExchange(HubDependencies parts, Connections connections, SiteReceiverRegistry sites, WorkerPool workerPool) {
+    CatalogExchange(
+            HubDependencies parts,
+            Connections connections,
+            SiteReceiverRegistry sites,
+            SiteAdmission admission,
+            WorkerPool workerPool) {
+        this.admission = admission;
         this.connections = connections;
         this.sites = sites;
         peer = connections.peer();
@@ -91,9 +98,11 @@ public final class CatalogExchange {
     public List<SignedEntry> provedEntries(Catalog catalog, BiPredicate<String, Catalog.Entry> isGivenUp, Now now) {
         List<Session> ofSites =
                 connections.siteSessions().stream().map(SiteSession::session).toList();
-        return Stream.concat(
+        return Stream.of(
                         Stream.ofNullable(peer.session()).flatMap(session -> session.unstored().stream()),
-                        entryCheck.provedNews(ofSites, catalog, isGivenUp, now).stream())
+                        entryCheck.provedNews(ofSites, catalog, isGivenUp, now).stream(),
+                        admission.takeProvedFleets().stream())
+                .flatMap(entries -> entries)
                 .toList();
     }
 

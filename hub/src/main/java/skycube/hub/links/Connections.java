@@ -84,6 +84,10 @@ public final class Connections {
                 Stream.ofNullable(peer.session()), siteSessions().stream().map(SiteSession::session));
     }
 
+    boolean hasSessionOn(Connection connection) {
+        return byConnection.containsKey(connection);
+    }
+
     /** The session on a site's connection. Its first message opens it. */
     SiteSession siteSessionOn(Connection from, Catalog catalog, Now now) {
         return byConnection.computeIfAbsent(from, _ -> {

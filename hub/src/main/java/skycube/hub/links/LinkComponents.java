@@ -31,14 +31,15 @@ public final class LinkComponents implements LinkState {
         codec = parts.codec();
         sites = new SiteReceiverRegistry(parts, windowStore, start);
         connections = new Connections(parts);
-        catalogs = new CatalogExchange(parts, connections, sites, workerPool);
+        var admission = new SiteAdmission(parts, sites);
+        catalogs = new CatalogExchange(parts, connections, sites, admission, workerPool);
         membership = new Membership(parts, windowStore, sites, connections, catalogs, start);
         voters = new VoterLinks(connections, sites);
         tails = new TailRoutes(connections, sites);
         witnesses = new LogWitnessCoordinator(parts.store(), sites, voters, Math.floorMod(start.wall(), 1 << 27));
         intake = new FrameIntake(parts, windowStore, workerPool, sites, connections, membership, witnesses);
         flowController = new FlowController(parts.capacity(), intake.pace(), windowStore, sites, connections, catalogs);
-        router = new MessageRouter(parts, sites, connections, catalogs, membership, intake, voters);
+        router = new MessageRouter(parts, sites, connections, catalogs, membership, intake, voters, admission);
         lastHeard = new LastHeardStore(parts.store());
     }
 
@@ -110,7 +111,7 @@ public final class LinkComponents implements LinkState {
     }
 
     public void onClose(Connection connection, Now now) {
-        connections.onClose(connection, now);
+        router.onClose(connection, now);
     }
 
     /**

@@ -45,6 +45,7 @@ final class MessageRouter {
     private final Membership membership;
     private final FrameIntake intake;
     private final VoterLinks voters;
+    private final SiteAdmission admission;
     private final LogThrottle hangUps = new LogThrottle();
 
     MessageRouter(
@@ -54,7 +55,9 @@ final class MessageRouter {
             CatalogExchange catalogs,
             Membership membership,
             FrameIntake intake,
-            VoterLinks voters) {
+            VoterLinks voters,
+            SiteAdmission admission) {
+        this.admission = admission;
         this.parts = parts;
         this.sites = sites;
         this.connections = connections;
@@ -84,8 +87,13 @@ final class MessageRouter {
                 LOG.warn("Hanging up on {}: {}", from.peer(), e.getMessage());
             }
             from.close();
-            connections.onClose(from, now);
+            onClose(from, now);
         }
+    }
+
+    void onClose(Connection connection, Now now) {
+        admission.onClose(connection);
+        connections.onClose(connection, now);
     }
 
     private void fromPeer(Connection from, Message message, Catalog catalog, AnswerMessageListener listener, Now now) {
@@ -106,10 +114,25 @@ final class MessageRouter {
             from.close(); // A removed hub learns why when it asks.
             return;
         }
-        if (sites.find(from.peer()).isEmpty()
-                && parts.layout().site(from.peer()).isEmpty()) {
-            throw new CorruptException("it is neither a site nor the other hub of this cluster");
+        if (message instanceof FleetMessage.FleetWanted && !admission.admits(from.peer(), now)) {
+            from.send(MessageCodec.encode(fleetIn(catalog)));
+        } else if (!connections.hasSessionOn(from) && !admission.admits(from.peer(), now)) {
+            requireOwnCertificate(from, message);
+            admission.onMessageOfOutsider(from, message, catalog, now);
+        } else if (admission.wasTurnedAway(from)) {
+            from.close();
+            onClose(from, now);
+        } else {
+            fromAdmittedSite(from, message, catalog, listener, now);
         }
+    }
+
+    private static Message fleetIn(Catalog catalog) {
+        return new CatalogMessage.Definitions(catalog.signedFleet().stream().toList(), true);
+    }
+
+    private void fromAdmittedSite(
+            Connection from, Message message, Catalog catalog, AnswerMessageListener listener, Now now) {
         SiteSession site = connections.siteSessionOn(from, catalog, now);
         requireOwnCertificate(from, message);
         if (!isForSession(site.session(), message, now)) {
@@ -133,12 +156,7 @@ final class MessageRouter {
     private void onSiteMessage(
             SiteSession from, Message message, Catalog catalog, AnswerMessageListener listener, Now now) {
         switch (message) {
-            case FleetMessage.FleetWanted _ ->
-                from.session()
-                        .send(
-                                new CatalogMessage.Definitions(
-                                        catalog.signedFleet().stream().toList(), true),
-                                now);
+            case FleetMessage.FleetWanted _ -> from.session().send(fleetIn(catalog), now);
             case EncodedFrame frame -> onFrame(from, frame, now);
             case FrameMessage.RenewalOffer(var chain) ->
                 sites.find(from.site()).ifPresent(site -> intake.renewals().onOffer(site, chain, now));

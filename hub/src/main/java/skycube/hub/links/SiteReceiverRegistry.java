@@ -38,7 +38,7 @@ public final class SiteReceiverRegistry {
     private final ViewMeters allMeters = new ViewMeters();
     private Fleet fleet;
     private volatile Set<String> voters = Set.of();
-    private volatile Set<String> leaving = Set.of();
+    private Set<String> leaving = Set.of();
     private boolean hasCaughtUp;
 
     SiteReceiverRegistry(HubDependencies parts, WindowStore windowStore, Now start) {
@@ -137,7 +137,7 @@ public final class SiteReceiverRegistry {
         leaving = all().stream()
                 .map(SiteReceiver::site)
                 .filter(site ->
-                        site.until() != Long.MAX_VALUE && site.writeOff().isEmpty() && !hasStopped.test(site))
+                        (site.until() != Long.MAX_VALUE || site.writeOff().isPresent()) && !hasStopped.test(site))
                 .map(FleetSite::name)
                 .collect(Collectors.toUnmodifiableSet());
         for (SiteReceiver receiver : List.copyOf(active())) {
@@ -171,8 +171,8 @@ public final class SiteReceiverRegistry {
         return voters.contains(site);
     }
 
-    /** Whether the site still votes, or is retiring and owes a window. Any thread may ask. */
-    public boolean isStillNeeded(String site) {
+    /** Whether the site still votes, or is leaving and owes a window. */
+    boolean isStillNeeded(String site) {
         return isVoter(site) || leaving.contains(site);
     }
 

@@ -112,7 +112,7 @@ class ForgedFleetTest {
         var forger = new Forger(new Fleet(1L << 40, 0, withoutLevels, List.of(), List.of(), 1, genuine.history()));
         NodeSetup east = NodeSetup.open(topology, Identity.Role.HUB, "east", folder.resolve("forger"), null);
         try (var loop = new LinkLoop();
-                var _ = new LinkListener(loop, topology.hub("east").link(), east.linkTls(() -> genuine, _ -> false))) {
+                var _ = new LinkListener(loop, topology.hub("east").link(), east.linkTls(() -> genuine))) {
             loop.start(forger);
             forger.stored.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
         }

@@ -1,0 +1,28 @@
+# A site that was retired while cut off went on confirming records
+
+**Found** by an independent test of the operator's procedures.
+
+**How it showed.** `apply site` gave a cut-off site an `until`. The site confirmed 370 records, and the finals counted 90.
+
+**Cause.** Any quorum could retire a site, and the site judged by the last fleet that it had heard of.
+
+| option | verdict |
+| --- | --- |
+| Require the site to be in reach | A site seems so for 7 s after a cut |
+| Reply 200 only once the site has stored the new version | The 503 leaves the retirement in force, and the receipts as wrong |
+| Require its vote in every ballot | A value that others have accepted must be decided without it, or its loss stops all finals |
+| **It accepts first** | Chosen |
+
+**Fix.** A ballot that chooses an earlier `until` asks the other voters only once that site has accepted. So whatever a later ballot finds accepted, the site has in its log. While the site holds such an undecided version,
+it refuses batches with records from that `until` on. If it does not accept within 3 s, another ballot ends the vote.
+
+**Cost.** One more round trip. A site that is out of reach cannot be retired, only written off.
+
+**What remains.** If one edited file retires several sites, and one of them is cut off between the others' acceptance and its own, the version is decided without it. `apply site` retires one at a time.
+
+**Tests.** `SiteStandingTest.aSiteIsRetiredOnlyWhileItIsInReach`, `aSiteThatIsCutOffDuringTheVoteIsNotRetiredAndFinalsGoOn`, and `FleetStandingCheckTest`.
+
+## Two leads of the same test
+
+- A command that repeated the values in force got 200 while a vote on other values was open, so it did not call that off. It now waits for the vote: `SiteStandingTest.theTimesInForceAreNotConfirmedWhileAVoteOnOthersIsOpen`.
+- A write-off that got 503 stayed noted after its site had returned, and a second outage could carry it out. It is now forgotten: `aWriteOffThatStayedNotedIsForgottenOnceItsSiteIsBack`.

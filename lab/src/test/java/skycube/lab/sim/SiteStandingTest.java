@@ -1,0 +1,128 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.COUNT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.fleet.ChangeOutcome;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.wire.Catalog;
+import skycube.wire.FleetSite;
+import skycube.wire.VoteRequest;
+
+/** A site learns where it stands in the fleet, so that it confirms no record which no final would count. */
+@Execution(CONCURRENT)
+class SiteStandingTest {
+    private final LostMotions motions = new LostMotions();
+    private final TwoHubs hubs = new TwoHubs(motions);
+
+    @Test
+    void aSiteIsRetiredOnlyWhileItIsInReach() {
+        hubs.separate("s2", "east", "west");
+        hubs.run(20);
+        assertThat(retireS2(at(300))).asString().contains("nothing has changed", "its own retirement");
+
+        hubs.join("s2", "east", "west");
+        hubs.run(20);
+        assertThat(retireS2(at(300))).isInstanceOf(ChangeOutcome.Made.class);
+    }
+
+    @Test
+    void aSiteThatIsCutOffDuringTheVoteIsNotRetiredAndFinalsGoOn() {
+        hubs.put(EAST, "rest", COUNT + " WHERE site <> 's2'");
+        var isCut = new AtomicBoolean();
+        hubs.world().network().addTap((_, _, bytes, _) -> {
+            if (LostMotions.requestIn(bytes).orElse(null) instanceof VoteRequest.Fence && !isCut.getAndSet(true)) {
+                hubs.separate("s2", "east", "west");
+            }
+        });
+
+        assertThat(retireS2(at(300))).isInstanceOf(ChangeOutcome.Unsettled.class);
+        hubs.runUntil(70);
+
+        assertThat(s2().until()).isEqualTo(Long.MAX_VALUE);
+        assertThat(hubs.isFinal(WEST, "rest", 50)).isTrue();
+    }
+
+    @Test
+    void theTimesInForceAreNotConfirmedWhileAVoteOnOthersIsOpen() {
+        retireS2(at(300));
+        motions.lose(VoteRequest.Fence.class);
+        retireS2(at(400));
+        hubs.stopSite(0);
+        hubs.stopSite(1);
+        hubs.run(20);
+
+        assertThat(retireS2(at(300))).isInstanceOf(ChangeOutcome.Unsettled.class);
+    }
+
+    @Test
+    void aSiteThatNoHubsFileListsHearsOfItsWriteOffAndOfNoNewQuery() {
+        for (int hub : List.of(EAST, WEST)) {
+            hubs.machine(hub).kill();
+            hubs.machine(hub).setFile(TopologyEdits.without(hubs.world().layout(), "s2"));
+            hubs.machine(hub).start();
+        }
+        hubs.separate("s2", "east", "west");
+        hubs.run(20);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s2", at(15), now));
+        hubs.put(EAST, "later", COUNT);
+        hubs.run(20);
+
+        hubs.join("s2", "east", "west");
+        hubs.run(20);
+
+        Catalog atSite = hubs.world().sites().getLast().catalog();
+        assertThat(atSite.fleet()).contains(hubs.hub(EAST).fleet());
+        assertThat(atSite.live()).isEmpty();
+    }
+
+    @Test
+    void anEmptiedHubCatchesUpFromASiteThatItsFileLacks() {
+        hubs.put(EAST, "all", COUNT);
+        hubs.cut(WEST, "east", "s0", "s1");
+        hubs.machine(WEST).setFile(TopologyEdits.without(hubs.world().layout(), "s2"));
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        hubs.run(30);
+
+        assertThat(hubs.machine(WEST).serving().flatMap(hub -> hub.query("all")))
+                .isPresent();
+    }
+
+    @Test
+    void aWriteOffThatStayedNotedIsForgottenOnceItsSiteIsBack() {
+        List<String> sites = List.of("s0", "s1", "s2");
+        sites.forEach(site -> hubs.separate(site, "east", "west"));
+        hubs.run(20);
+        assertThat(writeOff("s2")).asString().contains("stays noted");
+        sites.forEach(site -> hubs.join(site, "east", "west"));
+        hubs.run(20);
+        List.of("s1", "s2").forEach(site -> hubs.separate(site, "east", "west"));
+        List.of(EAST, WEST).forEach(hub -> hubs.cut(hub, "s0"));
+        hubs.run(20);
+
+        writeOff("s0");
+        writeOff("s1");
+
+        assertThat(s2().writeOff()).isEmpty();
+    }
+
+    private ChangeOutcome writeOff(String site) {
+        return hubs.call(EAST, (hub, now) -> hub.writeOff(site, at(15), now));
+    }
+
+    private ChangeOutcome retireS2(long until) {
+        return hubs.call(EAST, (hub, now) -> hub.putSite(s2().withTimes(s2().since(), until), now));
+    }
+
+    private FleetSite s2() {
+        return hubs.hub(EAST).fleet().site("s2").orElseThrow();
+    }
+}
