@@ -9,6 +9,7 @@
 | A token deleted another's query that had just been added at the other hub | The owner was checked before the hub had asked for news | It is checked on the query that is about to be deleted. A lookup whose owner changes during that wait is 503 |
 
 [An earlier design](wrong-answers-at-hubs.md#a-repeated-delete) of the first fix replied 503. The client would then have repeated the request after the hubs had met, and hit the older query. A 409 ends its tries.
+That was not enough: the simulator loses replies, and its seeds 18, 23, 83 and 93 deleted the older query, which took the name while the request waited. So the hub first stores which query the request was meant for.
 
 **Cost.** A job that replaces a query by name must send `?id=`. Nothing tells its nightly DELETE from a late repeat of the last one.
 

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.model.DeletionResult;
+import skycube.hub.model.Store;
 import skycube.wire.QueryDefinition;
 
 /** Deletes standing queries. A DELETE that a client repeats must not hit a newer query of the same name. */
@@ -19,8 +20,10 @@ public final class QueryDeleter {
     private final HubCatalogStore catalogStore;
 
     private final Supplier<Now> polledAt;
+    private final NamedDeletionTargets namedTargets;
 
-    public QueryDeleter(CatalogWriter writer, HubCatalogStore catalogStore, Supplier<Now> polledAt) {
+    public QueryDeleter(CatalogWriter writer, HubCatalogStore catalogStore, Store store, Supplier<Now> polledAt) {
+        namedTargets = new NamedDeletionTargets(store);
         this.writer = writer;
         this.catalogStore = catalogStore;
 
@@ -33,6 +36,9 @@ public final class QueryDeleter {
         QueryDefinition known = targetOf(name, id);
         if (known != null && (id.isPresent() || writer.upToDateCheck().wasSharedWithOtherHub(known))) {
             return deleteAsKnown(name, id, mayDelete, now);
+        }
+        if (known != null) {
+            namedTargets.note(name, known.id(), catalogStore.byName()::containsKey);
         }
         // The other hub may just have added the query, or have given its name to another.
         DeletionResult inDoubt = known == null ? DeletionResult.UNCONFIRMED : DeletionResult.AMBIGUOUS;
@@ -97,9 +103,10 @@ public final class QueryDeleter {
         return name.split("~", 2)[0];
     }
 
-    /** Whether a query was ever deleted under that name. Nothing tells a late repeat of that request from a new one. */
+    /** Whether a DELETE of that name was ever meant for another query. Nothing tells a late repeat of it from a new request. */
     private boolean mayRepeatAnotherDeletion(String name, QueryDefinition holder) {
         return !catalogStore.names().deletedAs(name).isEmpty()
+                || namedTargets.isMeantForAnother(name, holder.id())
                 || (holder.priorDeletions() > 0 && holder.name().equals(name));
     }
 

@@ -11,6 +11,7 @@ public enum StoreTable {
     DEFINITIONS('q'),
     DELETED_IDS('Q'),
     CATALOG_REPLIES('c'),
+    NAMED_DELETIONS('d'),
     VETTED_SITES('V'),
 
     // The totals of windows that are not final, and how far each site has reported.

@@ -107,7 +107,7 @@ class MissedChangeTest {
         hubs.separate("west", "s0", "s1", "s2");
         hubs.run(20);
         hubs.machine(EAST).kill();
-        hubs.machine(EAST).setFile(TopologyEdits.withUntil(hubs.machine(EAST).file(), "s2", at(600)));
+        hubs.machine(EAST).setFile(TopologyEdits.withUntil(hubs.machine(EAST).file(), "s1", at(600)));
         hubs.machine(EAST).start();
         hubs.run(30);
         assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(2);

@@ -95,10 +95,14 @@ class QueryNamesTest {
 
         assertThat(delete(WEST, "q")).isEqualTo(AMBIGUOUS);
         assertThat(delete(EAST, "q")).isEqualTo(AMBIGUOUS);
-        assertThat(delete(WEST, "q", idAt(WEST))).isEqualTo(DELETED);
-
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
         hubs.reconnect(EAST);
-        assertBothList("q~ " + SECOND);
+
+        assertThat(delete(EAST, "q"))
+                .as("now that the name is the older query's")
+                .isEqualTo(AMBIGUOUS);
+        assertBothList("q " + FIRST, "q~ " + SECOND);
     }
 
     @Test
