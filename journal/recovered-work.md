@@ -14,9 +14,10 @@ wanted, and its features and speed work were not.
 | kept: fixes | open answers that fell; a final's only copy discarded; stalled finals; an edit that was called refused; a text that fails for every record; sites named too late | [answers-that-fell-at-one-hub](answers-that-fell-at-one-hub.md), [causes-of-failing-seeds](causes-of-failing-seeds.md), [refusal-during-a-vote](refusal-during-a-vote.md), [more-questions](more-questions.md) |
 | kept: for a time limit | the election after a leader's process ends; shorter holds in a flood | [upgrades](upgrades.md), [fresh-in-a-flood](fresh-in-a-flood.md) |
 | kept: no change of behaviour | class names, comments, the manual, the console's pictures | [class-names](class-names.md) |
-| kept: it shares its files with those renamings | panes that panels share; two savings of bytes; a top list's unwatched histograms; the lookup of keys by hash; the console's list of many sites | [dashboard-speed](dashboard-speed.md), [operators-bytes-again](operators-bytes-again.md) |
+| kept: it shares its files with those renamings | panes that panels share; a pause that ends a round of reports; the lookup of keys by hash; the console's list of many sites | [dashboard-speed](dashboard-speed.md), [operators-bytes-again](operators-bytes-again.md) |
 | taken out | PostgreSQL's functions, DISTINCT ON, `any_value`, picking subqueries, SEMI and ANTI joins, and the further hints in refusals | [more-questions](more-questions.md) |
 | taken out | the ports' warm-up | [dashboard-speed](dashboard-speed.md) |
 | taken out | tails that windows share | [shared-tails](shared-tails.md) |
+| taken out | cells that are coded as the sum of two others; a top list's unwatched histograms | [mixed-releases-lose-sites](mixed-releases-lose-sites.md) |
 
-The commit after ace37b75 has the code of all three. Figures in those entries, and in [three-versions](three-versions.md) and [sixty-sites-third-run](sixty-sites-third-run.md), may have been measured with it.
+The commit after ace37b75 has the code of all of it. Figures in those entries, and in [three-versions](three-versions.md) and [sixty-sites-third-run](sixty-sites-third-run.md), may have been measured with it.

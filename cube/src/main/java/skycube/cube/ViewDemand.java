@@ -11,7 +11,6 @@ import java.util.OptionalLong;
  * @param depth about how many of the largest groups the query shows, as a first guess until the hub steers
  * @param listsAll whether every group is wanted once a window is sealed
  * @param reachMillis a new chain also reports the windows that were sealed up to this long ago, together with the open ones
- * @param wantsOnlyWatchedHistograms whether a count will do for the histograms of a group that the hub does not watch
  * @param partOf the query, if that has several parts. Its answers are exact only if all their views are reported from one cut
  */
 public record ViewDemand(
@@ -24,7 +23,6 @@ public record ViewDemand(
         int depth,
         boolean listsAll,
         long reachMillis,
-        boolean wantsOnlyWatchedHistograms,
         OptionalLong partOf) {
     /** A window that ended less than this ago may have batches that no hub has heard of. */
     private static final long JUST_ENDED_MILLIS = 45_000;
@@ -38,7 +36,7 @@ public record ViewDemand(
             boolean whole,
             int depth,
             boolean listsAll) {
-        this(id, view, windows, until, refreshMillis, whole, depth, listsAll, 0, false, OptionalLong.empty());
+        this(id, view, windows, until, refreshMillis, whole, depth, listsAll, 0, OptionalLong.empty());
     }
 
     /** The same for those panes of its windows. */
@@ -53,28 +51,12 @@ public record ViewDemand(
                 depth,
                 listsAll,
                 windows.length() + JUST_ENDED_MILLIS,
-                false,
                 partOf);
-    }
-
-    public ViewDemand withOnlyWatchedHistograms() {
-        return new ViewDemand(
-                id, view, windows, until, refreshMillis, whole, depth, listsAll, reachMillis, true, partOf);
     }
 
     public ViewDemand asPartOf(long query) {
         return new ViewDemand(
-                id,
-                view,
-                windows,
-                until,
-                refreshMillis,
-                whole,
-                depth,
-                listsAll,
-                reachMillis,
-                wantsOnlyWatchedHistograms,
-                OptionalLong.of(query));
+                id, view, windows, until, refreshMillis, whole, depth, listsAll, reachMillis, OptionalLong.of(query));
     }
 
     /** A demand that has no end, under the view's own id. */

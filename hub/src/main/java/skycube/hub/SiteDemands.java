@@ -28,9 +28,6 @@ public final class SiteDemands {
     /** A listing must show each group that has 0.02% of the records, and there can be this many of them. */
     static final int LISTING_DEPTH = 5_000;
 
-    /** A hub watches every row of a top list of up to this length. */
-    private static final int MAX_WATCHED_DEPTH = 200;
-
     /** A site that is asked for log lines looks this often whether it has sealed their span. */
     private static final long LISTING_REFRESH_MILLIS = 1_000;
 
@@ -115,11 +112,6 @@ public final class SiteDemands {
         int depth = plan.limit().orElse(plan.listsAll() ? LISTING_DEPTH : 100);
         var demand =
                 new ViewDemand(id, view, windows, until, definition.refreshMillis(), whole, depth, plan.listsAll());
-        boolean showsFewPercentiles = plan.onlyShowsPercentiles()
-                && depth <= MAX_WATCHED_DEPTH
-                && !view.keys().isEmpty();
-        return SlidingPanePolicy.of(definition, plan)
-                .map(demand::byPanes)
-                .orElse(showsFewPercentiles ? demand.withOnlyWatchedHistograms() : demand);
+        return SlidingPanePolicy.of(definition, plan).map(demand::byPanes).orElse(demand);
     }
 }

@@ -120,16 +120,6 @@ record CompiledPlan(
     }
 
     @Override
-    public boolean onlyShowsPercentiles() {
-        return !percentiles.isEmpty()
-                && limit.isPresent()
-                && !having.usesPercentile()
-                && orderBy.stream()
-                        .noneMatch(sort -> sort.value() instanceof TypedNumber number
-                                && number.term().usesPercentile());
-    }
-
-    @Override
     public boolean hasOrderBy() {
         return !orderBy.isEmpty();
     }

@@ -132,9 +132,6 @@ public interface Plan {
 
     boolean hasOrderBy();
 
-    /** Whether it is a top list with percentiles on which neither HAVING nor the order depends. */
-    boolean onlyShowsPercentiles();
-
     /** Whether a row can be there only for want of records, as under {@code HAVING count(*) < 100}. */
     boolean hasUpperLimit();
 

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import skycube.cube.View;
 import skycube.hub.evidence.GroupExclusionCheck;
@@ -127,13 +126,6 @@ public record DecidingGroups(
         return new DecidingGroups(candidates, withinNameBytes(groups, watch), blur, limit, false);
     }
 
-    /** Tests whether a top list's row has all its totals, but its histograms only as counts, since nobody has watched it yet. */
-    static IntPredicate lackingHistograms(Plan plan, BoundedGroups groups) {
-        return plan.onlyShowsPercentiles()
-                ? row -> PercentileBandPlanner.missesBands(plan, groups, IntStream.of(row))
-                : _ -> false;
-    }
-
     /** The others will be ruled out as the caps fall. Asking for them batch after batch would keep the caps from crossing. */
     private static IntStream leadersAmong(int[] candidates, int[] leaders) {
         var leading = new IntOpenHashSet(leaders);
@@ -155,9 +147,7 @@ public record DecidingGroups(
                     ? Blur.WIDE
                     : Blur.SLIGHT;
         }
-        return Arrays.stream(leaders)
-                        .anyMatch(
-                                lackingHistograms(plan, groups).or(row -> groups.low()[0][row] < groups.high()[0][row]))
+        return Arrays.stream(leaders).anyMatch(row -> groups.low()[0][row] < groups.high()[0][row])
                 ? Blur.SLIGHT
                 : Blur.NONE;
     }

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import skycube.cube.Fold;
 import skycube.cube.GroupKey;
 import skycube.hub.evidence.BoundsMerger;
@@ -17,10 +16,7 @@ import skycube.sql.Plan;
 import skycube.sql.Result;
 import skycube.wire.SendThreshold;
 
-/**
- * Turns one plan's {@link DecidingGroups} in an open window into a {@link Wish} for each site: what that site should
- * send in its next reports.
- */
+/** Turns one plan's focus in an open window into what it wishes of each site's coming reports. */
 public final class OpenWindowSteering {
     /** What the sites can do so that a ranking is of use before it must be shown. */
     public enum Haste {
@@ -34,9 +30,7 @@ public final class OpenWindowSteering {
     }
 
     /**
-     * What one plan wants of one site's reports.
-     *
-     * @param sieves if empty, the site chooses its own
+     * @param sieves empty leaves it to the site
      * @param records how many the wish was drawn from, which says how far to trust its send thresholds
      * @param inexact those of the watched groups that the site has not kept current
      * @param withholds whether the site withholds anything now
@@ -58,16 +52,7 @@ public final class OpenWindowSteering {
         }
 
         Wish of(SiteContribution site, List<GroupKey> notCurrent) {
-            return new Wish(
-                    plan,
-                    windowId,
-                    sieves,
-                    records,
-                    watch,
-                    notCurrent,
-                    site.caps() != null || !notCurrent.isEmpty(),
-                    awaited,
-                    ahead);
+            return new Wish(plan, windowId, sieves, records, watch, notCurrent, site.caps() != null, awaited, ahead);
         }
     }
 
@@ -112,7 +97,7 @@ public final class OpenWindowSteering {
         boolean passes = gate.passes(
                 byPanel,
                 panels.stream().mapToLong(OpenWindowSteering::withholdingIn).sum());
-        return bySite(panels, byPanel, passes, inexactOf(plan, evidence, focus));
+        return bySite(panels, byPanel, passes, inexactOf(evidence, focus));
     }
 
     private static Map<String, Wish> bySite(
@@ -178,19 +163,17 @@ public final class OpenWindowSteering {
     }
 
     /** A site that is pressed is left out: it has its orders, and no room for them. */
-    private static Map<String, List<GroupKey>> inexactOf(Plan plan, BoundsMerger evidence, DecidingGroups focus) {
+    private static Map<String, List<GroupKey>> inexactOf(BoundsMerger evidence, DecidingGroups focus) {
         var bySite = new HashMap<String, List<GroupKey>>();
         BoundedGroups groups = evidence.groups();
-        IntPredicate lacksDetail = DecidingGroups.lackingHistograms(plan, groups);
         Arrays.stream(focus.watch())
-                .filter(row -> groups.low()[0][row] < groups.high()[0][row] || lacksDetail.test(row))
+                .filter(row -> groups.low()[0][row] < groups.high()[0][row])
                 .limit(MOST_REMINDERS)
                 .forEach(row -> {
-                    boolean concernsAll = lacksDetail.test(row);
                     for (SiteContribution contribution : evidence.contributions(row)) {
                         if (!contribution.isPressed()
                                 && contribution.siteTotals() instanceof SiteTotals siteTotals
-                                && (concernsAll || !siteTotals.isExact(evidence.windowRow(row)))) {
+                                && !siteTotals.isExact(evidence.windowRow(row))) {
                             bySite.computeIfAbsent(contribution.site(), _ -> new ArrayList<>())
                                     .add(evidence.name(row));
                         }

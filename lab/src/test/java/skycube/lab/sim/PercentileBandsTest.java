@@ -47,15 +47,6 @@ class PercentileBandsTest {
                         15)));
     }
 
-    @Test
-    void aRankingThatNeedsEveryGroupTakesOnlyTheHistogramsThatItShows() {
-        long withoutPercentile =
-                bytesOf(QueryModel.by("domain", SelectedValue.MEAN).first(3, QueryModel.Order.ASC));
-        long allHistograms = bytesOf(FASTEST.first(300, QueryModel.Order.ASC)) - withoutPercentile;
-
-        assertThat(bytesOf(FASTEST) - withoutPercentile).isLessThan(allHistograms / 2);
-    }
-
     private static long bytesOf(QueryModel query) {
         Scenario usual = Scenario.of(1);
         var load = new TrafficSettings(1_000, 100, 0.3, false, usual.load().floodNameBytes());

@@ -16,10 +16,7 @@ import skycube.wire.OrderMessage.Steer;
 import skycube.wire.PercentileBands;
 import skycube.wire.SendThreshold;
 
-/**
- * Says which groups a site sends for one view's windows of one length. The queries' demands decide at first, and later
- * the hub's orders.
- */
+/** What is wanted of one view's windows of one length: first by the queries' demands, then as the hub steers. */
 final class SendPolicy {
 
     /** A band begins one or two such steps below a threshold, so that it seldom has to follow it. */
@@ -30,7 +27,6 @@ final class SendPolicy {
     private List<SendThreshold> sieves = List.of();
     private boolean whole;
     private boolean listsAll;
-    private boolean wantsOnlyWatchedHistograms;
     private int depth;
 
     /** @param bands those of the whole view, whose windows share their blocks */
@@ -43,21 +39,20 @@ final class SendPolicy {
         if (bands.isEnabled()) {
             return Detail.MAX_GROUPS;
         }
-        return bands.areWindowsApart() && !bandsOfUnwatched(shape).equals(PercentileBands.ALL) ? Steer.MAX_WATCHED : 0;
+        return bands.areWindowsApart() && !highBuckets(shape).equals(PercentileBands.ALL) ? Steer.MAX_WATCHED : 0;
     }
 
     Function<GroupKey, PercentileBands> bandsByGroup(ViewShape shape) {
         if (bands.isEnabled()) {
             return bands::of;
         }
-        PercentileBands others = bandsOfUnwatched(shape);
-        return group -> watched.contains(group) ? PercentileBands.ALL : others;
+        PercentileBands high = highBuckets(shape);
+        return group -> watched.contains(group) ? PercentileBands.ALL : high;
     }
 
     void demand(List<ViewDemand> demands) {
         whole = demands.stream().anyMatch(ViewDemand::whole);
         listsAll = demands.stream().anyMatch(ViewDemand::listsAll);
-        wantsOnlyWatchedHistograms = demands.stream().allMatch(ViewDemand::wantsOnlyWatchedHistograms);
         depth = demands.stream().mapToInt(ViewDemand::depth).max().orElse(0);
     }
 
@@ -73,7 +68,7 @@ final class SendPolicy {
         watched.addAll(steer.watch());
     }
 
-    /** Empty if neither a query nor a hub has set a threshold. */
+    /** Empty if nobody has said. */
     List<SendThreshold> sieves(boolean sealed) {
         return whole || (sealed && listsAll) ? List.of(SendThreshold.OPEN) : sieves;
     }
@@ -89,13 +84,6 @@ final class SendPolicy {
 
     Collection<GroupKey> watched() {
         return watched;
-    }
-
-    /** A ranking that no threshold can prune needs the totals of every group, but the percentiles only of those that it shows. */
-    private PercentileBands bandsOfUnwatched(ViewShape shape) {
-        return wantsOnlyWatchedHistograms && sieves.contains(SendThreshold.OPEN)
-                ? PercentileBands.NONE
-                : highBuckets(shape);
     }
 
     /** Where groups cross only for their high values, the hub needs no more than a count of the others to rule them out. */

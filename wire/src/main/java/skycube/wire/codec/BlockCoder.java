@@ -22,13 +22,7 @@ import skycube.wire.codec.FieldCoder.Field;
  * </pre>
  */
 record BlockCoder(
-        FieldCoder fields,
-        ModelMemory memory,
-        ViewCoder views,
-        ViewCoder.Known view,
-        BlockKind regime,
-        Span window,
-        BlockPortion portion) {
+        FieldCoder fields, ModelMemory memory, ViewCoder views, ViewCoder.Known view, BlockKind regime, Span window) {
     private static final List<Fold> COUNT = List.of(Fold.COUNT);
 
     /** @param given null at a decoder */
@@ -91,7 +85,7 @@ record BlockCoder(
             ViewShape shape, int leftOut, long period, @Nullable PartialTotals given, List<NumberedCells> tables) {
         RangeCoder coder = fields.coder();
         SharedTrafficVolume peers = regime.isLive() ? views.peersOf(view, window, period) : new SharedTrafficVolume();
-        var occasion = new TableContext(regime.isComplete(), period, view.position, portion, peers);
+        var occasion = new TableContext(regime.isComplete(), period, view.position, peers);
         TableCodingModel groups = groupsLane(
                 new TableCodingModel.Id(view.number, regime.laneOf(window), leftOut, TableCodingModel.GROUPS), shape);
         tables.add(groups.code(coder, given == null ? null : given.groups(), occasion));
@@ -107,7 +101,7 @@ record BlockCoder(
             tables.add(lane.code(
                     coder,
                     given == null ? null : given.histograms().get(table),
-                    new TableContext(regime.isComplete(), period, view.position, portion, ofGroups)));
+                    new TableContext(regime.isComplete(), period, view.position, ofGroups)));
         }
     }
 

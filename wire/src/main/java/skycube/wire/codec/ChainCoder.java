@@ -50,12 +50,10 @@ final class ChainCoder {
                 outlines.code(view, isEncoding ? ReportOutline.of(report, view.regimes()) : ReportOutline.EMPTY);
         fields.coder().spend(256 + 64L * outline.statuses().size());
         var blocks = new Block[outline.blocks().size()];
-        long cut = BlockPortion.cutOf(outline.blocks());
         for (int index = 0; index < blocks.length; index++) {
             blocks[index] = block(
                     view,
                     outline.blocks().get(index),
-                    cut,
                     isEncoding ? report.blocks().get(index).totals() : null);
         }
         return new Report(
@@ -68,13 +66,10 @@ final class ChainCoder {
                 statuses.code(view, outline, report.statuses()));
     }
 
-    private Block block(ViewCoder.Known view, ReportOutline.Part part, long cut, @Nullable PartialTotals given) {
+    private Block block(ViewCoder.Known view, ReportOutline.Part part, @Nullable PartialTotals given) {
         List<Span> windows = part.windows();
         fields.coder().spend(512L * (view.shape.distributions() + 1) + view.shape.width() + 64L * windows.size());
         Span first = windows.isEmpty() ? OutlineCoder.NO_WINDOW : windows.getFirst();
-        return new Block(
-                windows,
-                new BlockCoder(fields, memory, views, view, part.regime(), first, BlockPortion.of(windows, cut))
-                        .code(given));
+        return new Block(windows, new BlockCoder(fields, memory, views, view, part.regime(), first).code(given));
     }
 }

@@ -25,7 +25,7 @@ public final class LearningCodec implements FrameCodec {
     public static final long DEFAULT_MEMORY_BYTES = 36 << 20;
 
     /** "SKY" and the version, which must change with anything that the models do. */
-    private static final int MAGIC = 0x534b5906;
+    private static final int MAGIC = 0x534b5905;
 
     private final long memoryBytes;
     private final DecodingLimit limit;

@@ -120,7 +120,7 @@ final class StatusCoder {
                 lane.code(
                                 fields.coder(),
                                 given == null ? null : given.cells(),
-                                new TableContext(false, ++coarseTables, 0, BlockPortion.ALL, new SharedTrafficVolume()))
+                                new TableContext(false, ++coarseTables, 0, new SharedTrafficVolume()))
                         .copyTo(new KeyedTotals(shape.folds())),
                 totals(Field.CAP, shape, HashedBitModel.of(cue, 3), given == null ? shape.identities() : given.caps()));
     }

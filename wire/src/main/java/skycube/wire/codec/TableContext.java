@@ -9,8 +9,8 @@ package skycube.wire.codec;
  * @param position its report's. A table at the same position as the last has no new records, only withheld ones.
  * @param peers what other views' tables have shown of the traffic in the same stretch of the log
  */
-record TableContext(boolean isComplete, long window, long position, BlockPortion portion, SharedTrafficVolume peers) {
+record TableContext(boolean isComplete, long window, long position, SharedTrafficVolume peers) {
     TableContext incomplete() {
-        return new TableContext(false, window, position, portion, peers);
+        return new TableContext(false, window, position, peers);
     }
 }

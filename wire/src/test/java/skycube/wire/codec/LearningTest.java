@@ -10,16 +10,12 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.KeyedTotals;
-import skycube.cube.PartialTotals;
-import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 import skycube.wire.Report;
-import skycube.wire.Report.Block;
 
 /** Sizes are held against what the data's own randomness must cost. They do not depend on the machine. */
 final class LearningTest {
     private static final int KEYS = 2_000;
-    private static final int BUSY_KEYS = 200;
     private static final int NAME_BITS = 60;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -78,7 +74,7 @@ final class LearningTest {
                             new TableCodingModel.Id(block, 0, TableCodingModel.WHOLE_KEYS, TableCodingModel.GROUPS),
                             Tables.COUNTS.keys(),
                             Tables.COUNTS.folds())
-                    .code(coder, cells, new TableContext(true, 0, block, BlockPortion.ALL, new SharedTrafficVolume()));
+                    .code(coder, cells, new TableContext(true, 0, block, new SharedTrafficVolume()));
             assertThat(memory.bytes()).isLessThanOrEqualTo(200_000);
         }
     }
@@ -111,41 +107,6 @@ final class LearningTest {
 
         var later = new Report(first.view(), first.shape(), 2, List.of(), false, first.blocks(), List.of());
         assertThat(bytes(link, later)).isLessThan(sizes.length);
-    }
-
-    @Test
-    void aLongWindowsCellsCostLittleAfterThoseOfTheTwoShortWindowsThatTheyAddUp() {
-        var onlyShort = new Link(new LearningCodec());
-        double moreBytes = 0;
-        for (int refresh = 1; refresh <= 5; refresh++) {
-            PartialTotals before = sums(0.3);
-            PartialTotals after = sums(2);
-            PartialTotals both = PartialTotals.empty(Tables.SUMS);
-            List.of(before, after).forEach(both::addAll);
-            long end = 10_000L * refresh;
-            List<Block> blocks = List.of(
-                    new Block(List.of(new Span(end - 10_000, end)), before),
-                    new Block(List.of(new Span(end, end + 10_000)), after),
-                    new Block(List.of(new Span(0, 60_000)), both));
-
-            moreBytes =
-                    bytes(link, reportOf(refresh, blocks)) - bytes(onlyShort, reportOf(refresh, blocks.subList(0, 2)));
-        }
-        assertThat(moreBytes).isLessThan(BUSY_KEYS);
-    }
-
-    private PartialTotals sums(double share) {
-        PartialTotals totals = PartialTotals.empty(Tables.SUMS);
-        for (int key = 0; key < BUSY_KEYS; key++) {
-            long records = 1 + poisson(share * rate(key));
-            Tables.add(totals.groups(), names.get(key), records);
-            totals.groups().set(key, 1, random.nextLong(records << 20));
-        }
-        return totals;
-    }
-
-    private static Report reportOf(long position, List<Block> blocks) {
-        return new Report(1, Tables.SUMS, position, List.of(), false, blocks, List.of());
     }
 
     private void warmUp(Link link) {
