@@ -189,7 +189,11 @@ public interface SiteLog extends CatalogAndVoteLog, AutoCloseable {
     record LeaseReceipt(@Nullable Lease lease, boolean isKnown, long sealedBefore) implements Outcome {}
 
     /** The batch may or may not be saved. */
-    record Refusal(Trouble trouble, String detail) implements Outcome {}
+    record Refusal(Trouble trouble, String detail) implements Outcome {
+        /** The body was parsed by a schema or a time in service that the log has left behind. This try has saved nothing. */
+        public static final Refusal OUTDATED = new Refusal(
+                Trouble.UNAVAILABLE, "this node has yet to hear of a change at the site; send the batch again");
+    }
 
     enum Trouble {
         OVERLOADED,

@@ -38,6 +38,15 @@ public final class SiteSchema implements Supplier<Schema> {
         return present;
     }
 
+    /** Whether a node that has that catalog keeps a field that the batch was parsed without. */
+    public boolean hasMoreFieldsThan(SiteLog.ParseContext batch, Catalog other) {
+        return other.fleet()
+                .map(Fleet::schema)
+                .filter(schema -> schema.fields().size() > first.fields().size() + batch.gainedFields())
+                .filter(schema -> SchemaGrowth.fits(first, schema))
+                .isPresent();
+    }
+
     /** How many fields a schema of this site has beyond those that its log began with. */
     public int fieldsGainedIn(Schema schema) {
         return schema.fields().size() - first.fields().size();

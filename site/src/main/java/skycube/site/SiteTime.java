@@ -6,14 +6,19 @@ package skycube.site;
  * @param earliestMillis {@link Long#MIN_VALUE} if nothing bounds it
  * @param latestMillis {@link Long#MAX_VALUE} if nothing bounds it
  * @param rejectsBefore see {@link skycube.site.log.state.RestoredLogVerdict#rejectsBefore}
+ * @param rejectsFrom the end of the site's time in service, or {@link Long#MAX_VALUE}
  */
-public record SiteTime(long millis, long earliestMillis, long latestMillis, long rejectsBefore) {
+public record SiteTime(long millis, long earliestMillis, long latestMillis, long rejectsBefore, long rejectsFrom) {
     public SiteTime(long millis, long earliestMillis, long latestMillis) {
-        this(millis, earliestMillis, latestMillis, 0);
+        this(millis, earliestMillis, latestMillis, 0, Long.MAX_VALUE);
     }
 
     public SiteTime rejectingBefore(long time) {
-        return new SiteTime(millis, earliestMillis, latestMillis, time);
+        return new SiteTime(millis, earliestMillis, latestMillis, time, rejectsFrom);
+    }
+
+    public SiteTime rejectingFrom(long time) {
+        return new SiteTime(millis, earliestMillis, latestMillis, rejectsBefore, time);
     }
 
     public static SiteTime exactly(long millis) {

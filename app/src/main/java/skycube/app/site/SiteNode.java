@@ -41,6 +41,7 @@ import skycube.site.SiteLog;
 import skycube.site.SiteSchema;
 import skycube.site.ingest.BinaryBodyMaker;
 import skycube.site.ingest.IngestService;
+import skycube.site.ingest.OutdatedBatchRule;
 import skycube.site.ingest.ServicePeriodCheck;
 import skycube.site.log.ForeignLogException;
 import skycube.site.log.LogConfig;
@@ -120,14 +121,16 @@ final class SiteNode {
         cube.rollUpBy(() -> log.settings().rollUp());
         opened.complete(log);
         catalog = new CompiledCatalog(log, schemas.founding(), place(), cube::keepFor);
+        service = new ServicePeriodCheck(firstSchema, this::member, log::sealedBefore, log::append);
+        log.refuseBatchesBy(new OutdatedBatchRule(schema, service));
         TlsDialer dialer = node.dialer(loop);
         log.serveTunnelsWith(new TunnelServer(dialer)::serve);
         Uplink.Parts uplinkParts = uplinkParts(dialer, new OutboxBudget(HEAP_BYTES, spill::capacityBytes));
         uplink = new Uplink(uplinkParts);
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
-        service = new ServicePeriodCheck(firstSchema, this::member, log::sealedBefore, log::append);
-        ingest = new IngestService(schema, log::time, service::append, HEAP_BYTES / 4);
+        ingest = new IngestService(
+                schema, () -> log.time().rejectingFrom(service.endOfService()), service::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(withNodeDirectory(uplink));
         FormatVersionGuard.start(

@@ -1,12 +1,8 @@
 package skycube.site.ingest;
 
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -17,6 +13,7 @@ import skycube.site.LeaseRequest;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.ParseContext;
 import skycube.site.SiteLog.Receipt;
+import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteSchema;
@@ -28,9 +25,8 @@ import skycube.wire.Catalog;
  * thread.
  */
 public final class IngestService {
-    private static final int MAX_IDLE_READERS = 8;
-    /** A reader keeps the arrays of its largest batch, so one that has read more than this is not kept. */
-    private static final int MAX_RETAINED_BYTES = 2 << 20;
+    /** The log pauses 100 ms before it calls a batch outdated, so a node has about a second to catch up. Then the sender gets 503. */
+    private static final int MAX_PARSES = 10;
 
     /**
      * A producer's name for itself, and its number for this batch.
@@ -59,23 +55,21 @@ public final class IngestService {
                 InputStream body, Format format, BodyCompression encoding, @Nullable Sequence sequence, String peer) {
             this(body, format, LineSyntax.STRICT, encoding, sequence, peer, null);
         }
+
+        private String source() {
+            return sequence == null ? peer : sequence.producer();
+        }
     }
 
     /** Counts since the node started. A batch that is sent again counts again. */
     public record Stats(
             long decodedBytes, long savedRecords, long lateRecords, long uncountedRecords, long heldBytes) {}
 
-    /** @param copy empty unless the producer has a name */
-    private record ReadBody(
-            Submission submission, ParsedBody parsed, long hash, BodyCopyingStream copy, LineSyntax syntax) {}
-
-    private record IdleReader(Schema schema, NdjsonReader reader) {}
-
     private final SiteSchema siteSchema;
     private final Supplier<SiteTime> clock;
     private final Function<Submission, CompletableFuture<Outcome>> log;
     private final RequestMemoryBudget memoryBudget;
-    private final Queue<IdleReader> idleReaders = new ArrayBlockingQueue<>(MAX_IDLE_READERS);
+    private final LineReaderPool readers = new LineReaderPool();
     private final RejectedLines rejectedLines = new RejectedLines();
     private final LongAdder decodedBytes = new LongAdder();
     private final LongAdder savedRecords = new LongAdder();
@@ -110,26 +104,18 @@ public final class IngestService {
     public Outcome take(Request request) throws BodyException {
         try (var share = memoryBudget.new Share()) {
             share.growFor(0);
-            ReadBody body = read(request, share);
-            Submission submission = body.submission();
-            // A named producer may be repeating a batch whose times have since grown too old. Only the log can tell.
-            if (submission.batch().size() == 0 && submission.sender() == null) {
-                return new Receipt(0, 0, 0, 0, submission.rejected(), submission.rejectedCount());
-            }
-            Outcome outcome = request.unnamed() instanceof UnsequencedRequest unnamed
-                    ? unnamed.save(submission, body.hash(), clock.get().millis(), log)
-                    : log.apply(submission).join();
-            if (outcome instanceof Receipt receipt) {
-                if (request.format() == Format.BINARY
-                        && (receipt.rejectedCount() > 0 || receipt.parseAgainIn() != null)) {
-                    throw BinaryBody.refusal("it was saved before, without some of them");
+            var body = new RequestBody(request, share, readers);
+            for (int parses = 1; ; parses++) {
+                SiteTime now = clock.get();
+                Schema schema = siteSchema.get();
+                ParsedBody parsed = body.parse(schema, now);
+                Outcome outcome = save(request, submissionOf(request, parsed, body.hash(), schema, now), body.hash());
+                if (!outcome.equals(Refusal.OUTDATED) || parses == MAX_PARSES) {
+                    decodedBytes.add(body.decodedLength());
+                    rejectedLines.add(parsed, request.source(), now.millis());
+                    return outcome instanceof Receipt receipt ? finish(request, receipt, body, parsed) : outcome;
                 }
-                savedRecords.add(receipt.saved());
-                lateRecords.add(receipt.late());
-                uncountedRecords.add(receipt.uncounted());
-                return submission.sender() == null ? receipt : withAllBadLines(receipt, body, share);
             }
-            return outcome;
         }
     }
 
@@ -150,34 +136,33 @@ public final class IngestService {
                 memoryBudget.heldBytes());
     }
 
-    private ReadBody read(Request request, RequestMemoryBudget.Share share) throws BodyException {
-        try (var body = new DecodedBody(
-                request.body(), request.encoding(), request.format().maxBytes(), share)) {
-            SiteTime now = clock.get();
-            Schema schema = siteSchema.get();
-            Sequence sequence = request.sequence();
-            var copy = new BodyCopyingStream(body, share);
-            BinaryBody binary =
-                    request.format() == Format.BINARY ? BinaryBody.read(body.readAllBytes(), schema, now, share) : null;
-            ParsedBody parsed = binary != null
-                    ? new ParsedBody(binary.batch(), List.of(), 0, List.of())
-                    : parse(sequence == null ? body : copy, request.format(), request.syntax(), schema, now, share);
-            decodedBytes.add(body.length());
-            rejectedLines.add(parsed, sequence == null ? request.peer() : sequence.producer(), now.millis());
-            long hash = binary != null ? binary.hash() : body.hash();
-            Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), hash);
-            var context = new ParseContext(
-                    now.millis(),
-                    (binary != null ? Format.NDJSON : request.format()).ordinal(),
-                    siteSchema.fieldsGainedIn(schema));
-            var submission =
-                    new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context);
-            return new ReadBody(submission.withRenewal(renewalOf(request, now)), parsed, hash, copy, request.syntax());
-        } catch (BodyException e) {
-            throw e;
-        } catch (IOException e) {
-            throw new BodyException(BodyException.Reason.MALFORMED, "the body cannot be read: " + e.getMessage());
+    private Submission submissionOf(Request request, ParsedBody parsed, long hash, Schema schema, SiteTime now) {
+        Sequence sequence = request.sequence();
+        Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), hash);
+        Format format = request.format() == Format.BINARY ? Format.NDJSON : request.format();
+        var context = new ParseContext(now.millis(), format.ordinal(), siteSchema.fieldsGainedIn(schema));
+        return new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context)
+                .withRenewal(renewalOf(request, now));
+    }
+
+    private Outcome save(Request request, Submission submission, long hash) {
+        // A named producer may be repeating a batch whose times have since grown too old. Only the log can tell.
+        if (submission.batch().size() == 0 && submission.sender() == null) {
+            return new Receipt(0, 0, 0, 0, submission.rejected(), submission.rejectedCount());
         }
+        return request.unnamed() instanceof UnsequencedRequest unnamed
+                ? unnamed.save(submission, hash, clock.get().millis(), log)
+                : log.apply(submission).join();
+    }
+
+    private Receipt finish(Request request, Receipt receipt, RequestBody body, ParsedBody parsed) throws BodyException {
+        if (request.format() == Format.BINARY && (receipt.rejectedCount() > 0 || receipt.parseAgainIn() != null)) {
+            throw BinaryBody.refusal("it was saved before, without some of them");
+        }
+        savedRecords.add(receipt.saved());
+        lateRecords.add(receipt.late());
+        uncountedRecords.add(receipt.uncounted());
+        return request.sequence() == null ? receipt : withAllBadLines(receipt, body, parsed);
     }
 
     private static LeaseRequest.@Nullable Renew renewalOf(Request request, SiteTime now) {
@@ -188,59 +173,24 @@ public final class IngestService {
     }
 
     /** A named producer may keep its bad lines, so it is told where they all are, also when it repeats a batch. */
-    private Receipt withAllBadLines(Receipt receipt, ReadBody body, RequestMemoryBudget.Share share)
-            throws BodyException {
+    private Receipt withAllBadLines(Receipt receipt, RequestBody body, ParsedBody parsedNow) throws BodyException {
         if (receipt.parseAgainIn() == null && receipt.rejected().size() == receipt.rejectedCount()) {
             return receipt;
         }
-        ParsedBody parsed =
-                receipt.parseAgainIn() instanceof ParseContext first ? parseAgain(body, first, share) : body.parsed();
+        ParsedBody parsed = receipt.parseAgainIn() instanceof ParseContext first
+                ? parseAgain(body, first, receipt.saved())
+                : parsedNow;
         return receipt.withRejected(
                 parsed.rejections(), parsed.badLineCount() > ParsedBody.MAX_LISTED ? parsed.badRanges() : List.of());
     }
 
     /** The log has recognised the body by its hash, so this gives the bad lines that the first receipt listed. */
-    private ParsedBody parseAgain(ReadBody body, ParseContext first, RequestMemoryBudget.Share share)
-            throws BodyException {
+    private ParsedBody parseAgain(RequestBody body, ParseContext first, int saved) throws BodyException {
         long rejectsBefore = clock.get().rejectsBefore();
-        Schema schema = siteSchema.afterGaining(first.gainedFields());
-        try {
-            // A batch from before the site went back to old folders lost no line for that.
-            return parse(
-                    body.copy().replay(),
-                    Format.values()[first.format()],
-                    body.syntax(),
-                    schema,
-                    SiteTime.exactly(first.clockMillis())
-                            .rejectingBefore(first.clockMillis() >= rejectsBefore ? rejectsBefore : 0),
-                    share);
-        } catch (BodyException e) {
-            throw e;
-        } catch (IOException e) {
-            throw new UncheckedIOException("a body that was saved cannot be parsed again", e);
-        }
-    }
-
-    private ParsedBody parse(
-            InputStream body,
-            Format format,
-            LineSyntax syntax,
-            Schema schema,
-            SiteTime now,
-            RequestMemoryBudget.Share share)
-            throws IOException {
-        NdjsonReader reader =
-                idleReaders.poll() instanceof IdleReader idle && idle.schema().equals(schema)
-                        ? idle.reader()
-                        : new NdjsonReader(schema);
-        ParsedBody parsed = reader.read(format.toLines(body, () -> syntax.members(schema), share), syntax, now);
-        if (syntax.mapping() != null || format.maxBytes() > DecodedBody.MAX_BYTES) {
-            // Its records can be larger than a body of strict lines, which is what the log has room for.
-            DecodedBody.requireAtMost(DecodedBody.MAX_BYTES, parsed.batch().memoryBytes());
-        }
-        if (parsed.batch().memoryBytes() <= MAX_RETAINED_BYTES) {
-            idleReaders.offer(new IdleReader(schema, reader));
-        }
-        return parsed;
+        // A batch from before the site went back to old folders lost no line for that.
+        SiteTime then = SiteTime.exactly(first.clockMillis())
+                .rejectingBefore(first.clockMillis() >= rejectsBefore ? rejectsBefore : 0);
+        return body.parseAsSaved(
+                Format.values()[first.format()], siteSchema.afterGaining(first.gainedFields()), then, saved);
     }
 }

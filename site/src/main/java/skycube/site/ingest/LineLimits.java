@@ -18,11 +18,11 @@ final class LineLimits {
     private LineLimits() {}
 
     static boolean isTimely(long time, SiteTime now) {
-        return !isInLostHistory(time, now) && isNear(time, now.millis());
+        return !isRuledOut(time, now) && isNear(time, now.millis());
     }
 
-    private static boolean isInLostHistory(long time, SiteTime now) {
-        return now.rejectsBefore() > 0 && time < now.rejectsBefore();
+    private static boolean isRuledOut(long time, SiteTime now) {
+        return (now.rejectsBefore() > 0 && time < now.rejectsBefore()) || time >= now.rejectsFrom();
     }
 
     private static boolean isNear(long time, long nowMillis) {
@@ -31,11 +31,15 @@ final class LineLimits {
 
     /** Whether the time is timely by some clock that may be the right one. */
     static boolean mayBeTimely(long time, SiteTime now) {
-        return !isInLostHistory(time, now) && isNear(time, Math.clamp(time, now.earliestMillis(), now.latestMillis()));
+        return !isRuledOut(time, now) && isNear(time, Math.clamp(time, now.earliestMillis(), now.latestMillis()));
     }
 
     static String whyNotTimely(long time, SiteTime now) {
         long nowMillis = now.millis();
+        if (isNear(time, nowMillis) && time >= now.rejectsFrom()) {
+            return Instant.ofEpochMilli(time)
+                    + " is after this site's time in service; send the record to another site";
+        }
         if (isNear(time, nowMillis)) {
             return "%s is before %s. This site has gone back to old folders, and final answers up to then may count the record already"
                     .formatted(Instant.ofEpochMilli(time), Instant.ofEpochMilli(now.rejectsBefore()));

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
@@ -19,9 +20,11 @@ import skycube.site.SiteLog.Trouble;
 import skycube.wire.FleetSite;
 
 /**
- * Passes batches on to the log, so that no receipt lets a producer believe that records count which do not. It refuses a batch
- * of which no record would count, and every batch once the site is written off. A batch that straddles the site's {@code since}
- * or {@code until} is saved for the sake of its other records, and its receipt says how many do not count.
+ * Passes a batch on to the log only if all its records are booked within the site's time in service. A record outside it would count
+ * in the windows that reach into that time and in no others, so its producer could neither drop it nor send it elsewhere.
+ *
+ * <p>The parser rejects the lines from {@link #endOfService} on. A batch with a record from before {@code since} waits until the seal
+ * has passed that time. Every batch is refused once the site is written off.
  */
 public final class ServicePeriodCheck {
     private final Batch noRecords;
@@ -46,27 +49,47 @@ public final class ServicePeriodCheck {
         return sealedBefore.getAsLong() >= member.get().since();
     }
 
+    /** From when the site is retired or written off, or {@link Long#MAX_VALUE}. */
+    public long endOfService() {
+        FleetSite site = member.get();
+        return Math.min(site.until(), writtenOffFrom(site));
+    }
+
+    public boolean hasRecordOutside(Batch batch, long sealed) {
+        return outside(member.get(), batch, sealed) > 0;
+    }
+
     public CompletableFuture<Outcome> append(Submission submission) {
         FleetSite site = member.get();
         CompletableFuture<Outcome> outcome = refusalOf(submission, site)
                 .map(refusal -> repeatOrRefuse(submission, refusal))
                 .orElseGet(() -> log.apply(takesLeases() ? submission : submission.withRenewal(null)));
-        return outcome.thenApply(given -> given instanceof Receipt receipt
-                ? receipt.withUncounted(
-                        Math.min(receipt.saved(), outside(site, submission.batch(), receipt.sealedBefore())))
-                : given);
+        return outcome.thenApply(
+                given -> given instanceof Receipt receipt ? withUncounted(receipt, submission.batch(), site) : given);
+    }
+
+    /** A batch that is sent again may have been saved before the site's time in service was cut short. */
+    private static Receipt withUncounted(Receipt receipt, Batch batch, FleetSite site) {
+        int inside = batch.size() - outside(site, batch, receipt.sealedBefore());
+        return isInServiceFrom(site, receipt.sealedBefore())
+                ? receipt
+                : receipt.withUncounted(Math.max(0, receipt.saved() - inside));
     }
 
     private Optional<Refusal> refusalOf(Submission submission, FleetSite site) {
         Batch batch = submission.batch();
         long sealed = sealedBefore.getAsLong();
-        long writtenOffFrom = site.writeOff().map(FleetSite.WriteOff::from).orElse(Long.MAX_VALUE);
+        long writtenOffFrom = writtenOffFrom(site);
         boolean isWrittenOff = submission.context().clockMillis() >= writtenOffFrom;
-        if (batch.size() == 0 || (!isWrittenOff && outside(site, batch, sealed) < batch.size())) {
+        int outside = outside(site, batch, sealed);
+        if (batch.size() == 0 || (!isWrittenOff && outside == 0)) {
             return Optional.empty();
         }
-        if (!isWrittenOff && Math.max(batch.times()[0], sealed) < site.since()) {
+        if (!isWrittenOff && bookedTimes(batch, sealed).anyMatch(time -> time < site.since())) {
             return Optional.of(refusal(Trouble.NOT_YET_IN_SERVICE, "is in service only from", site.since()));
+        }
+        if (!isWrittenOff && outside < batch.size()) {
+            return Optional.of(Refusal.OUTDATED);
         }
         return Optional.of(
                 isWrittenOff || writtenOffFrom < site.until()
@@ -89,11 +112,22 @@ public final class ServicePeriodCheck {
 
     /** How many of the records would be booked outside the site's time in service. */
     private static int outside(FleetSite site, Batch batch, long sealedBefore) {
-        if (site.isInServiceAt(sealedBefore) && site.isInServiceAt(Column.MAX_TIME)) {
-            return 0;
-        }
-        return (int) Arrays.stream(batch.times(), 0, batch.size())
-                .filter(time -> !site.isInServiceAt(Math.max(time, sealedBefore)))
-                .count();
+        return isInServiceFrom(site, sealedBefore)
+                ? 0
+                : (int) bookedTimes(batch, sealedBefore)
+                        .filter(time -> !site.isInServiceAt(time))
+                        .count();
+    }
+
+    private static boolean isInServiceFrom(FleetSite site, long time) {
+        return site.isInServiceAt(time) && site.isInServiceAt(Column.MAX_TIME);
+    }
+
+    private static LongStream bookedTimes(Batch batch, long sealedBefore) {
+        return Arrays.stream(batch.times(), 0, batch.size()).map(time -> Math.max(time, sealedBefore));
+    }
+
+    private static long writtenOffFrom(FleetSite site) {
+        return site.writeOff().map(FleetSite.WriteOff::from).orElse(Long.MAX_VALUE);
     }
 }

@@ -77,7 +77,7 @@ public final class UnsequencedRequest implements AutoCloseable {
                         submission.batch().times(), 0, submission.batch().size())
                 .map(time -> clockMillis - time)
                 .anyMatch(lag -> lag > PUNCTUAL_MILLIS && lag < MAX_LAG_MILLIS);
-        id = attempts.begin();
+        id = id == 0 ? attempts.begin() : id;
         var attempt = new Attempt(id, Digest.of(bodyHash + " " + source), 0, 0);
         for (int round = 1; ; round++) {
             Outcome outcome = log.apply(submission.withAttempt(attempt)).join();

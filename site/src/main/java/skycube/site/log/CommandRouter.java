@@ -59,15 +59,16 @@ final class CommandRouter {
             return CompletableFuture.completedFuture(
                     new Refusal(diskHealth.isDiskFull() ? Trouble.DISK_FULL : Trouble.UNAVAILABLE, health.detail()));
         }
-        return admit(CommandCodec.encode(command.get()), this::route).thenApply(OutcomeCodec::decode);
+        Command made = command.get();
+        return admit(CommandCodec.encode(made), encoded -> route(made, encoded)).thenApply(OutcomeCodec::decode);
     }
 
     void remember(List<SignedEntry> entries) {
         List<SignedEntry> news =
                 entries.stream().filter(entry -> !catalog().has(entry)).toList();
         if (!news.isEmpty() && remembering.isDone()) {
-            remembering = route(CommandCodec.encode(
-                    new Command.Remember(news, parts.siteNow().wall())));
+            var command = new Command.Remember(news, parts.siteNow().wall());
+            remembering = route(command, CommandCodec.encode(command));
         }
     }
 
@@ -110,13 +111,16 @@ final class CommandRouter {
         refusesForwarded = true;
     }
 
-    CompletableFuture<byte[]> proposeForwarded(byte[] command) {
+    CompletableFuture<byte[]> proposeForwarded(byte[] encoded) {
         if (refusesForwarded) {
             return CompletableFuture.completedFuture(OutcomeCodec.encode(LeaderChangeRetrier.NO_LEADER));
         }
-        return ForwardedCommands.refusal(parts.config.schema(), command)
-                .map(reason -> BatchAdmissionControl.refuse(Trouble.UNAVAILABLE, reason))
-                .orElseGet(() -> admit(command, this::proposePaced));
+        try {
+            Command command = ForwardedCommands.decode(parts.config.schema(), encoded);
+            return admit(encoded, _ -> proposePaced(command, encoded));
+        } catch (IOException e) {
+            return BatchAdmissionControl.refuse(Trouble.UNAVAILABLE, String.valueOf(e.getMessage()));
+        }
     }
 
     /** Returns the term, if this node leads. */
@@ -158,16 +162,28 @@ final class CommandRouter {
         return hubCheckResults().schemaConflict().filter(_ -> catalog().fleet().isEmpty());
     }
 
-    private CompletableFuture<byte[]> route(byte[] command) {
+    private CompletableFuture<byte[]> route(Command command, byte[] encoded) {
         return parts.supervisor
                 .raft()
                 .flatMap(parts.recovery::leader)
-                .map(leader -> leader.forward(command))
-                .orElseGet(() -> proposePaced(command));
+                .map(leader -> leader.forward(encoded))
+                .orElseGet(() -> proposePaced(command, encoded));
     }
 
-    private CompletableFuture<byte[]> proposePaced(byte[] command) {
-        return pacer.pace(propose(command));
+    private CompletableFuture<byte[]> proposePaced(Command command, byte[] encoded) {
+        // Until its epoch is applied, a leader does not know what the entries of earlier leaders change.
+        if (!beginEpochIfLeading()
+                .equals(OptionalLong.of(parts.replica.summary().epochTerm()))) {
+            return CompletableFuture.completedFuture(OutcomeCodec.encode(LeaderChangeRetrier.NO_LEADER));
+        }
+        return pacer.pace(
+                switch (command) {
+                    case Command.Save save -> parts.batchGuard.save(save.submission(), encoded);
+                    case Command.Remember news ->
+                        parts.batchGuard.remember(
+                                news.entries(), () -> parts.siteNow().wall());
+                    default -> parts.proposer.propose(encoded);
+                });
     }
 
     private CompletableFuture<byte[]> propose(byte[] command) {

@@ -1,6 +1,6 @@
 package skycube.site.log;
 
-import java.util.Optional;
+import java.io.IOException;
 import skycube.cube.BatchCodec;
 import skycube.cube.Schema;
 import skycube.site.log.state.Command;
@@ -13,23 +13,26 @@ import skycube.site.log.state.CommandCodec;
 final class ForwardedCommands {
     private ForwardedCommands() {}
 
-    /** Says why the command must not enter the log, if it must not. */
-    static Optional<String> refusal(Schema schema, byte[] command) {
+    /** @throws IOException with the reason, if the command must not enter the log */
+    static Command decode(Schema schema, byte[] encoded) throws IOException {
         try {
-            return switch (CommandCodec.decode(schema, command)) {
+            Command command = CommandCodec.decode(schema, encoded);
+            switch (command) {
                 case Command.Save save -> {
                     // The cube unpacks a column only when a view reads it, which is after the batch has its receipt.
                     var _ = BatchCodec.decode(schema, save.encoded());
-                    yield Optional.empty();
                 }
-                case Command.Remember _, Command.ChangeLease _ -> Optional.empty();
+                case Command.Remember _, Command.ChangeLease _ -> {}
                 case Command other ->
-                    Optional.of("only the leader itself proposes a "
+                    throw new IOException("only the leader itself proposes a "
                             + other.getClass().getSimpleName());
-            };
+            }
+            return command;
         } catch (RuntimeException e) {
-            return Optional.of("the leader cannot read what this node forwarded; check that both run the same release: "
-                    + e.getMessage());
+            throw new IOException(
+                    "the leader cannot read what this node forwarded; check that both run the same release: "
+                            + e.getMessage(),
+                    e);
         }
     }
 }

@@ -39,6 +39,13 @@ record LeaderChangeRetrier(LongSupplier elapsedMillis, Executor afterPause) {
                         || isRepeatable && outcome.equals(BatchAdmissionControl.UNCONFIRMED));
     }
 
+    /** Whoever gets {@link Refusal#OUTDATED} parses the body again, so this gives the node a moment to catch up first. */
+    CompletableFuture<Outcome> pauseIfOutdated(Outcome outcome) {
+        return outcome.equals(Refusal.OUTDATED)
+                ? CompletableFuture.supplyAsync(() -> outcome, afterPause)
+                : CompletableFuture.completedFuture(outcome);
+    }
+
     private <T> CompletableFuture<T> repeat(Supplier<CompletableFuture<T>> attempt, Predicate<T> hasFailed) {
         return repeat(attempt, hasFailed, elapsedMillis.getAsLong() + LIMIT_MILLIS);
     }

@@ -36,6 +36,7 @@ final class LogComponents {
     final PolledTimeouts deadlines = new PolledTimeouts();
     final SiteClock clock = new SiteClock();
     final Proposer proposer = new Proposer(this::proposeEntry);
+    final OutdatedBatchGuard batchGuard;
     /** It gets a permit for each epoch that is applied, whose checkpoint is due at once. */
     final Semaphore epochsBegun = new Semaphore(0);
 
@@ -72,7 +73,9 @@ final class LogComponents {
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
         segmentRepairer = new SegmentRepairer(store, segments, peers::sourcesOfRecords, peers::keptFrom);
-        sealer = new Sealer(config, proposer, TICK);
+        batchGuard = new OutdatedBatchGuard(
+                proposer::propose, () -> applied().catalog(), () -> applied().sealedBefore());
+        sealer = new Sealer(config, proposer, batchGuard, TICK);
         replica = new Replica(
                 config.schema(), (producer, batch) -> sealer.onBatch(producer, batch, siteNow()), sealedBefore -> {
                     config.listener().discardFrom(sealedBefore);
@@ -122,6 +125,10 @@ final class LogComponents {
     Now siteNow() {
         Now now = environment.now();
         return new Now(now.elapsed(), clock.millis(now));
+    }
+
+    private Replica.Summary applied() {
+        return replica.summary();
     }
 
     private CompletableFuture<byte[]> proposeEntry(byte[] entry) {

@@ -112,8 +112,15 @@ public final class ReplicatedLog implements SiteLog {
     @Override
     public CompletableFuture<Outcome> append(Submission submission) {
         return retrier.submitUntilLed(
-                () -> commands.submit(() -> new Command.Save(submission, BatchCodec.encode(submission.batch()))),
-                submission.sender() != null);
+                        () -> commands.submit(
+                                () -> new Command.Save(submission, BatchCodec.encode(submission.batch()))),
+                        submission.sender() != null)
+                .thenCompose(retrier::pauseIfOutdated);
+    }
+
+    /** While this node leads, such a batch gets {@link Refusal#OUTDATED}, whichever node has parsed it. */
+    public void refuseBatchesBy(OutdatedBatchGuard.Rule rule) {
+        parts.batchGuard.judgeBy(rule);
     }
 
     /** As {@link #health}, but during an election it first waits a few seconds for its end. */

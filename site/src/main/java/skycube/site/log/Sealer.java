@@ -17,6 +17,7 @@ import skycube.site.log.state.SealPolicy;
 final class Sealer {
     private final LogConfig config;
     private final Proposer proposer;
+    private final OutdatedBatchGuard batchGuard;
     private final StallDetector receipts;
     private long appliedPolledAt;
     private @Nullable SealPolicy policy;
@@ -26,10 +27,11 @@ final class Sealer {
     private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(new byte[0]);
 
     /** @param tick how often it is polled */
-    Sealer(LogConfig config, Proposer proposer, Duration tick) {
+    Sealer(LogConfig config, Proposer proposer, OutdatedBatchGuard batchGuard, Duration tick) {
         receipts = new StallDetector(Duration.ofMillis(500), tick);
         this.config = config;
         this.proposer = proposer;
+        this.batchGuard = batchGuard;
     }
 
     synchronized void onBatch(String producer, Batch batch, Now now) {
@@ -52,11 +54,10 @@ final class Sealer {
         long before = Math.min(due(leadingTerm, state, reachable, unsettledMillis, now), leases.sealLimit());
         if (before > state.sealedBefore() && pending.isDone()) {
             long neededFrom = Math.max(0, config.neededFrom().getAsLong());
-            Command command = state.sealedBefore() == 0 && !state.settings().equals(config.settings())
-                    ? new Command.Configure(config.settings())
-                    : new Command.Seal(
-                            before, Math.min(held.keepFrom(neededFrom), before), Math.min(neededFrom, before));
-            pending = proposer.propose(CommandCodec.encode(command));
+            pending = state.sealedBefore() == 0 && !state.settings().equals(config.settings())
+                    ? proposer.propose(CommandCodec.encode(new Command.Configure(config.settings())))
+                    : batchGuard.seal(new Command.Seal(
+                            before, Math.min(held.keepFrom(neededFrom), before), Math.min(neededFrom, before)));
         } else if (leadingTerm.isPresent()
                 && reachable > 0
                 && leases.needsNote(now.since(notedAt))

@@ -17,13 +17,12 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.BatchCodec;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
+import skycube.site.SiteLog.LineRange;
 import skycube.site.SiteLog.Outcome;
-import skycube.site.SiteLog.ParseContext;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
-import skycube.site.SiteLog.Sender;
-import skycube.site.SiteLog.Submission;
 import skycube.site.SiteLog.Trouble;
+import skycube.site.SiteTime;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
@@ -40,6 +39,8 @@ class ServicePeriodCheckTest {
             submission -> CompletableFuture.completedFuture(
                     log.apply(new Command.Save(submission, BatchCodec.encode(submission.batch())))
                             .orElseThrow()));
+    private final IngestService ingest = new IngestService(
+            Schema.CDN, () -> SiteTime.exactly(NOW + 30_000).rejectingFrom(check.endOfService()), check::append, 0);
 
     @BeforeEach
     void begin() {
@@ -57,13 +58,40 @@ class ServicePeriodCheckTest {
     }
 
     @Test
-    void aReceiptSaysHowManyRecordsWereBookedOutsideSinceAndUntil() throws IOException {
-        site = site.withTimes(NOW + 5_000, NOW + 10_000);
+    void aBatchThatStraddlesUntilLosesJustItsLaterLinesAndKeepsItsReceipt() throws IOException {
+        site = site.withTimes(0, NOW + 10_000);
+        long[] times = LongStream.range(NOW + 9_990, NOW + 10_200).toArray();
 
-        var receipt = (Receipt) send(1, NOW + 4_999, NOW + 5_000, NOW + 9_999, NOW + 10_000, NOW + 20_000);
+        var receipt = (Receipt) send(1, times);
 
-        assertThat(receipt.saved()).isEqualTo(5);
-        assertThat(receipt.uncounted()).isEqualTo(3);
+        assertThat(List.of(receipt.saved(), receipt.uncounted())).containsExactly(10, 0);
+        assertThat(receipt.rejectedLines()).containsExactly(new LineRange(11, 210));
+        assertThat(receipt.rejected().getFirst().error()).contains("after this site's time in service");
+        log.apply(new Command.Seal(NOW + 10_000, 0));
+        assertThat(send(1, times)).isEqualTo(receipt);
+        site = site.withTimes(0, NOW + 900_000);
+        assertThat(send(1, times)).isEqualTo(receipt);
+    }
+
+    @Test
+    void aBatchThatStraddlesSinceWaitsUntilAllOfItIsBookedInService() throws IOException {
+        site = site.withTimes(NOW + 5_000, Long.MAX_VALUE);
+
+        assertThat(((Refusal) send(1, NOW + 5_000, NOW + 4_999)).trouble()).isEqualTo(Trouble.NOT_YET_IN_SERVICE);
+        log.apply(new Command.Seal(NOW + 5_000, 0));
+        var receipt = (Receipt) send(1, NOW + 5_000, NOW + 4_999);
+
+        assertThat(List.of(receipt.saved(), receipt.late(), receipt.uncounted()))
+                .containsExactly(2, 1, 0);
+    }
+
+    @Test
+    void aRepeatedReceiptSaysHowManyRecordsAWriteOffHasTakenOutSince() throws IOException {
+        send(1, NOW + 4_999, NOW + 5_000, NOW + 5_001);
+        site = site.with(new FleetSite.WriteOff(NOW + 5_000, NOW + 10_000));
+
+        assertThat(((Receipt) send(1, NOW + 4_999, NOW + 5_000, NOW + 5_001)).uncounted())
+                .isEqualTo(2);
     }
 
     @Test
@@ -96,13 +124,14 @@ class ServicePeriodCheckTest {
     }
 
     private Outcome send(long sequence, long... times) throws IOException {
-        long clock = NOW + 30_000;
         String lines = LongStream.of(times)
                 .mapToObj(time -> GOOD.replaceFirst("\"ts\":\\d+", "\"ts\":" + time))
                 .collect(Collectors.joining("\n"));
-        ParsedBody parsed = new NdjsonReader(Schema.CDN).read(new ByteArrayInputStream(lines.getBytes(UTF_8)), clock);
-        var sender = new Sender("edge", sequence, lines.hashCode());
-        return check.append(new Submission(sender, parsed.batch(), List.of(), 0, new ParseContext(clock, 0)))
-                .join();
+        return ingest.take(new IngestService.Request(
+                new ByteArrayInputStream(lines.getBytes(UTF_8)),
+                Format.NDJSON,
+                BodyCompression.IDENTITY,
+                new IngestService.Sequence("edge", sequence),
+                "test"));
     }
 }

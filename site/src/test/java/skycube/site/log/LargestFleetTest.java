@@ -2,6 +2,7 @@ package skycube.site.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -53,7 +54,7 @@ class LargestFleetTest {
     }
 
     @Test
-    void itFitsInASitesLog() {
+    void itFitsInASitesLog() throws IOException {
         var replica = new Replica(Schema.CDN, (_, _) -> {}, _ -> {});
         replica.reset(Checkpoint.origin(new MemoryRecords()));
         byte[] command = CommandCodec.encode(new Command.Remember(SignedEntry.unsigned(List.of(fleet))));
@@ -65,7 +66,7 @@ class LargestFleetTest {
         }
 
         assertThat(command.length).isLessThan(MAX_BYTES);
-        assertThat(ForwardedCommands.refusal(Schema.CDN, command)).isEmpty();
+        assertThat(ForwardedCommands.decode(Schema.CDN, command)).isInstanceOf(Command.Remember.class);
         assertThat(entries).allMatch(entry -> entry.length <= RunningRatisServer.MAX_ENTRY_BYTES);
         assertThat(replica.summary().catalog().fleet()).contains(fleet);
     }

@@ -57,7 +57,7 @@ class MutatedLogTest {
         int accepted = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
             byte[] command = mutatedCommand(new SplittableRandom(seed));
-            if (ForwardedCommands.refusal(Schema.CDN, command).isEmpty()) {
+            if (isAccepted(command)) {
                 accepted++;
                 Node node = nodeWithHistory("node" + seed);
                 node.apply(command);
@@ -74,8 +74,7 @@ class MutatedLogTest {
     void aPeerCannotSealTimeOrBeginAnEpoch() {
         assertThat(List.of(
                         new Command.Seal(START, 0), new Command.Expire(START, 0), new Command.BeginEpoch(9, 9, START)))
-                .allMatch(command -> ForwardedCommands.refusal(Schema.CDN, CommandCodec.encode(command))
-                        .isPresent());
+                .noneMatch(command -> isAccepted(CommandCodec.encode(command)));
     }
 
     @Test
@@ -86,10 +85,17 @@ class MutatedLogTest {
                 fleet().withHistory(new SettingHistory(List.of(new SettingHistory.Entry(1, FleetSettings.HUBS, ""))));
 
         for (Fleet fleet : List.of(lossWithoutEpoch, hubsWithoutList)) {
-            assertThat(ForwardedCommands.refusal(
-                            Schema.CDN,
-                            CommandCodec.encode(new Command.Remember(SignedEntry.unsigned(List.of(fleet))))))
-                    .isPresent();
+            assertThat(isAccepted(CommandCodec.encode(new Command.Remember(SignedEntry.unsigned(List.of(fleet))))))
+                    .isFalse();
+        }
+    }
+
+    private static boolean isAccepted(byte[] command) {
+        try {
+            var _ = ForwardedCommands.decode(Schema.CDN, command);
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 
