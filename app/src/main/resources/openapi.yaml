@@ -547,7 +547,9 @@ components:
               held: {type: boolean, description: Whether the producer has a lease now.}
               sent_through: {type: [integer, "null"]}
               sealed_before: {type: integer}
+              producer_wait_ms: {type: integer}
               clock: {type: integer, description: The site's.}
+              sequence: {type: integer, description: "For a DELETE with the number 0: the higher number with which the lease has ended."}
     Prometheus: {description: Prometheus's text format., content: {text/plain: {}}}
     Query: {description: The query., content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
     Answer: {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}

@@ -42,14 +42,14 @@ record LeasesApi(String site, ReplicatedLog log, ServicePeriodCheck service, Rea
     void end(HttpCall call) throws IOException {
         String producer = producerOf(call);
         OptionalLong sequence = ProducerHeaders.sequence(call);
-        LeaseReceipt receipt = commit(
+        SiteLog.Outcome outcome = commit(
                 sequence.isPresent()
                         ? new LeaseRequest.GiveBack(producer, sequence.getAsLong())
                         : new LeaseRequest.End(producer));
-        if (!receipt.isKnown()) {
+        if (outcome instanceof LeaseReceipt receipt && !receipt.isKnown()) {
             throw new Problem(404, "%s has no lease at %s; GET /v1/leases lists them".formatted(producer, site));
         }
-        reply(call, producer, receipt);
+        reply(call, producer, outcome);
     }
 
     /** The one that is furthest behind comes first. */
@@ -88,23 +88,31 @@ record LeasesApi(String site, ReplicatedLog log, ServicePeriodCheck service, Rea
         return ProducerHeaders.leaseName(call.segment("name"));
     }
 
-    private LeaseReceipt commit(LeaseRequest request) {
+    private SiteLog.Outcome commit(LeaseRequest request) {
         SiteLog.Outcome outcome = log.changeLease(request).join();
         if (outcome instanceof SiteLog.Refusal refusal) {
             throw RefusalReplies.problemOf(refusal, "the change of the lease");
         }
-        return (LeaseReceipt) outcome;
+        return outcome;
     }
 
-    private void reply(HttpCall call, String producer, LeaseReceipt receipt) throws IOException {
-        Lease lease = receipt.lease();
+    private void reply(HttpCall call, String producer, SiteLog.Outcome outcome) throws IOException {
         call.reply(
                 200,
-                Json.object()
-                        .put("producer", producer)
-                        .put("held", lease != null)
-                        .put("sent_through", lease == null ? null : lease.sentThrough())
-                        .put("sealed_before", receipt.sealedBefore())
-                        .put("clock", log.clockMillis()));
+                outcome instanceof SiteLog.Conflict(long newest)
+                        ? replyTo(producer, new LeaseReceipt(null, true, log.sealedBefore()))
+                                .put("sequence", newest)
+                        : replyTo(producer, (LeaseReceipt) outcome));
+    }
+
+    private ObjectNode replyTo(String producer, LeaseReceipt receipt) {
+        Lease lease = receipt.lease();
+        return Json.object()
+                .put("producer", producer)
+                .put("held", lease != null)
+                .put("sent_through", lease == null ? null : lease.sentThrough())
+                .put("sealed_before", receipt.sealedBefore())
+                .put("producer_wait_ms", log.settings().producerWaitMillis())
+                .put("clock", log.clockMillis());
     }
 }

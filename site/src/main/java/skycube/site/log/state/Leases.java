@@ -161,7 +161,8 @@ final class Leases {
         }
     }
 
-    private long newestSequence(String producer) {
+    /** The highest number that the producer has given, also if its lease has ended, or else 0. */
+    long newestSequence(String producer) {
         return of(producer)
                 .map(Lease::sequence)
                 .orElseGet(() -> endings.get(producer) instanceof Ending ending ? ending.sequence : 0L);

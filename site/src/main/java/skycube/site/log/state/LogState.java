@@ -255,7 +255,12 @@ public final class LogState {
         return refusalOf(request).orElseGet(() -> {
             leases.apply(request, sealedBefore + settings.latenessMillis());
             String producer = request.producer();
-            return new LeaseReceipt(leases.of(producer).orElse(null), leases.knows(producer), sealedBefore);
+            Lease lease = leases.of(producer).orElse(null);
+            // As with a batch, a producer that has lost its state asks for its newest number by giving the oldest.
+            boolean asks = lease == null && request.equals(new LeaseRequest.GiveBack(producer, 0));
+            return asks && leases.newestSequence(producer) > 0
+                    ? new Conflict(leases.newestSequence(producer))
+                    : new LeaseReceipt(lease, leases.knows(producer), sealedBefore);
         });
     }
 
