@@ -188,6 +188,20 @@ public final class HttpCall {
         Content.Sink.write(response, true, ByteBuffer.wrap(body));
     }
 
+    /** Replies with 200, and returns false only if the client has surely not seen that status. See {@link #hasHungUp}. */
+    public boolean replyUnlessGone(String contentType, byte[] body) throws InterruptedException {
+        if (hasHungUp()) {
+            replyHeader("Content-Type", contentType);
+            return HungUpClientReply.send(LimitedConnection.of(request).getEndPoint(), response.getHeaders(), body);
+        }
+        try {
+            reply(200, contentType, body);
+        } catch (IOException _) {
+            disconnect(); // The status may have gone out before the write failed.
+        }
+        return true;
+    }
+
     public void replyNoContent() {
         response.setStatus(204);
     }

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
@@ -42,9 +42,6 @@ record RecordsApi(
         LaggingSenderSealHold laggingSenders) {
     /** A client that is still sending cannot hear a refusal, so this much more of its body is read and dropped. */
     private static final long MAX_DRAINED_BYTES = 64 << 20;
-
-    /** Within a site, a socket that has been closed answers a write with a reset in far less than this. */
-    private static final Duration RESET_WAIT = Duration.ofMillis(200);
 
     /** The body of a 200. */
     record Reply(String contentType, byte[] body) {}
@@ -93,30 +90,22 @@ record RecordsApi(
             call.reply(200, reply.contentType, reply.body);
             return;
         }
-        try (var unnamed = new UnsequencedRequest(attempts, call.peer() + " " + call.bearer(), call::hasHungUp)) {
+        try (var unnamed = new UnsequencedRequest(attempts, sourceOf(call), call::hasHungUp)) {
             Receipt receipt = take(call, formats, unnamed);
             if (unnamed.hasLaggingRecords()) {
                 laggingSenders.holdSeal();
             }
-            deliver(call, replier.replyTo(ReceiptReplies.shortened(receipt)));
-            unnamed.onAnswered();
+            Reply reply = replier.replyTo(ReceiptReplies.shortened(receipt));
+            if (call.replyUnlessGone(reply.contentType, reply.body)) {
+                unnamed.onAnswered();
+            }
         }
     }
 
-    /**
-     * Throws if the reply has surely not arrived. A client that has timed out looks just like one that has only closed its
-     * sending side and still reads. So such a client gets the reply in two writes, of which the second fails if it is gone.
-     */
-    private static void deliver(HttpCall call, Reply reply) throws IOException, InterruptedException {
-        if (!call.hasHungUp()) {
-            call.reply(200, reply.contentType, reply.body);
-            return;
-        }
-        OutputStream out = call.stream(reply.contentType);
-        out.write(reply.body);
-        out.flush();
-        Thread.sleep(RESET_WAIT);
-        out.close();
+    /** Who sent a body, and all that says how to read it. Equal bytes are other records under another mapping. */
+    private static String sourceOf(HttpCall call) {
+        return Stream.of(call.peer(), call.bearer(), mediaType(call), call.parameter("format"), call.parameter("map"))
+                .collect(Collectors.joining(" "));
     }
 
     private Receipt take(HttpCall call, Function<String, Format> formats, @Nullable UnsequencedRequest unnamed)

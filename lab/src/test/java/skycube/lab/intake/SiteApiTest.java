@@ -33,6 +33,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.NodeHttpClient.Reply;
@@ -89,22 +91,24 @@ class SiteApiTest {
         assertThat(exported(0, first, "/once")).hasSize(1);
     }
 
-    @Test
-    void aBodyWithoutANameIsARetryIfItsSenderGaveUpWaitingAndANewBatchIfItGotA200() throws Exception {
-        String body = line(now(), "/unnamed");
+    @ParameterizedTest
+    @ValueSource(strings = {"1.1", "1.0"})
+    void aBodyWithoutANameIsARetryIfItsSenderGaveUpWaitingAndANewBatchIfItGotA200(String httpVersion) throws Exception {
+        String path = "/unnamed-" + httpVersion;
+        String body = line(now(), path);
         NodeProcess slow = cluster.node(producers.getFirst().name());
         slow.pause();
         try (Socket impatient = connect(0)) {
-            impatient.getOutputStream().write(rawPost(body));
+            impatient.getOutputStream().write(rawPost(httpVersion, body));
         } finally {
             slow.resume();
         }
-        Wait.until("the first is saved", Duration.ofMinutes(1), () -> saved("/unnamed") == 1);
+        Wait.until("the first is saved", Duration.ofMinutes(1), () -> saved(path) == 1);
 
         assertThat(post(1, bytes(body), "Content-Type", NDJSON).status()).isEqualTo(200);
-        assertThat(saved("/unnamed")).isEqualTo(1);
+        assertThat(saved(path)).isEqualTo(1);
         assertThat(post(2, bytes(body), "Content-Type", NDJSON).status()).isEqualTo(200);
-        assertThat(saved("/unnamed")).isEqualTo(2);
+        assertThat(saved(path)).isEqualTo(2);
     }
 
     @Test
@@ -114,6 +118,36 @@ class SiteApiTest {
         assertThat(exchange(body)).startsWith("HTTP/1.1 200").contains("\"saved\":1");
         assertThat(post(1, bytes(body), "Content-Type", NDJSON).status()).isEqualTo(200);
         assertThat(saved("/half-closed")).isEqualTo(2);
+    }
+
+    @Test
+    void alsoIfItReadsNothingButTheStatus() throws Exception {
+        String body = line(now(), "/status-only");
+        try (Socket socket = connect(0)) {
+            socket.getOutputStream().write(rawPost("1.1", body));
+            socket.shutdownOutput();
+            assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+        }
+
+        assertThat(post(1, bytes(body), "Content-Type", NDJSON).status()).isEqualTo(200);
+        assertThat(saved("/status-only")).isEqualTo(2);
+    }
+
+    @Test
+    void anEqualBodyUnderAnotherMappingIsNoRetry() throws Exception {
+        String body = line(now(), "/unmapped").replace("{", "{\"uri\":\"/remapped\",");
+        try (Socket impatient = connect(0)) {
+            impatient.getOutputStream().write(rawPost("1.1", body));
+        }
+        Wait.until("the first is saved", Duration.ofMinutes(1), () -> saved("/unmapped") == 1);
+
+        NodeHttpClient api = producers.getFirst();
+        Reply mapped = api.send(api.request("/v1/records?map=path=target+uri")
+                .header("Content-Type", NDJSON)
+                .POST(BodyPublishers.ofString(body)));
+
+        assertThat(mapped.status()).isEqualTo(200);
+        assertThat(saved("/remapped")).isEqualTo(1);
     }
 
     @Test
@@ -417,7 +451,7 @@ class SiteApiTest {
     /** Posts without a name, closes its side of the connection, and returns the whole reply as it was sent. */
     private static String exchange(String body) throws IOException {
         try (Socket socket = connect(0)) {
-            socket.getOutputStream().write(rawPost(body));
+            socket.getOutputStream().write(rawPost("1.1", body));
             socket.shutdownOutput();
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
@@ -428,10 +462,10 @@ class SiteApiTest {
         return new Socket(address.getHost(), address.getPort());
     }
 
-    private static byte[] rawPost(String body) {
+    private static byte[] rawPost(String httpVersion, String body) {
         return bytes(
-                "POST /v1/records HTTP/1.1\r\nHost: site\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s"
-                        .formatted(producers.getFirst().token(), NDJSON, bytes(body).length, body));
+                "POST /v1/records HTTP/%s\r\nHost: site\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s"
+                        .formatted(httpVersion, producers.getFirst().token(), NDJSON, bytes(body).length, body));
     }
 
     private static String[] named(String producer, long sequence, String... more) {

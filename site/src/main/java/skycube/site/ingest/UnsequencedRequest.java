@@ -41,7 +41,7 @@ public final class UnsequencedRequest implements AutoCloseable {
     private boolean hasLaggingRecords;
 
     /**
-     * @param source the producer's token and address
+     * @param source the producer's token and address, and how it wants the body read
      * @param hasHungUp whether the producer has stopped waiting for the reply
      */
     public UnsequencedRequest(UnsequencedRequestOutcomes attempts, String source, BooleanSupplier hasHungUp) {
@@ -78,7 +78,8 @@ public final class UnsequencedRequest implements AutoCloseable {
                 .map(time -> clockMillis - time)
                 .anyMatch(lag -> lag > PUNCTUAL_MILLIS && lag < MAX_LAG_MILLIS);
         id = id == 0 ? attempts.begin() : id;
-        var attempt = new Attempt(id, Digest.of(bodyHash + " " + source), 0, 0);
+        var attempt =
+                new Attempt(id, Digest.of(bodyHash + " " + submission.context().format() + " " + source), 0, 0);
         for (int round = 1; ; round++) {
             Outcome outcome = log.apply(submission.withAttempt(attempt)).join();
             if (!(outcome instanceof EqualBodies(List<Long> earlier, long newestPosition))) {

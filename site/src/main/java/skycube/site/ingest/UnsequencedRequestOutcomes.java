@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +28,22 @@ public final class UnsequencedRequestOutcomes {
     /** An id's lowest bits are its node's place among the site's nodes, by name. */
     private static final int NODE_BITS = 2;
 
+    /** A node that answers its peers ends any request in less than this. */
+    private static final long MAX_WAIT_MILLIS = 60_000;
+
+    /** Another node of the site. */
+    public interface Peer {
+        /** Its {@link #hasFailedHere}. It fails after {@link #PATIENCE}, or at once if no connection can be made. */
+        CompletableFuture<Boolean> hasAttemptFailed(long id);
+
+        /** For how long it has answered nothing although it was asked. */
+        long unansweredMillis();
+    }
+
     private final String node;
     private final List<String> nodes;
-    private final Map<String, LongFunction<CompletableFuture<Boolean>>> peers;
+    private final Map<String, Peer> peers;
+    private final Executor afterPause;
     private final LongSupplier elapsedMillis;
 
     /** Each completes with whether its request has failed. */
@@ -42,9 +55,13 @@ public final class UnsequencedRequestOutcomes {
     /** It begins at random, so that the ids of two runs of a node do not meet. */
     private long serial = new SecureRandom().nextLong(1L << 60);
 
-    /** @param peers by the name of each other node, its {@link #hasFailedHere}, which fails after {@link #PATIENCE} */
+    /**
+     * @param peers the other nodes, by name
+     * @param afterPause runs the next try at a peer that could not be asked
+     */
     public UnsequencedRequestOutcomes(
-            String node, Map<String, LongFunction<CompletableFuture<Boolean>>> peers, LongSupplier elapsedMillis) {
+            String node, Map<String, ? extends Peer> peers, LongSupplier elapsedMillis, Executor afterPause) {
+        this.afterPause = afterPause;
         this.node = node;
         this.peers = Map.copyOf(peers);
         this.elapsedMillis = elapsedMillis;
@@ -58,10 +75,21 @@ public final class UnsequencedRequestOutcomes {
                 : CompletableFuture.completedFuture(failures.containsKey(id));
     }
 
-    /** Asks whichever node took it. It completes with false if that gives no answer. */
+    /** Asks whichever node took it. It completes with false once that has been silent for {@link #PATIENCE}. */
     CompletableFuture<Boolean> hasFailed(long id) {
         String owner = nodes.get((int) (id & ((1 << NODE_BITS) - 1)) % nodes.size());
-        return peers.getOrDefault(owner, this::hasFailedHere).apply(id).exceptionally(_ -> false);
+        return peers.get(owner) instanceof Peer peer
+                ? ask(peer, id, elapsedMillis.getAsLong() + MAX_WAIT_MILLIS)
+                : hasFailedHere(id);
+    }
+
+    private CompletableFuture<Boolean> ask(Peer peer, long id, long deadline) {
+        return peer.hasAttemptFailed(id)
+                .exceptionallyComposeAsync(
+                        _ -> peer.unansweredMillis() < PATIENCE.toMillis() && elapsedMillis.getAsLong() < deadline
+                                ? ask(peer, id, deadline)
+                                : CompletableFuture.completedFuture(false),
+                        afterPause);
     }
 
     /** Returns the new attempt's id, which must be passed to {@link #end}. */

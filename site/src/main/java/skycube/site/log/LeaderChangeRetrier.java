@@ -1,7 +1,5 @@
 package skycube.site.log;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -21,7 +19,7 @@ record LeaderChangeRetrier(LongSupplier elapsedMillis, Executor afterPause) {
     static final Refusal NO_LEADER = new Refusal(Trouble.UNAVAILABLE, "waiting for a leader to be elected");
 
     LeaderChangeRetrier(LongSupplier elapsedMillis) {
-        this(elapsedMillis, CompletableFuture.delayedExecutor(100, MILLISECONDS, Thread::startVirtualThread));
+        this(elapsedMillis, LogComponents.AFTER_TICK);
     }
 
     /** Returns the node's health, at once unless an election is under way. */

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import skycube.cube.Now;
@@ -26,6 +28,8 @@ import skycube.site.log.store.SegmentStore;
 /** The parts of a node's log that its jobs share, put together. Nothing runs until {@link ReplicatedLog} starts those jobs. */
 final class LogComponents {
     static final Duration TICK = Duration.ofMillis(100);
+    static final Executor AFTER_TICK =
+            CompletableFuture.delayedExecutor(TICK.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
     /** Callers hold memory until a proposal ends, so none may hang for ever, whatever Ratis does. */
     private static final Duration PROPOSAL_LIFE = Duration.ofMinutes(2);
@@ -67,8 +71,9 @@ final class LogComponents {
                 .toList());
         attempts = new UnsequencedRequestOutcomes(
                 config.node(),
-                peers.all().stream().collect(Collectors.toMap(PeerNode::name, peer -> peer::hasAttemptFailed)),
-                () -> environment.now().elapsed());
+                peers.all().stream().collect(Collectors.toMap(PeerNode::name, peer -> peer)),
+                () -> environment.now().elapsed(),
+                AFTER_TICK);
 
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());

@@ -20,6 +20,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.site.PaneCopySource;
 import skycube.site.RollUpCopySource;
+import skycube.site.ingest.UnsequencedRequestOutcomes;
 import skycube.site.log.port.FailedAtPeerException;
 import skycube.site.log.port.PeerDialer;
 import skycube.site.log.port.RpcClient;
@@ -32,7 +33,8 @@ import skycube.site.log.store.SegmentRepairer;
 import skycube.wire.LogHistory;
 
 /** One of the other two nodes, as this one sees it. One thread polls; any may make the other calls. */
-final class PeerNode implements SegmentRepairer.Source, PaneCopySource, RollUpCopySource {
+final class PeerNode
+        implements SegmentRepairer.Source, PaneCopySource, RollUpCopySource, UnsequencedRequestOutcomes.Peer {
     /** How often a node is asked for its status, and how long a silence then makes it unreachable. */
     enum Attention {
         /** While this node is waiting for what it may hear. */
@@ -220,7 +222,13 @@ final class PeerNode implements SegmentRepairer.Source, PaneCopySource, RollUpCo
         return make(PeerCall.READ_INDEX, new byte[0]).thenApply(ReadIndex.Report::decode);
     }
 
-    CompletableFuture<Boolean> hasAttemptFailed(long id) {
+    @Override
+    public long unansweredMillis() {
+        return silence(time.get()) - attention.pollMillis;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasAttemptFailed(long id) {
         return make(PeerCall.ATTEMPT, new ByteWriter().fixed(id).toArray())
                 .thenApply(reply -> new ByteReader(reply).flag());
     }

@@ -11,15 +11,12 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,7 +41,11 @@ class UnnamedRetryTest {
 
     private final MemoryRecords records = new MemoryRecords();
     private final Map<String, UnsequencedRequestOutcomes> attempts = new HashMap<>();
-    private final Set<String> unreachable = new HashSet<>();
+    /** The other nodes cannot reach "a" from the test's start until then. */
+    private long cutOffUntil;
+
+    private Runnable beforeAsking = () -> {};
+    private Runnable afterAsking = () -> {};
     private LogState log = new LogState(records);
     private long clock = NOW;
     private final IngestService ingest =
@@ -89,7 +90,7 @@ class UnnamedRetryTest {
     @Test
     void inDoubtItIsSaved() {
         send("a", "edge", false);
-        unreachable.add("a");
+        cutOffUntil = NOW + 7_000;
         send("b", "edge", true);
         assertThat(savedBatches()).isEqualTo(2);
 
@@ -97,6 +98,14 @@ class UnnamedRetryTest {
         start("c");
         send("c", "other edge", true);
         assertThat(savedBatches()).isEqualTo(4);
+    }
+
+    @Test
+    void aRetryWaitsForANodeThatIsCutOffForLessThanSixSeconds() {
+        Outcome first = send("a", "edge", false);
+        cutOffUntil = NOW + 5_000;
+
+        assertThat(send("b", "edge", true)).isEqualTo(first);
     }
 
     @Test
@@ -123,16 +132,11 @@ class UnnamedRetryTest {
     void aRetryCountsOnceHoweverManyOtherTriesClaimTheReceiptBeforeIt() {
         Outcome first = send("a", "edge", false);
         var otherTries = new AtomicInteger(10);
-        LongFunction<CompletableFuture<Boolean>> askAndBeOvertaken = id -> {
+        beforeAsking = () -> {
             if (otherTries.getAndDecrement() > 0) {
                 send("a", "edge", false);
             }
-            return attempts.get("a").hasFailedHere(id);
         };
-        attempts.put(
-                "b",
-                new UnsequencedRequestOutcomes(
-                        "b", Map.of("a", askAndBeOvertaken, "c", askAndBeOvertaken), () -> clock));
 
         assertThat(send("b", "edge", true)).isEqualTo(first);
         assertThat(savedBatches()).isEqualTo(1);
@@ -142,23 +146,7 @@ class UnnamedRetryTest {
     void aRetryWaitsForTheEndOfTheRequestThatItMayRepeat() {
         var first = new UnsequencedRequest(attempts.get("a"), "edge", () -> false);
         Outcome receipt = take(first);
-        var asked = new CompletableFuture<Void>();
-        UnsequencedRequestOutcomes a = attempts.get("a");
-        attempts.put(
-                "b",
-                new UnsequencedRequestOutcomes(
-                        "b",
-                        Map.of(
-                                "a",
-                                id -> {
-                                    CompletableFuture<Boolean> answer = a.hasFailedHere(id);
-                                    asked.complete(null);
-                                    return answer;
-                                },
-                                "c",
-                                a::hasFailedHere),
-                        () -> 0));
-        var _ = asked.thenRun(first::close);
+        afterAsking = first::close;
 
         assertThat(send("b", "edge", true)).isEqualTo(receipt);
     }
@@ -181,14 +169,41 @@ class UnnamedRetryTest {
     }
 
     private void start(String node) {
-        Map<String, LongFunction<CompletableFuture<Boolean>>> peers = NODES.stream()
+        Map<String, OtherNode> peers = NODES.stream()
                 .filter(other -> !other.equals(node))
-                .collect(Collectors.toMap(
-                        other -> other,
-                        other -> id -> unreachable.contains(other)
-                                ? CompletableFuture.failedFuture(new IOException("no way"))
-                                : attempts.get(other).hasFailedHere(id)));
-        attempts.put(node, new UnsequencedRequestOutcomes(node, peers, () -> clock));
+                .collect(Collectors.toMap(other -> other, OtherNode::new));
+        attempts.put(node, new UnsequencedRequestOutcomes(node, peers, () -> clock, next -> {
+            clock += 100;
+            next.run();
+        }));
+    }
+
+    private final class OtherNode implements UnsequencedRequestOutcomes.Peer {
+        private final String name;
+
+        OtherNode(String name) {
+            this.name = name;
+        }
+
+        @Override
+        public CompletableFuture<Boolean> hasAttemptFailed(long id) {
+            if (isCutOff()) {
+                return CompletableFuture.failedFuture(new IOException("no way"));
+            }
+            beforeAsking.run();
+            CompletableFuture<Boolean> answer = attempts.get(name).hasFailedHere(id);
+            afterAsking.run();
+            return answer;
+        }
+
+        @Override
+        public long unansweredMillis() {
+            return isCutOff() ? clock - NOW : 0;
+        }
+
+        private boolean isCutOff() {
+            return name.equals("a") && clock < cutOffUntil;
+        }
     }
 
     private Outcome send(String node, String source, boolean isAnswered) {
