@@ -57,12 +57,13 @@ final class BinaryDestination implements RetryingSender.Destination {
                 batch,
                 BinaryBody.MEDIA_TYPE,
                 new BinaryBody(records, Digest.of(batch.body())).encode(BinaryBody.digestOf(schema)));
-        if (reply.status() != 415) {
+        // The two forms have different hashes, so a batch that was saved in one gets 409 in the other.
+        boolean needsLines = reply.status() == 415;
+        if (!needsLines && !isNumberTaken(batch, reply)) {
             return reply;
         }
         reply = send(batch, LINES, linesOf(records, schema));
-        boolean wasSavedInBinary =
-                reply.status() == 409 && reply.json().path("newest_sequence").asLong() == batch.sequence();
+        boolean wasSavedInBinary = needsLines && isNumberTaken(batch, reply);
         return wasSavedInBinary
                 ? new Reply(
                         200,
@@ -78,6 +79,10 @@ final class BinaryDestination implements RetryingSender.Destination {
     public boolean isLedBy(RetryingSender.Destination other) {
         return other instanceof BinaryDestination to
                 && leadersUrl.equalsIgnoreCase(to.node.getScheme() + "://" + to.node.getRawAuthority());
+    }
+
+    private static boolean isNumberTaken(Batch batch, Reply reply) {
+        return reply.status() == 409 && reply.json().path("newest_sequence").asLong() == batch.sequence();
     }
 
     private Reply send(Batch batch, String mediaType, byte[] body) throws InterruptedException {
@@ -108,11 +113,13 @@ final class BinaryDestination implements RetryingSender.Destination {
         offered.updateAndGet(known -> known.fields().size() > schema.fields().size() ? known : schema);
     }
 
+    /** Fields that were added since the batch was made are left out, so that each try sends the same bytes. */
     private static byte[] linesOf(skycube.cube.Batch records, Schema schema) {
         var lines = new StringBuilder();
         for (int record = 0; record < records.size(); record++) {
             ObjectNode line = Json.object().put("ts", records.times()[record]);
-            for (Column.Field field : schema.fields()) {
+            for (Column.Field field :
+                    schema.fields().subList(0, records.columns().size())) {
                 line.putPOJO(field.name(), valueOf(records, field, record));
             }
             lines.append(line).append('\n');

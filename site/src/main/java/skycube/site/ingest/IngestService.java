@@ -136,13 +136,14 @@ public final class IngestService {
                 memoryBudget.heldBytes());
     }
 
+    /** A body without a good line will be mended and sent again, so it says nothing of how far its producer has sent. */
     private Submission submissionOf(Request request, ParsedBody parsed, long hash, Schema schema, SiteTime now) {
         Sequence sequence = request.sequence();
         Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), hash);
         Format format = request.format() == Format.BINARY ? Format.NDJSON : request.format();
         var context = new ParseContext(now.millis(), format.ordinal(), siteSchema.fieldsGainedIn(schema));
         return new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context)
-                .withRenewal(renewalOf(request, now));
+                .withRenewal(parsed.batch().size() == 0 && parsed.badLineCount() > 0 ? null : renewalOf(request, now));
     }
 
     private Outcome save(Request request, Submission submission, long hash) {

@@ -4,11 +4,19 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /**
- * Turns one JSON array, or objects without an array around them, into a line for each, byte for byte. It follows only
+ * Turns one JSON array, or objects without an array around them, into a line for each. It follows only
  * strings and brackets and leaves the rest to the reader of lines, so that one bad element does not take the others with it.
  */
 final class JsonArraySplitter extends BulkReadInputStream {
+    private static final int BUFFER_BYTES = 16 << 10;
+
     private final InputStream array;
+    private final byte[] buffer = new byte[BUFFER_BYTES];
+    /** It is -1 before the first read. */
+    private int filled = -1;
+
+    private int used;
+    private boolean lineHasObject;
     private boolean begun;
     private boolean isArray;
     private boolean inString;
@@ -21,14 +29,31 @@ final class JsonArraySplitter extends BulkReadInputStream {
 
     @Override
     public int read(byte[] into, int from, int length) throws IOException {
-        int count = array.read(into, from, length);
-        if (count < 0 && (depth > 0 || !begun)) {
+        if (used >= filled && !fill()) {
+            return -1;
+        }
+        int at = from;
+        for (; at < from + length && used < filled; at++) {
+            if (depth == 0 && lineHasObject && buffer[used] == '{') {
+                into[at] = '\n';
+            } else {
+                byte next = buffer[used++];
+                into[at] = inString ? withinString(next) : depth == 0 ? outsideArray(next) : withinArray(next);
+            }
+            lineHasObject = into[at] != '\n' && (lineHasObject || depth > 0);
+        }
+        return at - from;
+    }
+
+    /** Returns false at the end of the body. */
+    private boolean fill() throws IOException {
+        boolean isFirst = filled < 0;
+        filled = array.readNBytes(buffer, 0, buffer.length);
+        used = isFirst ? NdjsonReader.byteOrderMarkLength(buffer, filled) : 0;
+        if (used == filled && (depth > 0 || !begun)) {
             throw malformed("it ends too soon");
         }
-        for (int at = from; at < from + count; at++) {
-            into[at] = inString ? withinString(into[at]) : depth == 0 ? outsideArray(into[at]) : withinArray(into[at]);
-        }
-        return count;
+        return used < filled;
     }
 
     private byte withinString(byte next) {

@@ -98,10 +98,14 @@ public final class NdjsonReader {
         return end;
     }
 
-    private void readLines(byte[] buffer, int end, SiteTime now) throws BodyException {
+    /** It is 0 if those bytes do not begin with one. */
+    static int byteOrderMarkLength(byte[] buffer, int end) {
         int mark = BYTE_ORDER_MARK.length;
-        boolean marked = lineNumber == 0 && end >= mark && Arrays.equals(buffer, 0, mark, BYTE_ORDER_MARK, 0, mark);
-        for (int at = marked ? mark : 0; at < end; ) {
+        return end >= mark && Arrays.equals(buffer, 0, mark, BYTE_ORDER_MARK, 0, mark) ? mark : 0;
+    }
+
+    private void readLines(byte[] buffer, int end, SiteTime now) throws BodyException {
+        for (int at = lineNumber == 0 ? byteOrderMarkLength(buffer, end) : 0; at < end; ) {
             lineNumber++;
             int lineFeed = syntax.mapping() == null ? fast.read(buffer, at, now, records) : JsonGrammar.BAD;
             if (lineFeed == FastLineParser.MAY_BE_TIMELY) {

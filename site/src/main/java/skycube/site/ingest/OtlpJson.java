@@ -100,6 +100,17 @@ final class OtlpJson implements OtlpMessageReader {
     }
 
     @Override
+    public boolean flag() throws IOException {
+        require(json.currentToken().isBoolean(), "true or false");
+        return json.getBooleanValue();
+    }
+
+    @Override
+    public byte[] base64() throws IOException {
+        return text();
+    }
+
+    @Override
     public long fixedInteger() throws IOException {
         return integer();
     }

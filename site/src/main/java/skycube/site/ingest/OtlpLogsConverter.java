@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.site.ingest.OtlpMessageReader.Member;
@@ -35,7 +36,7 @@ final class OtlpLogsConverter {
     /** No exporter's lines come near so many times the size of its request. */
     private static final int MAX_EXPANSION = 500;
 
-    private static final int MAX_MAP_DEPTH = 4;
+    private static final int MAX_DEPTH = 4;
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final List<String> OTHER_TIMES =
             LenientValueParser.TIME_MEMBERS.stream().skip(1).toList();
@@ -50,7 +51,12 @@ final class OtlpLogsConverter {
     private final BudgetedBytes lines;
     private int recordCount;
 
-    /** What an {@code AnyValue} held: a Long, a Double, the bytes of a string, or null for any other kind. */
+    /** Stands for an attribute that is there without a value. Any other place that has the field comes first. */
+    private enum Empty {
+        VALUE
+    }
+
+    /** What an {@code AnyValue} held: a Long, a Double, a Boolean, the bytes of a string, {@link Empty}, or null for a map. */
     private static final class Value {
         @Nullable
         Object held;
@@ -61,6 +67,15 @@ final class OtlpLogsConverter {
         final Value body = new Value();
         long timeNanos;
         long observedNanos;
+
+        void addMissing(String name, Object value) {
+            fields.merge(name, value, (own, other) -> own == Empty.VALUE ? other : own);
+        }
+
+        boolean hasOwnValues() {
+            return fields.entrySet().stream()
+                    .anyMatch(field -> field.getValue() != Empty.VALUE && !OTHER_TIMES.contains(field.getKey()));
+        }
 
         /** It is 0 if the record has no time. */
         long millis() {
@@ -100,10 +115,10 @@ final class OtlpLogsConverter {
                 new Member(1, "resource", () -> in.message(attributes)),
                 new Member(2, "scopeLogs", () -> in.message(logRecords)));
         for (LogRecord record : records) {
-            if (OTHER_TIMES.containsAll(record.fields.keySet()) && record.body.held instanceof byte[] line) {
+            if (!record.hasOwnValues() && record.body.held instanceof byte[] line) {
                 writeCarried(line, record.millis());
             } else {
-                resource.forEach(record.fields::putIfAbsent);
+                resource.forEach(record::addMissing);
                 writeFields(record);
             }
             lines.write('\n');
@@ -135,7 +150,7 @@ final class OtlpLogsConverter {
                         () -> in.message(
                                 new Member(1, "stringValue", () -> record.body.held = in.text()),
                                 new Member(6, "kvlistValue", () -> in.message(entries)))));
-        inBody.forEach(record.fields::putIfAbsent);
+        inBody.forEach(record::addMissing);
         return record;
     }
 
@@ -144,24 +159,40 @@ final class OtlpLogsConverter {
         var key = new Value();
         var value = new Value();
         var nested = new HashMap<String, Object>();
-        var entries =
-                new Member(1, "values", depth < MAX_MAP_DEPTH ? () -> readAttribute(nested, depth + 1) : in::message);
+        value.held = Empty.VALUE;
         in.message(
                 new Member(1, "key", () -> key.held = new String(in.text(), UTF_8)),
-                new Member(
-                        2,
-                        "value",
-                        () -> in.message(
-                                new Member(1, "stringValue", () -> value.held = in.text()),
-                                new Member(3, "intValue", () -> value.held = in.integer()),
-                                new Member(4, "doubleValue", () -> value.held = in.real()),
-                                new Member(6, "kvlistValue", () -> in.message(entries)))));
+                new Member(2, "value", () -> readValue(value, nested, depth)));
         if (key.held instanceof String name) {
             keep(name, value.held, into, depth);
             for (Map.Entry<String, Object> entry : nested.entrySet()) {
                 keep(name + "." + entry.getKey(), entry.getValue(), into, depth);
             }
         }
+    }
+
+    /** An array stands for its first element. */
+    private void readValue(Value value, Map<String, Object> nested, int depth) throws IOException {
+        var entries = new Member(1, "values", depth < MAX_DEPTH ? () -> readAttribute(nested, depth + 1) : in::message);
+        var takesElement = new AtomicBoolean(depth < MAX_DEPTH);
+        var elements = new Member(1, "values", () -> {
+            if (takesElement.getAndSet(false)) {
+                readValue(value, nested, depth + 1);
+            } else {
+                in.message();
+            }
+        });
+        in.message(
+                new Member(1, "stringValue", () -> value.held = in.text()),
+                new Member(2, "boolValue", () -> value.held = in.flag()),
+                new Member(3, "intValue", () -> value.held = in.integer()),
+                new Member(4, "doubleValue", () -> value.held = in.real()),
+                new Member(5, "arrayValue", () -> in.message(elements)),
+                new Member(6, "kvlistValue", () -> {
+                    value.held = null;
+                    in.message(entries);
+                }),
+                new Member(7, "bytesValue", () -> value.held = in.base64()));
     }
 
     /** All records share one copy of a name. */
@@ -185,7 +216,7 @@ final class OtlpLogsConverter {
 
     private void writeFields(LogRecord record) throws IOException {
         if (record.millis() != 0) {
-            record.fields.putIfAbsent(LineLimits.TIME_FIELD, record.millis());
+            record.addMissing(LineLimits.TIME_FIELD, record.millis());
         }
         try (JsonGenerator json = JSON.createGenerator(lines)) {
             json.writeStartObject();
@@ -203,6 +234,8 @@ final class OtlpLogsConverter {
     private static void writeValue(Object value, JsonGenerator json) throws IOException {
         switch (value) {
             case byte[] text -> json.writeUTF8String(text, 0, text.length);
+            case Boolean flag -> json.writeBoolean(flag);
+            case Empty _ -> json.writeNull();
             case Double real when real != real.longValue() -> json.writeNumber(real);
             default -> json.writeNumber(((Number) value).longValue());
         }

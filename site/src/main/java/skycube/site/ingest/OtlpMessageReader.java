@@ -22,6 +22,11 @@ interface OtlpMessageReader {
 
     long integer() throws IOException;
 
+    boolean flag() throws IOException;
+
+    /** Bytes as text, in the Base64 that OTLP's JSON has for them. */
+    byte[] base64() throws IOException;
+
     long fixedInteger() throws IOException;
 
     double real() throws IOException;

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Base64;
 
 /** OTLP's binary encoding. Generated classes would build the whole request in memory, at many times its size. */
 final class OtlpProtobuf implements OtlpMessageReader {
@@ -41,6 +42,16 @@ final class OtlpProtobuf implements OtlpMessageReader {
     public long integer() throws IOException {
         expect(WireFormat.WIRETYPE_VARINT);
         return in.readInt64();
+    }
+
+    @Override
+    public boolean flag() throws IOException {
+        return integer() != 0;
+    }
+
+    @Override
+    public byte[] base64() throws IOException {
+        return Base64.getEncoder().encode(text());
     }
 
     @Override

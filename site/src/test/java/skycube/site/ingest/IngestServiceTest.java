@@ -26,6 +26,7 @@ import java.util.zip.GZIPOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Batch;
@@ -182,6 +183,45 @@ class IngestServiceTest {
             })
     void whatIsNeitherWholeObjectsNorOneWholeArraySavesNothing(String body) {
         assertRefused(Reason.MALFORMED, () -> take(body.getBytes(UTF_8), Format.JSON_ARRAY, BodyCompression.IDENTITY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " ", "\r", "\n", "\r\n"})
+    void objectsWithoutAnArrayAreARecordEachWhateverStandsBetweenThem(String gap) throws IOException {
+        String body = "\ufeff" + (GOOD + gap).repeat(2_000) + "{}" + gap + GOOD;
+
+        take(body.getBytes(UTF_8), Format.JSON_ARRAY, BodyCompression.IDENTITY);
+
+        assertThat(submitted.getFirst().batch().size()).isEqualTo(2_001);
+        assertThat(submitted.getFirst().rejected())
+                .extracting(SiteLog.Rejection::line)
+                .containsExactly(2_001);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"boolValue": true} | true
+            {"arrayValue": {"values": [{"stringValue": "first"}, {"stringValue": "second"}]}} | first
+            {"bytesValue": "AQI="} | AQI=
+            {"arrayValue": {}} | -
+            {} | -
+            """)
+    void everyKindOfOtlpValueMeansWhatItDoesInJson(String value, String domain) throws IOException {
+        String request = """
+                {"resourceLogs": [{"scopeLogs": [{"logRecords": [{"timeUnixNano": "1799000041000000000", "attributes": [
+                  {"key": "domain", "value": %s}, {"key": "path", "value": {}}, {"key": "ts", "value": {}},
+                  {"key": "status", "value": {"intValue": 200}}, {"key": "bytes", "value": {}}, {"key": "latency_us"}]}]}],
+                 "resource": {"attributes": [{"key": "path", "value": {"stringValue": "/resource"}}]}}]}
+                """.formatted(value);
+
+        var body = new ByteArrayInputStream(request.getBytes(UTF_8));
+        ingest.take(new IngestService.Request(
+                body, Format.OTLP_JSON, LineSyntax.LOOSE, BodyCompression.IDENTITY, null, "test", null));
+
+        Batch expected = new BatchBuilder(Schema.CDN)
+                .add(NOW, domain, "/resource", 200, null, null)
+                .build();
+        assertThat(BatchCodec.encode(submitted.getFirst().batch())).isEqualTo(BatchCodec.encode(expected));
     }
 
     @Test

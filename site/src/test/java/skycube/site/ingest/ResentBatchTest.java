@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +93,26 @@ class ResentBatchTest {
 
         assertThat(send("edge", 1, body, Format.NDJSON)).isEqualTo(first);
         assertThat(send("edge", 2, body, Format.NDJSON).rejectedCount()).isEqualTo(151);
+    }
+
+    @Test
+    void aBatchWithoutAGoodLineLeavesTheLeaseWhereItIsUntilItIsMended() throws IOException {
+        sendWithLease(1, GOOD, NOW - 20_000);
+
+        sendWithLease(2, BAD, NOW);
+        assertThat(state.leases().getFirst().sentThrough()).isEqualTo(NOW - 20_000);
+        sendWithLease(2, GOOD, NOW);
+        assertThat(state.leases().getFirst().sentThrough()).isEqualTo(NOW);
+    }
+
+    private void sendWithLease(long number, String body, long sentThrough) throws IOException {
+        var sequence = new IngestService.Sequence("edge", number, OptionalLong.of(sentThrough));
+        ingest.take(new IngestService.Request(
+                new ByteArrayInputStream(body.getBytes(UTF_8)),
+                Format.NDJSON,
+                BodyCompression.IDENTITY,
+                sequence,
+                "test"));
     }
 
     /**
