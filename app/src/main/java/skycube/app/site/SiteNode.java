@@ -40,6 +40,7 @@ import skycube.site.Retention;
 import skycube.site.SiteLog;
 import skycube.site.SiteSchema;
 import skycube.site.ingest.BinaryBodyMaker;
+import skycube.site.ingest.FleetStandingCheck;
 import skycube.site.ingest.IngestService;
 import skycube.site.ingest.OutdatedBatchRule;
 import skycube.site.ingest.ServicePeriodCheck;
@@ -121,7 +122,9 @@ final class SiteNode {
         cube.rollUpBy(() -> log.settings().rollUp());
         opened.complete(log);
         catalog = new CompiledCatalog(log, schemas.founding(), place(), cube::keepFor);
-        service = new ServicePeriodCheck(firstSchema, this::member, log::sealedBefore, log::append);
+        var standing = new FleetStandingCheck(
+                node.site().name(), () -> log.catalog().fleet(), log::acceptedFleet, log::append);
+        service = new ServicePeriodCheck(firstSchema, this::member, log::sealedBefore, standing::append);
         log.refuseBatchesBy(new OutdatedBatchRule(schema, service));
         TlsDialer dialer = node.dialer(loop);
         log.serveTunnelsWith(new TunnelServer(dialer)::serve);

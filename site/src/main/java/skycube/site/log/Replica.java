@@ -29,6 +29,7 @@ import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.CheckpointFile;
 import skycube.wire.Catalog;
 import skycube.wire.ControlMessageCodec;
+import skycube.wire.Fleet;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
 import skycube.wire.vote.SealDigest;
@@ -41,6 +42,7 @@ final class Replica {
             long position,
             long sealedBefore,
             Catalog catalog,
+            Optional<Fleet> acceptedFleet,
             HubCheckResults hubCheckResults,
             LogHistory history,
             long epochTerm,
@@ -70,6 +72,7 @@ final class Replica {
             0,
             0,
             Catalog.EMPTY,
+            Optional.empty(),
             HubCheckResults.NONE,
             LogHistory.EMPTY,
             0,
@@ -207,6 +210,7 @@ final class Replica {
                 from.position(),
                 from.sealedBefore(),
                 from.catalog(),
+                from.acceptedFleet(),
                 from.hubCheckResults(),
                 from.history(),
                 from.epochTerm(),

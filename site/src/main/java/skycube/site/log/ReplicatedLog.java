@@ -33,6 +33,7 @@ import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Catalog;
+import skycube.wire.Fleet;
 import skycube.wire.LogHistory;
 import skycube.wire.NodeInfo;
 import skycube.wire.SignedEntry;
@@ -181,6 +182,11 @@ public final class ReplicatedLog implements SiteLog {
     /** Read it before {@link #catalog}, which then has all that it speaks of. */
     public HubCheckResults hubCheckResults() {
         return parts.replica.summary().hubCheckResults();
+    }
+
+    /** The successor of the catalog's fleet that this site has accepted, while it has not heard how the vote ended. */
+    public Optional<Fleet> acceptedFleet() {
+        return parts.replica.summary().acceptedFleet();
     }
 
     @Override

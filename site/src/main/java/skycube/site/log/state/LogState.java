@@ -21,6 +21,7 @@ import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteLog.Trouble;
 import skycube.wire.Catalog;
+import skycube.wire.Fleet;
 import skycube.wire.FormatVersions;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
@@ -114,6 +115,11 @@ public final class LogState {
         return request instanceof VoteRequest.ReadLog read
                 ? digests.answer(read)
                 : votes.apply(request, catalog.fleet());
+    }
+
+    /** See {@link VoterState#acceptedAfter}. */
+    public Optional<Fleet> acceptedFleet() {
+        return catalog.fleet().flatMap(votes::acceptedAfter);
     }
 
     /** Any thread may ask. */
