@@ -13,7 +13,7 @@ Reading `Normalizer` for the same mistake showed two more holes, which needed no
 
 - It took a recursive query's name for that query on both sides of the UNION. On the left DuckDB means the table of that name. It also matched `"_staging.t0"` with `_staging.t0`.
   So `WITH RECURSIVE "_staging.t0" AS (FROM _staging.t0 UNION …)` got past it to the lookups that a child keeps for other tokens.
-- The user's own text is described before it is cut, with `try` as written. DuckDB computes constants while it binds, and a lambda gives such a constant many rows. So [the write beyond a buffer](try-corrupts-memory.md) was within reach.
+- The user's own text is described before it is cut, with `try` as written. DuckDB computes constants while it binds, and a lambda gives such a constant many rows. So [the write beyond a buffer](try-corrupts-memory.md) was within reach. We did not see it crash a child that way.
 
 ## The options
 

@@ -60,6 +60,7 @@ final class ChildDatabase {
                 case Protocol.EXECUTE -> execute(Protocol.readText(in, TRUSTED));
                 case Protocol.QUERY ->
                     query(Protocol.readText(in, TRUSTED), Protocol.readNames(in), in.readLong(), out);
+                case Protocol.PLAN -> plan(Protocol.readText(in, TRUSTED), Protocol.readNames(in), in.readLong(), out);
                 case Protocol.APPEND -> append(Protocol.readText(in, TRUSTED), in);
                 default -> throw new IOException("the request is of an unknown kind");
             }
@@ -80,8 +81,21 @@ final class ChildDatabase {
     /** @param tables those that the session has made, as the gate wants them */
     void query(String sql, Set<String> tables, long maxRowBytes, DataOutputStream out)
             throws SQLException, IOException {
+        run(admitted(sql, tables), maxRowBytes, out);
+    }
+
+    private void plan(String sql, Set<String> tables, long maxBytes, DataOutputStream out)
+            throws SQLException, IOException {
+        run(
+                "SELECT json_serialize_plan(" + Quoting.literal(admitted(sql, tables))
+                        + ", optimize := false)::VARCHAR",
+                maxBytes,
+                out);
+    }
+
+    private void run(String sql, long maxRowBytes, DataOutputStream out) throws SQLException, IOException {
         try (Statement statement = connection.createStatement();
-                ResultSet result = statement.executeQuery(admitted(sql, tables))) {
+                ResultSet result = statement.executeQuery(sql)) {
             List<TypedColumn> columns = columnsOf(result);
             Protocol.writeColumns(columns, out);
             var row = new ByteArrayOutputStream();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,7 @@ public final class DuckDbSession implements AutoCloseable {
 
     private static final int MAX_KEPT_TABLES = 4;
     private static final long MAX_DESCRIBED_COLUMN_BYTES = 4 << 20;
+    private static final long MAX_PLAN_BYTES = 8 << 20;
     private static final long WATCH_MILLIS = 50;
     private static final String DESCRIBE = "DESCRIBE ";
 
@@ -78,8 +80,19 @@ public final class DuckDbSession implements AutoCloseable {
 
     /** As {@link #query(String)}, for a caller that must render whole rows. */
     public ResultTable query(String sql, long maxRowBytes) {
+        return ask(Protocol.QUERY, sql, maxRowBytes);
+    }
+
+    /** How DuckDB binds a SELECT, as the JSON of its {@code json_serialize_plan}. It is empty if its names or types do not fit. */
+    public Optional<String> plan(String sql) {
+        String plan = String.valueOf(
+                ask(Protocol.PLAN, sql, MAX_PLAN_BYTES).getFirst().getFirst());
+        return Optional.of(plan).filter(_ -> plan.startsWith("{\"error\":false"));
+    }
+
+    private ResultTable ask(int kind, String sql, long maxRowBytes) {
         return exchange(() -> {
-            send(Protocol.QUERY, sql);
+            send(kind, sql);
             Protocol.writeNames(tables, child.out);
             child.out.writeLong(maxRowBytes);
             child.out.flush();

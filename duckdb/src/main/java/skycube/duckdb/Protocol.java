@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * but hubs store rows in this form, so the bytes of a row must never change.
  *
  * <pre>
- * request  EXECUTE, a text; QUERY, a text, the session's tables and the most bytes of a row;
+ * request  EXECUTE, a text; QUERY or PLAN, a text, the session's tables and the most bytes of a row;
  *          or APPEND, a table's name, its columns, rows, END
  * reply    END; or for a query its columns, rows, END. FAILED can stand in the place of anything but a value
  * columns  COLUMNS, their number, and each one's name and type
@@ -35,6 +35,7 @@ final class Protocol {
     static final int ROW = 5;
     static final int END = 6;
     static final int FAILED = 7;
+    static final int PLAN = 8;
 
     /** The limit on a length that the parent has written itself. */
     static final long TRUSTED = Integer.MAX_VALUE;

@@ -1,6 +1,7 @@
 package skycube.postgres;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -21,19 +22,25 @@ final class Portal implements AutoCloseable {
     private final Formats formats;
     private final StatementRunner runner;
     private final ResultBudget.Share memory;
-    private final @Nullable List<Field> fields;
+    private final PreparedStatements.@Nullable Prepared prepared;
+    /** The columns that the client expects, if it was told of any. */
+    private @Nullable List<Field> fields;
+    /** The columns whose described type can show nothing of this run but nulls. */
+    private final BitSet misfits = new BitSet();
+
     private @Nullable StatementResult outcome;
 
-    /** @param described the columns that the client expects, if it was told of any */
+    /** @param prepared null in a simple query */
     Portal(
             Statement statement,
             Formats formats,
-            @Nullable List<Field> described,
+            PreparedStatements.@Nullable Prepared prepared,
             StatementRunner runner,
             ResultBudget budget) {
         this.statement = statement;
         this.formats = formats;
-        this.fields = described;
+        this.prepared = prepared;
+        this.fields = prepared == null ? null : prepared.described;
         this.runner = runner;
         this.memory = budget.newShare();
         memory.add(TOKEN_BYTES * statement.tokens().size() + statement.text().length());
@@ -42,6 +49,9 @@ final class Portal implements AutoCloseable {
     void describe(ReplyWriter out) throws IOException, InterruptedException {
         if (StatementRunner.givesRows(statement) && outcome() instanceof StatementResult.Rows rows) {
             out.rowDescription(rows.fields(), formats);
+            if (prepared != null) {
+                prepared.lastShown = rows.fields();
+            }
         } else {
             out.signal(Signal.NO_DATA);
         }
@@ -49,6 +59,9 @@ final class Portal implements AutoCloseable {
 
     /** @param maxRows 0 for all that are left */
     void execute(int maxRows, ReplyWriter out) throws IOException, InterruptedException {
+        if (fields == null && prepared != null) {
+            fields = prepared.lastShown;
+        }
         switch (outcome()) {
             case StatementResult.Done(String tag) when tag.isEmpty() -> out.signal(Signal.EMPTY_QUERY);
             case StatementResult.Done(String tag) -> out.complete(tag);
@@ -69,7 +82,7 @@ final class Portal implements AutoCloseable {
         long sent = 0;
         for (; sent < maxRows && result.rows().hasNext(); sent++) {
             runner.connection().requireNoCancel();
-            out.row(result.rows().next(), result.fields(), formats);
+            out.row(fitting(result.rows().next()), result.fields(), formats);
         }
         if (result.rows().hasNext()) {
             out.signal(Signal.PORTAL_SUSPENDED);
@@ -94,7 +107,22 @@ final class Portal implements AutoCloseable {
         }
         formats.requireFit(rows.fields().size());
         memory.add(rows.memoryBytes());
-        return new StatementResult.Rows(
-                fields != null ? fields : rows.fields(), rows.rows(), rows.memoryBytes(), rows.notice());
+        if (fields == null) {
+            return rows;
+        }
+        for (int place = 0; place < fields.size(); place++) {
+            misfits.set(
+                    place,
+                    !fields.get(place).type().canShow(rows.fields().get(place).type()));
+        }
+        return new StatementResult.Rows(fields, rows.rows(), rows.memoryBytes(), rows.notice());
+    }
+
+    private List<?> fitting(List<?> row) {
+        if (misfits.stream().anyMatch(place -> row.get(place) != null)) {
+            throw SqlState.DATATYPE_MISMATCH.error(
+                    "with these parameters a column has another type than the statement was described with; cast the parameters that it is made of");
+        }
+        return row;
     }
 }

@@ -2,17 +2,23 @@ package skycube.postgres;
 
 import static skycube.postgres.protocol.SqlState.PROGRAM_LIMIT_EXCEEDED;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.postgres.protocol.ArrayParameters;
 import skycube.postgres.protocol.Field;
+import skycube.postgres.protocol.Parameter;
 import skycube.postgres.protocol.ParameterDecoder;
+import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.Request;
 import skycube.postgres.protocol.SqlState;
 import skycube.postgres.text.ParameterFiller;
+import skycube.postgres.text.ParameterUse;
 import skycube.postgres.text.Statement;
 
 /** A session's prepared statements, by name. They are kept as text, which takes far less than its tokens. */
@@ -22,40 +28,62 @@ final class PreparedStatements {
 
     static final class Prepared {
         private final Request.Parse parse;
-        private final int parameters;
+        private final List<Integer> types;
 
         /** The columns that the client was told of. It will read each result by them. */
         @Nullable
         List<Field> described;
 
+        /** The columns of the last portal that was described. pgJDBC asks once, and reads all later results by them. */
+        @Nullable
+        List<Field> lastShown;
+
         private Prepared(Request.Parse parse) {
             this.parse = parse;
-            this.parameters = Math.max(parse.types().size(), statement().parameterCount());
+            this.types = typesOf(statement());
         }
 
-        /** The oid of each parameter's type, or 0 where the client has left it open. */
+        /** The oid of each parameter's type, or 0 where it is open. */
         List<Integer> types() {
-            return IntStream.range(0, parameters).mapToObj(this::type).toList();
+            return types;
         }
 
-        Statement bind(Request.Bind bind) {
-            if (bind.values().size() != parameters) {
-                throw SqlState.PROTOCOL_VIOLATION.error("the statement has " + parameters
+        boolean hasNumericParameter() {
+            return types.contains(PgType.NUMERIC.oid());
+        }
+
+        /** Whether those values may give a column another type than later ones will. A text that is null gets the type of an integer. */
+        boolean mayMislead(Request.Bind bind) {
+            return hasNumericParameter()
+                    || IntStream.range(0, types.size())
+                            .anyMatch(index ->
+                                    bind.values().get(index) == null && types.get(index) == PgType.VARCHAR.oid());
+        }
+
+        ParameterFiller.Values valuesOf(Request.Bind bind) {
+            if (bind.values().size() != types.size()) {
+                throw SqlState.PROTOCOL_VIOLATION.error("the statement has " + types.size()
                         + " parameters, and was given " + bind.values().size());
             }
-            bind.formats().requireFit(parameters);
-            return new ParameterFiller(new Given(bind, types())).apply(statement());
+            bind.formats().requireFit(types.size());
+            return new Given(bind, types);
         }
 
-        Statement withExamples() {
-            return new ParameterFiller(new Examples(types())).apply(statement());
+        /** As in PostgreSQL, a cast at a parameter's first use gives it the type that the client has left open. */
+        private List<Integer> typesOf(Statement statement) {
+            var oids = new ArrayList<>(parse.types());
+            oids.addAll(Collections.nCopies(Math.max(0, statement.parameterCount() - oids.size()), 0));
+            var seen = new HashSet<Integer>();
+            for (int place = 0; place < statement.tokens().size(); place++) {
+                ParameterUse.at(statement, place)
+                        .filter(use -> seen.add(use.index()) && oids.get(use.index()) == 0 && !use.isCastToArray())
+                        .ifPresent(use -> oids.set(
+                                use.index(), use.castType().map(PgType::oid).orElse(0)));
+            }
+            return List.copyOf(oids);
         }
 
-        private int type(int index) {
-            return index < parse.types().size() ? parse.types().get(index) : 0;
-        }
-
-        private Statement statement() {
+        Statement statement() {
             List<Statement> all = Statement.allIn(parse.sql());
             if (all.size() > 1) {
                 throw SqlState.SYNTAX_ERROR.error("a prepared statement cannot hold several; send each by itself");
@@ -66,44 +94,23 @@ final class PreparedStatements {
         private long bytes() {
             return OVERHEAD_BYTES
                     + 2L * (parse.statement().length() + parse.sql().length())
-                    + 8L * parse.types().size();
+                    + 8L * types.size();
         }
     }
 
-    private record Given(Request.Bind bind, List<Integer> types) implements ParameterFiller.Constants {
+    private record Given(Request.Bind bind, List<Integer> types) implements ParameterFiller.Values {
         @Override
-        public String value(int index) {
-            return ParameterDecoder.constant(
+        public Parameter single(ParameterUse use) {
+            int index = use.index();
+            return ParameterDecoder.decode(
                     bind.values().get(index), types.get(index), bind.formats().isBinary(index));
         }
 
-        /** A whole number is written bare, as the sites' dialect has it. */
         @Override
-        public String count(int index) {
-            return value(index).replaceFirst("^(?:CAST)?\\('(\\d+)'(?: AS \\w+)?\\)$", "$1");
-        }
-
-        @Override
-        public List<String> elements(int index) {
-            return ArrayParameters.constants(
-                    bind.values().get(index), bind.formats().isBinary(index));
-        }
-    }
-
-    private record Examples(List<Integer> types) implements ParameterFiller.Constants {
-        @Override
-        public String value(int index) {
-            return ParameterDecoder.example(types.get(index));
-        }
-
-        @Override
-        public String count(int index) {
-            return "1";
-        }
-
-        @Override
-        public List<String> elements(int index) {
-            return List.of();
+        public List<Parameter> elements(ParameterUse use) {
+            int index = use.index();
+            return ArrayParameters.elements(
+                    bind.values().get(index), types.get(index), bind.formats().isBinary(index));
         }
     }
 

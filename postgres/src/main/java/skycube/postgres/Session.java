@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import skycube.duckdb.DuckDbPool;
 import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.PostgresError;
@@ -12,6 +14,8 @@ import skycube.postgres.protocol.ReplyWriter;
 import skycube.postgres.protocol.ReplyWriter.Signal;
 import skycube.postgres.protocol.Request;
 import skycube.postgres.protocol.SqlState;
+import skycube.postgres.text.InlinedParameters;
+import skycube.postgres.text.ParameterFiller;
 import skycube.postgres.text.Statement;
 
 /** Serves a client that has logged in, one message after another. After an error in an extended query, it skips all until the next Sync. */
@@ -27,6 +31,8 @@ final class Session implements AutoCloseable {
     private final StatementRunner runner;
     private final ResultBudget budget;
     private boolean isSkipping;
+    /** A message that was read ahead of its turn. */
+    private @Nullable Request upcoming;
 
     /** @param database it refuses once the client's token no longer holds */
     Session(
@@ -49,9 +55,7 @@ final class Session implements AutoCloseable {
             out.parameterStatus(name, settings.get(name));
         }
         ready();
-        for (Request request = connection.next();
-                !(request instanceof Request.Terminate);
-                request = connection.next()) {
+        for (Request request = next(); !(request instanceof Request.Terminate); request = next()) {
             if (!isSkipping || request instanceof Request.Sync) {
                 serve(request);
             }
@@ -62,6 +66,12 @@ final class Session implements AutoCloseable {
     public void close() {
         portals.values().forEach(Portal::close);
         portals.clear();
+    }
+
+    private Request next() throws IOException {
+        Request request = upcoming != null ? upcoming : connection.next();
+        upcoming = null;
+        return request;
     }
 
     private void serve(Request request) throws IOException, InterruptedException {
@@ -91,7 +101,7 @@ final class Session implements AutoCloseable {
             case Request.Bind bind -> bind(bind);
             case Request.Describe(boolean isPortal, String name)
             when isPortal -> portal(name).describe(out);
-            case Request.Describe(var _, String name) -> describe(prepared.get(name));
+            case Request.Describe(var _, String name) -> describe(name);
             case Request.Execute(String name, int maxRows) -> portal(name).execute(maxRows, out);
             case Request.Close close -> close(close);
             case Request.Flush _ -> out.flush();
@@ -103,7 +113,7 @@ final class Session implements AutoCloseable {
     private void query(String sql) throws IOException, InterruptedException {
         List<Statement> statements = Statement.allIn(sql);
         for (Statement statement : statements.isEmpty() ? List.of(Statement.EMPTY) : statements) {
-            try (var portal = new Portal(statement, Request.Formats.TEXT, null, runner, budget)) {
+            try (var portal = new Portal(withExactNumbers(statement), Request.Formats.TEXT, null, runner, budget)) {
                 if (StatementRunner.givesRows(statement)) {
                     portal.describe(out);
                 }
@@ -112,7 +122,15 @@ final class Session implements AutoCloseable {
         }
     }
 
-    private void bind(Request.Bind bind) throws IOException {
+    private Statement withExactNumbers(Statement statement) throws InterruptedException {
+        if (statement.parameterCount() > 0 || !StatementRunner.givesRows(statement)) {
+            return statement;
+        }
+        var inlined = InlinedParameters.of(statement);
+        return runner.fill(inlined.statement(), inlined);
+    }
+
+    private void bind(Request.Bind bind) throws IOException, InterruptedException {
         if (bind.portal().isEmpty()) {
             closePortal("");
         }
@@ -124,14 +142,24 @@ final class Session implements AutoCloseable {
                     "a session may have " + MAX_PORTALS + " portals open; close some, or commit");
         }
         PreparedStatements.Prepared statement = prepared.get(bind.statement());
-        portals.put(
-                bind.portal(), new Portal(statement.bind(bind), bind.results(), statement.described, runner, budget));
+        ParameterFiller.Values values = statement.valuesOf(bind);
+        Statement filled = runner.fill(statement.statement(), values);
+        if (statement.described == null && !bind.statement().isEmpty() && statement.mayMislead(bind)) {
+            fixColumns(statement, Optional.of(values));
+        }
+        portals.put(bind.portal(), new Portal(filled, bind.results(), statement, runner, budget));
         out.signal(Signal.BIND_COMPLETE);
     }
 
-    private void describe(PreparedStatements.Prepared statement) throws IOException, InterruptedException {
-        Statement example = statement.withExamples();
-        statement.described = StatementRunner.givesRows(example) ? runner.describe(example) : null;
+    /** A client awaits no reply before its Sync or Flush, so the next message can be read first. Most drivers send the values in it. */
+    private void describe(String name) throws IOException, InterruptedException {
+        PreparedStatements.Prepared statement = prepared.get(name);
+        upcoming = connection.next();
+        Optional<ParameterFiller.Values> given =
+                upcoming instanceof Request.Bind bind && bind.statement().equals(name)
+                        ? Optional.of(statement.valuesOf(bind))
+                        : Optional.empty();
+        fixColumns(statement, given);
         out.parameterTypes(statement.types().stream()
                 .map(oid -> oid == 0 ? PgType.TEXT.oid() : oid)
                 .toList());
@@ -140,6 +168,14 @@ final class Session implements AutoCloseable {
         } else {
             out.rowDescription(statement.described, Request.Formats.TEXT);
         }
+    }
+
+    /** Chooses columns that hold for all runs of the statement. */
+    private void fixColumns(PreparedStatements.Prepared statement, Optional<ParameterFiller.Values> given)
+            throws InterruptedException {
+        statement.described = StatementRunner.givesRows(statement.statement())
+                ? new StatementDescriber(runner, statement, given).fields()
+                : null;
     }
 
     private void close(Request.Close close) throws IOException {

@@ -14,9 +14,11 @@ import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.ResultTable;
 import skycube.duckdb.TypedColumn;
 import skycube.postgres.catalog.CatalogQuery;
+import skycube.postgres.catalog.Relation;
 import skycube.postgres.protocol.Field;
 import skycube.postgres.protocol.PostgresError;
 import skycube.postgres.protocol.SqlState;
+import skycube.postgres.text.ParameterFiller;
 import skycube.postgres.text.Statement;
 import skycube.postgres.text.TokenRewriteRule;
 
@@ -39,6 +41,23 @@ record StatementRunner(
 
     static boolean givesRows(Statement statement) {
         return !statement.tokens().isEmpty() && !SessionCommands.isCommand(statement);
+    }
+
+    /** The catalog has no fractions, so one in a statement about it is a text. */
+    Statement fill(Statement statement, ParameterFiller.Values values) throws InterruptedException {
+        var resolver = new FractionResolver(statement, values);
+        Statement quoted = resolver.withQuotes();
+        if (!resolver.hasDoubts()
+                || !givesRows(statement)
+                || CatalogQuery.of(statement).isPresent()) {
+            return quoted;
+        }
+        return cancellable(isCancelled -> {
+            List<Relation> relations = database.get().relations();
+            try (var session = catalogPool.open(CATALOG_MILLIS, isCancelled)) {
+                return resolver.resolved(session, relations);
+            }
+        });
     }
 
     StatementResult run(Statement statement) throws InterruptedException {

@@ -65,7 +65,8 @@ class FuzzTest {
         for (int round = 0; round < 20_000; round++) {
             String value = sql();
 
-            List<Statement> read = Statement.allIn(ParameterDecoder.constant(value.getBytes(UTF_8), 0, false));
+            List<Statement> read = Statement.allIn(
+                    ParameterDecoder.decode(value.getBytes(UTF_8), 0, false).sql());
 
             assertThat(read.stream()
                             .flatMap(statement -> statement.tokens().stream())

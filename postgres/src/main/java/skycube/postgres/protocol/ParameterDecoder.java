@@ -7,49 +7,21 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
-import skycube.duckdb.Quoting;
 
-/** Turns the value of a parameter into a constant of DuckDB's SQL. Whatever the value holds, it stays one constant. */
+/** Reads the value of a parameter, as text or in binary. */
 public final class ParameterDecoder {
-    private static final String PLAIN_DECIMAL = "-?\\d{1,38}(\\.\\d{1,38})?";
-
     private ParameterDecoder() {}
 
-    /** @param oid 0 if the client left the type open. The text then takes the type of what it meets, as any quoted literal does */
-    public static String constant(byte @Nullable [] value, int oid, boolean isBinary) {
-        if (value == null) {
-            return "NULL";
-        }
+    /** @param oid 0 if the client left the type open */
+    public static Parameter decode(byte @Nullable [] value, int oid, boolean isBinary) {
         PgType type = PgType.withOid(oid).orElse(PgType.UNKNOWN);
+        if (value == null) {
+            return new Parameter(null, type);
+        }
         if (isBinary && oid != 0 && type.oid() != oid) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error("send a parameter of the type with the oid " + oid + " as text");
         }
-        return constant(isBinary ? textOf(value, type) : MessageFieldReader.utf8(value), type);
-    }
-
-    /** Some constant of that type, with which a statement can be described before its values are known. */
-    public static String example(int oid) {
-        PgType type = PgType.withOid(oid).orElse(PgType.UNKNOWN);
-        return switch (type) {
-            case UNKNOWN -> "NULL";
-            case DATE, TIMESTAMP, TIMESTAMPTZ -> constant("2000-01-01", type);
-            case INTERVAL -> constant("1 hour", type);
-            case NUMERIC -> constant("0.5", type);
-            default -> constant("1", type);
-        };
-    }
-
-    private static String constant(String text, PgType type) {
-        if (text.indexOf('\0') >= 0) {
-            throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.error(
-                    "a parameter holds a NUL character; match one with chr(0)");
-        }
-        if (type == PgType.NUMERIC) {
-            return text.matches(PLAIN_DECIMAL) ? "(" + text + ")" : constant(text, PgType.FLOAT8);
-        }
-        return type.inDuckDb().equals("VARCHAR")
-                ? "(" + Quoting.literal(text) + ")"
-                : "CAST(" + Quoting.literal(text) + " AS " + type.inDuckDb() + ")";
+        return new Parameter(isBinary ? textOf(value, type) : MessageFieldReader.utf8(value), type);
     }
 
     private static String textOf(byte[] value, PgType type) {

@@ -1,6 +1,7 @@
 package skycube.postgres.protocol;
 
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.Optional;
 
 /** PostgreSQL's types, as far as results and parameters have them. */
@@ -45,6 +46,20 @@ public enum PgType {
         return Arrays.stream(values()).filter(type -> type.oid == oid).findFirst();
     }
 
+    /** The type that a cast means by that name, if it has no precision. A {@code character} has the length 1, so it is none. */
+    public static Optional<PgType> named(String name) {
+        return switch (name.toLowerCase(Locale.ROOT)) {
+            case "int" -> Optional.of(INT4);
+            case "float" -> Optional.of(FLOAT8);
+            case "decimal", "dec" -> Optional.of(NUMERIC);
+            case "character" -> Optional.empty();
+            default ->
+                Arrays.stream(values())
+                        .filter(type -> name.equalsIgnoreCase(type.name()) || name.equalsIgnoreCase(type.spelling))
+                        .findFirst();
+        };
+    }
+
     /** The type in which values of one of DuckDB's are sent. Results have decimals as doubles, and nested values as JSON. */
     public static PgType of(String duckDbType) {
         if (duckDbType.matches("(?s).*]|(STRUCT|MAP)\\(.*")) {
@@ -76,7 +91,24 @@ public enum PgType {
         return spelling;
     }
 
-    String inDuckDb() {
+    public boolean isText() {
+        return inDuckDb.equals("VARCHAR");
+    }
+
+    boolean isInteger() {
+        return this == INT2 || this == INT4 || this == INT8 || this == OID;
+    }
+
+    /** Whether a value of the other type keeps its meaning when it is sent as this one. A number is refused later if it does not fit. */
+    public boolean canShow(PgType other) {
+        return this == other || (isNumber() && other.isNumber()) || (this == TIMESTAMP && other == DATE);
+    }
+
+    private boolean isNumber() {
+        return isInteger() || this == FLOAT4 || this == FLOAT8 || this == NUMERIC;
+    }
+
+    public String inDuckDb() {
         return inDuckDb;
     }
 }

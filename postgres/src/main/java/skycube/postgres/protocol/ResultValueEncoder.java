@@ -49,7 +49,7 @@ final class ResultValueEncoder {
             case BOOL -> (Boolean) value ? "t" : "f";
             case INT4, INT8 -> Long.toString(whole(value));
             case NUMERIC -> decimal(value).toPlainString();
-            case FLOAT8 -> floating(((Number) value).doubleValue());
+            case FLOAT8 -> floating(exactDouble(value));
             case DATE -> DATE.format(Instant.ofEpochMilli(whole(value)));
             case TIMESTAMP -> TIMESTAMP.format(Instant.ofEpochMilli(whole(value)));
             case TIMESTAMPTZ -> text(value, PgType.TIMESTAMP) + "+00";
@@ -64,7 +64,7 @@ final class ResultValueEncoder {
             case INT4 -> out.putInt(Math.toIntExact(whole(value))).array();
             case INT8 -> out.putLong(whole(value)).array();
             case NUMERIC -> Numerics.encode(decimal(value));
-            case FLOAT8 -> out.putDouble(((Number) value).doubleValue()).array();
+            case FLOAT8 -> out.putDouble(exactDouble(value)).array();
             case DATE ->
                 out.putInt(Math.toIntExact(Math.floorDiv(whole(value) - EPOCH_MILLIS, DAY_MILLIS)))
                         .array();
@@ -77,6 +77,14 @@ final class ResultValueEncoder {
 
     private static long whole(Object value) {
         return value instanceof Long number ? number : decimal(value).longValueExact();
+    }
+
+    private static double exactDouble(Object value) {
+        double nearest = ((Number) value).doubleValue();
+        if (!(value instanceof Double) && new BigDecimal(nearest).compareTo(decimal(value)) != 0) {
+            throw new ArithmeticException("a double has too few digits");
+        }
+        return nearest;
     }
 
     private static BigDecimal decimal(Object value) {

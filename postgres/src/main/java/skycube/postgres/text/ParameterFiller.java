@@ -1,7 +1,12 @@
 package skycube.postgres.text;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import skycube.postgres.protocol.Parameter;
+import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.SqlState;
 
 /** Writes constants in the place of one statement's parameters. Sites can filter only by values that the SQL spells out. */
@@ -9,63 +14,109 @@ public final class ParameterFiller implements TokenRewriteRule {
     /** One parameter can stand in many places, so the size of a message does not bound this. */
     private static final int MAX_CHARACTERS = 1 << 20;
 
-    /** Gives SQL for a parameter, by its index from 0. */
-    public interface Constants {
-        String value(int index);
+    public interface Values {
+        Parameter single(ParameterUse use);
 
-        /** For the count of a LIMIT or an OFFSET. */
-        String count(int index);
-
-        /** For each element of an array. */
-        List<String> elements(int index);
+        /** An array that is null has one element, which is null. */
+        List<Parameter> elements(ParameterUse use);
     }
 
-    private final Constants constants;
+    /** Decides about a text that spells a fraction, where the tokens do not tell whether a text or a number is wanted. */
+    public interface Fractions {
+        /** @param place that of the parameter in the statement */
+        Parameter read(Parameter fraction, int place);
+    }
+
+    private final Values values;
+    private final Fractions fractions;
     private long characters;
 
-    public ParameterFiller(Constants constants) {
-        this.constants = constants;
+    public ParameterFiller(Values values, Fractions fractions) {
+        this.values = values;
+        this.fractions = fractions;
     }
 
     @Override
     public Optional<Replacement> at(Statement statement, int place) {
-        Optional<Replacement> found = membership(statement, place).or(() -> single(statement, place));
-        characters += found.map(replacement -> replacement.sql().length()).orElse(0);
-        if (characters > MAX_CHARACTERS) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.error(
-                    "the statement's parameters come to over " + MAX_CHARACTERS + " characters");
-        }
-        return found;
+        return membership(statement, place)
+                .or(() -> ParameterUse.at(statement, place)
+                        .map(use -> new Replacement(use.end(), " " + counted(single(statement, place, use)) + " ")));
     }
 
-    private Optional<Replacement> single(Statement statement, int place) {
+    private String single(Statement statement, int place, ParameterUse use) {
+        Parameter value = values.single(use);
+        if (use.isCastToArray()) {
+            return "CAST(" + value.sql() + " AS " + use.cast() + "[])";
+        }
         boolean isCount = statement.has(place - 1, "limit") || statement.has(place - 1, "offset");
-        return indexAt(statement, place)
-                .map(index -> new Replacement(
-                        place + 1, " " + (isCount ? constants.count(index) : constants.value(index)) + " "));
+        if (isCount && value.spellsInteger()) {
+            return String.valueOf(value.text()); // The sites' dialect has a count bare.
+        }
+        if (use.cast().isEmpty() && value.type().isText() && value.spellsNumber()) {
+            if (isArithmetic(statement.at(place - 1)) || isArithmetic(statement.at(use.end()))) {
+                return value.as(PgType.NUMERIC).sql();
+            }
+            if (isCount) {
+                return value.as(PgType.INT8).sql();
+            }
+        }
+        return constant(value, use, fraction -> fractions.read(fraction, place));
     }
 
     /** Drivers send a list of values as {@code = ANY($1)} or {@code <> ALL($1)}, perhaps with a cast such as {@code ::text[]}. */
     private Optional<Replacement> membership(Statement statement, int place) {
-        boolean isIn = statement.has(place, "=", "any", "(")
-                && !statement.at(place - 1).text().matches("[<>!]");
-        boolean isOut = statement.has(place, "<", ">", "all", "(") || statement.has(place, "!", "=", "all", "(");
+        boolean isIn = statement.has(place, "=");
         int parameter = place + (isIn ? 3 : 4);
-        int closing = statement.has(parameter + 1, "::") && statement.has(parameter + 3, "[", "]")
-                ? parameter + 5
-                : parameter + 1;
-        if (!(isIn || isOut) || !statement.has(closing, ")")) {
+        if (!isMembership(statement, parameter) || !statement.has(parameter - 2, isIn ? "any" : "all")) {
             return Optional.empty();
         }
-        return indexAt(statement, parameter)
-                .map(constants::elements)
-                .map(elements -> elements.isEmpty() ? "[]" : "(" + String.join(", ", elements) + ")")
-                .map(list -> new Replacement(closing + 1, (isIn ? " IN " : " NOT IN ") + list));
+        return ParameterUse.at(statement, parameter)
+                .filter(use -> statement.has(use.end(), ")") && use.cast().isEmpty() != use.isCastToArray())
+                .map(use -> new Replacement(use.end() + 1, test(isIn, use, place)));
     }
 
-    private static Optional<Integer> indexAt(Statement statement, int place) {
-        return Optional.of(statement.at(place))
-                .filter(token -> token.kind() == Token.Kind.PARAMETER)
-                .map(token -> Statement.numberOf(token) - 1);
+    /** Whether that place is the first within {@code = ANY(…)} or {@code <> ALL(…)}. */
+    static boolean isMembership(Statement statement, int place) {
+        return (statement.has(place - 3, "=", "any", "(")
+                        && !statement.at(place - 4).text().matches("[<>!]"))
+                || statement.has(place - 4, "<", ">", "all", "(")
+                || statement.has(place - 4, "!", "=", "all", "(");
+    }
+
+    private String test(boolean isIn, ParameterUse use, int place) {
+        List<Parameter> elements = values.elements(use);
+        if (elements.isEmpty()) {
+            // Nothing is among no values, not even a null. DuckDB's own ANY is a subquery, which sites cannot test.
+            return isIn ? " IN (NULL) IS NOT NULL " : " IN (NULL) IS NULL ";
+        }
+        return elements.stream()
+                .map(element -> counted(constant(element, use, fraction -> fractions.read(fraction, place))))
+                .collect(joining(", ", isIn ? " IN (" : " NOT IN (", ")"));
+    }
+
+    private static String constant(Parameter value, ParameterUse use, UnaryOperator<Parameter> ofFraction) {
+        if (use.cast().isEmpty()) {
+            boolean isInDoubt = value.type().isText() && value.spellsNumber() && !value.spellsInteger();
+            return (isInDoubt ? ofFraction.apply(value) : value).sql();
+        }
+        return use.castType()
+                .filter(type ->
+                        !type.isText() && (value.type().isText() || value.type() == type || type == PgType.NUMERIC))
+                .map(type -> value.as(type).sql())
+                .orElseGet(() -> "CAST(" + value.sql() + " AS "
+                        + use.castType().map(PgType::inDuckDb).orElse(use.cast()) + ")");
+    }
+
+    private String counted(String sql) {
+        characters += sql.length();
+        if (characters > MAX_CHARACTERS) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.error(
+                    "the statement's parameters come to over " + MAX_CHARACTERS + " characters");
+        }
+        return sql;
+    }
+
+    private static boolean isArithmetic(Token token) {
+        return token.text().matches("[-+*/%^]");
     }
 }

@@ -1,0 +1,105 @@
+package skycube.postgres;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import skycube.duckdb.DuckDbSession;
+import skycube.postgres.catalog.Relation;
+import skycube.postgres.protocol.Parameter;
+import skycube.postgres.protocol.PgType;
+import skycube.postgres.protocol.SqlState;
+import skycube.postgres.text.ParameterFiller;
+import skycube.postgres.text.Statement;
+import skycube.postgres.text.TokenRewriteRule;
+
+/**
+ * Fills in one statement's parameters. A client may send 0.5 with no type, and mean a text or a number. In quotes, DuckDB would round it to
+ * the type of a number beside it. Without them, it would read a text beside it as a number. So DuckDB first binds the statement with a marker
+ * in the fraction's place, and the type to which it casts the marker tells which is wanted (journal/parameters.md).
+ */
+final class FractionResolver {
+    private static final String MARKER = "skycube parameter at ";
+
+    /** In a plan, a cast has its type right after its operand. */
+    private static final Pattern CAST_TO_NUMBER = Pattern.compile(
+            "\"" + MARKER + "(\\d{1,9})\"}},\"return_type\":\\{\"id\":\"(?:\\w*INT|U?INTEGER|DECIMAL|FLOAT|DOUBLE)\"");
+
+    private final Statement statement;
+    private final ParameterFiller.Values values;
+    private final Set<Integer> placesInDoubt = new LinkedHashSet<>();
+    /** A place at which no text can be bound is not among these, and gets a number. */
+    private final Map<Integer, Boolean> isTextByPlace = new HashMap<>();
+
+    FractionResolver(Statement statement, ParameterFiller.Values values) {
+        this.statement = statement;
+        this.values = values;
+    }
+
+    /** The statement with every fraction in quotes. That is all there is to do unless it then {@link #hasDoubts}. */
+    Statement withQuotes() {
+        return new ParameterFiller(values, (fraction, place) -> {
+                    placesInDoubt.add(place);
+                    return fraction;
+                })
+                .apply(statement);
+    }
+
+    boolean hasDoubts() {
+        return !placesInDoubt.isEmpty();
+    }
+
+    Statement resolved(DuckDbSession session, List<Relation> relations) {
+        for (Relation table : relations) {
+            if (statement.tokens().stream().anyMatch(token -> token.value().equalsIgnoreCase(table.name()))) {
+                session.declare(
+                        table.schema().equals(Relation.PUBLIC) ? "" : table.schema(), table.name(), table.columns());
+            }
+        }
+        if (!probe(session, placesInDoubt)) {
+            // A probe also fails while another place, which needs a text, still has a number. So each finding calls for
+            // another round.
+            for (int known = -1; known < isTextByPlace.size(); ) {
+                known = isTextByPlace.size();
+                for (int place : placesInDoubt) {
+                    var _ = isTextByPlace.containsKey(place) || probe(session, Set.of(place));
+                }
+            }
+            if (!probe(session, Set.of())) {
+                // The probes have failed for another reason than their markers, so they prove nothing. DuckDB may name
+                // that reason.
+                session.describe(
+                        TokenRewriteRule.OF_QUESTIONS.apply(filled(Set.of())).text());
+                throw SqlState.INDETERMINATE_DATATYPE.error(
+                        "a parameter with a fraction may be a text or a number here; cast it, as in $1::numeric");
+            }
+        }
+        return filled(Set.of());
+    }
+
+    /** Returns whether the statement can be bound with markers at those places. */
+    private boolean probe(DuckDbSession session, Set<Integer> marked) {
+        Optional<String> plan =
+                session.plan(TokenRewriteRule.OF_QUESTIONS.apply(filled(marked)).text());
+        if (plan.isPresent()) {
+            marked.forEach(place -> isTextByPlace.put(place, true));
+            for (Matcher cast = CAST_TO_NUMBER.matcher(plan.get()); cast.find(); ) {
+                isTextByPlace.put(Integer.valueOf(cast.group(1)), false);
+            }
+        }
+        return plan.isPresent();
+    }
+
+    private Statement filled(Set<Integer> marked) {
+        return new ParameterFiller(
+                        values,
+                        (fraction, place) -> marked.contains(place)
+                                ? new Parameter(MARKER + place, PgType.UNKNOWN)
+                                : isTextByPlace.getOrDefault(place, false) ? fraction : fraction.as(PgType.NUMERIC))
+                .apply(statement);
+    }
+}

@@ -1,0 +1,71 @@
+package skycube.postgres.protocol;
+
+import java.math.BigDecimal;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import skycube.duckdb.Quoting;
+
+/**
+ * The value of a parameter, or of an array's element. Whatever it holds, it becomes one constant of DuckDB's SQL.
+ *
+ * @param text as PostgreSQL writes it, or null for SQL's
+ */
+public record Parameter(@Nullable String text, PgType type) {
+    private static final Pattern INTEGER = Pattern.compile("\\s*+[-+]?\\d++\\s*+");
+    private static final Pattern NUMBER =
+            Pattern.compile("\\s*+[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d{1,4})?\\s*+");
+
+    /** DuckDB's widest decimal has so many. */
+    private static final int MAX_DIGITS = 38;
+
+    public Parameter {
+        if (text != null && text.indexOf('\0') >= 0) {
+            throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.error(
+                    "a parameter holds a NUL character; match one with chr(0)");
+        }
+    }
+
+    /** The same text, read as that type. */
+    public Parameter as(PgType other) {
+        return new Parameter(text, other);
+    }
+
+    public boolean spellsNumber() {
+        return text != null && NUMBER.matcher(text).matches();
+    }
+
+    public boolean spellsInteger() {
+        return text != null && INTEGER.matcher(text).matches();
+    }
+
+    /** A text becomes a quoted literal, which takes the type of what it meets. */
+    public String sql() {
+        if (text == null) {
+            return type.isText() ? "NULL" : "CAST(NULL AS " + type.inDuckDb() + ")";
+        }
+        if (type.isInteger() && !spellsInteger()) {
+            // DuckDB would round it.
+            throw SqlState.INVALID_TEXT_REPRESENTATION.error(
+                    "invalid input syntax for type " + type.spelling() + ": \"" + text + "\"");
+        }
+        String cast = "CAST(" + Quoting.literal(text) + " AS " + type.inDuckDb() + ")";
+        return switch (type) {
+            case NAME, TEXT, UNKNOWN, BPCHAR, VARCHAR -> "(" + Quoting.literal(text) + ")";
+            case NUMERIC -> decimal(text);
+            // Beside any other number, PostgreSQL computes with a double. DuckDB would keep only seven digits.
+            case FLOAT4 -> "CAST(" + cast + " AS DOUBLE)";
+            case BOOL, INT2, INT4, INT8, OID, FLOAT8, JSON, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> cast;
+        };
+    }
+
+    /** DuckDB gives a number without quotes as many places as it has, while its DECIMAL has three. */
+    private String decimal(String digits) {
+        if (spellsNumber() && digits.length() < 4 * MAX_DIGITS) {
+            String plain = new BigDecimal(digits.strip()).toPlainString();
+            if (plain.chars().filter(Character::isDigit).count() <= MAX_DIGITS) {
+                return "(" + plain + ")";
+            }
+        }
+        return as(PgType.FLOAT8).sql();
+    }
+}

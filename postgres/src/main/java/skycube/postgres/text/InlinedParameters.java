@@ -1,0 +1,74 @@
+package skycube.postgres.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import skycube.postgres.protocol.ArrayParameters;
+import skycube.postgres.protocol.Parameter;
+import skycube.postgres.protocol.PgType;
+
+/**
+ * Takes back out of a simple query those parameters that the driver has written into it, and that DuckDB would read otherwise than
+ * PostgreSQL. pgJDBC writes a number as {@code ('0.0001'::numeric)}, and an array as {@code ('{1,2}')} or {@code (NULL)}.
+ *
+ * @param statement it has {@code $1} and so on in their places
+ */
+public record InlinedParameters(Statement statement, List<Parameter> values) implements ParameterFiller.Values {
+    private static final Set<PgType> FRACTIONS = Set.of(PgType.NUMERIC, PgType.FLOAT4, PgType.FLOAT8);
+
+    /** After any other name, a parenthesis may belong to a call or a list. */
+    private static final Set<String> WORDS_BEFORE_VALUES =
+            Set.of("select", "where", "having", "and", "or", "between", "when", "then", "else");
+
+    /** @param written it has no parameters of its own */
+    public static InlinedParameters of(Statement written) {
+        var tokens = new ArrayList<Token>();
+        var values = new ArrayList<Parameter>();
+        for (int place = 0; place < written.tokens().size(); place++) {
+            Token token = written.at(place);
+            if (valueAt(written, place).orElse(null) instanceof Parameter value) {
+                values.add(value);
+                token = new Token(Token.Kind.PARAMETER, token.before(), "$" + values.size());
+                place = written.closing(place);
+            }
+            tokens.add(token);
+        }
+        return new InlinedParameters(new Statement(tokens), values);
+    }
+
+    @Override
+    public Parameter single(ParameterUse use) {
+        return values.get(use.index());
+    }
+
+    @Override
+    public List<Parameter> elements(ParameterUse use) {
+        return ArrayParameters.elements(
+                single(use).text() instanceof String text ? text.getBytes(UTF_8) : null, 0, false);
+    }
+
+    private static Optional<Parameter> valueAt(Statement statement, int place) {
+        Token before = statement.at(place - 1);
+        if (!statement.has(place, "(") || (before.isName() && !WORDS_BEFORE_VALUES.contains(before.value()))) {
+            return Optional.empty();
+        }
+        Token literal = statement.at(place + 1);
+        if (ParameterFiller.isMembership(statement, statement.has(place - 2, "cast", "(") ? place - 2 : place)) {
+            return Optional.of(new Parameter(literal.is("null") ? null : literal.value(), PgType.UNKNOWN))
+                    .filter(_ ->
+                            (literal.is("null") || literal.text().startsWith("'{")) && statement.has(place + 2, ")"));
+        }
+        if (!literal.text().startsWith("'") || !statement.has(place + 2, "::")) {
+            return Optional.empty();
+        }
+        return PgType.named(statement
+                        .part(place + 3, statement.closing(place))
+                        .text()
+                        .strip())
+                .filter(FRACTIONS::contains)
+                .map(type -> new Parameter(literal.value(), type));
+    }
+}

@@ -1,0 +1,69 @@
+package skycube.postgres.text;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import skycube.postgres.protocol.PgType;
+
+/**
+ * One place where a statement names a parameter, with the cast that is written on it, as in {@code $1::text[]} or {@code CAST($1 AS date)}.
+ *
+ * @param index from 0
+ * @param end the place after its last token
+ * @param cast the type's name without an array's brackets, or empty
+ */
+public record ParameterUse(int index, int end, String cast, boolean isCastToArray) {
+    private static final Set<String> FURTHER_WORDS_OF_TYPES =
+            Set.of("precision", "varying", "year", "month", "day", "hour", "minute", "second", "to");
+
+    /** The use that begins at that place, if any. */
+    public static Optional<ParameterUse> at(Statement statement, int place) {
+        if (statement.has(place, "cast", "(") && isParameter(statement, place + 2) && statement.has(place + 3, "as")) {
+            return withCast(statement, place + 2)
+                    .filter(use -> statement.has(use.end, ")"))
+                    .map(use -> new ParameterUse(use.index, use.end + 1, use.cast, use.isCastToArray));
+        }
+        if (!isParameter(statement, place)) {
+            return Optional.empty();
+        }
+        return Optional.of(place)
+                .filter(_ -> statement.has(place + 1, "::"))
+                .flatMap(_ -> withCast(statement, place))
+                .or(() -> Optional.of(new ParameterUse(indexAt(statement, place), place + 1, "", false)));
+    }
+
+    /** It is empty without a cast, and for a type that has a precision or is DuckDB's own. */
+    public Optional<PgType> castType() {
+        return PgType.named(cast);
+    }
+
+    /** The type begins two places after the parameter. */
+    private static Optional<ParameterUse> withCast(Statement statement, int parameter) {
+        int start = parameter + 2;
+        int end = start + 1;
+        while (statement.at(end).kind() == Token.Kind.WORD
+                && FURTHER_WORDS_OF_TYPES.contains(statement.at(end).value())) {
+            end++;
+        }
+        end = statement.has(end, "(") ? statement.closing(end) + 1 : end;
+        end += statement.has(end, "with", "time", "zone") || statement.has(end, "without", "time", "zone") ? 3 : 0;
+        int after = statement.has(end, "[", "]") ? end + 2 : end;
+        if (!statement.at(start).isName()
+                || end > statement.tokens().size()
+                || statement.has(after, ".")
+                || statement.has(after, "[")) {
+            return Optional.empty();
+        }
+        String type =
+                statement.part(start, end).tokens().stream().map(Token::text).collect(Collectors.joining(" "));
+        return Optional.of(new ParameterUse(indexAt(statement, parameter), after, type, after > end));
+    }
+
+    private static boolean isParameter(Statement statement, int place) {
+        return statement.at(place).kind() == Token.Kind.PARAMETER;
+    }
+
+    private static int indexAt(Statement statement, int place) {
+        return Statement.numberOf(statement.at(place)) - 1;
+    }
+}

@@ -1,0 +1,134 @@
+package skycube.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skycube.postgres.Port.lines;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A parameter means what it means to PostgreSQL. The records' bytes are 0 to 99, and come to 4,950. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Execution(ExecutionMode.SAME_THREAD)
+class ParametersTest {
+    /** The driver then sends each text with no type, as node-postgres sends everything. */
+    private static final String UNTYPED = "stringtype=unspecified";
+
+    private static final Timestamp NOON = Timestamp.valueOf("2027-01-08 12:00:00");
+
+    private final DuckDatabase database = new DuckDatabase();
+    private final Port port = new Port(database, Port.ROOMY);
+
+    @AfterAll
+    void close() throws IOException {
+        assertThat(port.server.failures()).isZero();
+        port.close();
+        database.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            sum(bytes) * ? FROM requests; 0.5; 2475
+            count(*) * ? FROM requests; 2; 200
+            sum(bytes) * (?) FROM requests; 1e-4; 0.495
+            sum(bytes) * ?::numeric, sum(bytes) * CAST(? AS float) FROM requests; 0.0002 1001.25; 0.99|4956187.5
+            sum(bytes) > ?, coalesce(nullif(sum(bytes), 4950), ?) FROM requests; 4949.6 0.5; t|0.5
+            count(*) FROM requests WHERE bytes = ?; 7.4; 0
+            '1.50' = ?, ?; 1.5 0.50; f|0.50
+            quantile_disc(bytes, ?), '1.50' = ?, '2.5' LIKE ? FROM requests; 0.5 1.5 2.5; 49|f|t
+            count(*) FROM requests WHERE bytes = ANY(?::numeric[]); {7.0004,8}; 1
+            count(*) FROM requests WHERE bytes = ANY(?); {7.4,8}; 1
+            count(*) FROM requests WHERE ts = ANY(?::timestamp with time zone[]); {2027-01-08T21:00:00+09:00}; 1
+            NULL::INT <> ALL(?), NULL::INT = ANY(?); {} {}; t|f
+            """)
+    void aValueWithoutATypeIsNeverRoundedAndKeepsItsCast(String sql, String values, String row) throws SQLException {
+        try (var connection = port.connect(UNTYPED);
+                var statement = connection.prepareStatement("SELECT " + sql)) {
+            assertThat(run(statement, (Object[]) values.split(" "))).containsExactly(row);
+        }
+    }
+
+    @Test
+    void aFractionIsNoInteger() throws SQLException {
+        try (var connection = port.connect(UNTYPED);
+                var statement = connection.prepareStatement("SELECT ?::int")) {
+            assertThatThrownBy(() -> run(statement, "0.5"))
+                    .hasMessageContaining("invalid input syntax for type integer");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "prepareThreshold=-1"})
+    void aStatementThatIsDescribedWorksAsItDidBefore(String options) throws SQLException {
+        try (var connection = port.connect(options);
+                var statement = connection.prepareStatement(
+                        "SELECT date_trunc(?, ts), count(*) FROM requests WHERE ts >= ? AND ts::date = ?::date GROUP BY 1 ORDER BY 1")) {
+            for (int run = 0; run < 7; run++) {
+                assertThat(run(statement, "minute", NOON, "2027-01-08"))
+                        .containsExactly("2027-01-08 12:00:00|60", "2027-01-08 12:01:00|40");
+            }
+        }
+    }
+
+    @Test
+    void aParameterThatIsSelectedKeepsItsTypeAtTheFifthRun() throws SQLException {
+        try (var connection = port.connect("");
+                var statement = connection.prepareStatement("SELECT ? AS since")) {
+            for (int run = 0; run < 7; run++) {
+                assertThat(run(statement, NOON)).singleElement().asString().startsWith("2027-01-08 12:00:00");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "prepareThreshold=-1", "preferQueryMode=simple"})
+    void aNumericMayBeAFractionInOneRunAndLargeInTheNext(String options) throws SQLException {
+        try (var connection = port.connect(options);
+                var statement = connection.prepareStatement("SELECT sum(bytes) * ? FROM requests")) {
+            for (int run = 0; run < 4; run++) {
+                assertThat(run(statement, new BigDecimal("0.0002"))).containsExactly("0.99");
+                assertThat(run(statement, new BigDecimal("1000000000000001"))).containsExactly("4950000000000004950");
+            }
+        }
+    }
+
+    @Test
+    void aColumnNeverChangesItsTypeBehindTheDriversBack() throws SQLException {
+        try (var connection = port.connect("prepareThreshold=1");
+                var statement = connection.prepareStatement("SELECT date_part(?, ts) FROM requests LIMIT 1")) {
+            assertThat(run(statement, "hour")).containsExactly("12");
+            assertThat(run(statement, "epoch")).containsExactly("" + DuckDatabase.NOON / 1_000);
+        }
+    }
+
+    @Test
+    void aTextMayBeNullInTheRunThatIsDescribed() throws SQLException {
+        try (var connection = port.connect("prepareThreshold=1");
+                var statement = connection.prepareStatement("SELECT ?")) {
+            statement.setString(1, null);
+            assertThat(run(statement)).containsExactly("null");
+            assertThat(run(statement, "text")).containsExactly("text");
+        }
+    }
+
+    private static List<String> run(PreparedStatement statement, Object... values) throws SQLException {
+        for (int place = 0; place < values.length; place++) {
+            statement.setObject(place + 1, values[place]);
+        }
+        return lines(statement.executeQuery());
+    }
+}
