@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
@@ -144,13 +145,28 @@ final class FinalAnswerStore {
         long hour = Math.floorDiv(time, HOUR_MILLIS);
         var changes = new ArrayList<Store.Change>();
         store.scan(prefixOf(hour).toArray(), (key, _) -> {
-            if (windowEndIn(key) > time) {
+            if (windowIn(key).end() > time) {
                 changes.add(new Store.Remove(key));
             }
         });
         while (expiry.firstHourFrom(hour + 1).orElse(null) instanceof Long later) {
             hour = later;
             changes.add(new Store.Delete(prefixOf(hour).toArray()));
+        }
+        store.write(changes);
+    }
+
+    /** Deletes all that is stored of those of the plan's windows that end at that time or later, and pass the test. */
+    void deleteWhere(long plan, long from, Predicate<Span> isToGo) {
+        var changes = new ArrayList<Store.Change>();
+        long next = Math.floorDiv(from, HOUR_MILLIS);
+        while (expiry.firstHourFrom(next).orElse(null) instanceof Long hour) {
+            store.scan(prefixOf(hour).fixed(plan).toArray(), (key, _) -> {
+                if (isToGo.test(windowIn(key))) {
+                    changes.add(new Store.Remove(key));
+                }
+            });
+            next = hour + 1;
         }
         store.write(changes);
     }
@@ -288,13 +304,12 @@ final class FinalAnswerStore {
         return prefixOf(plan, window).fixed(part).toArray();
     }
 
-    private static long windowEndIn(byte[] key) {
+    private static Span windowIn(byte[] key) {
         var in = new ByteReader(key);
         in.oneByte();
         in.fixed(); // hour
         in.fixed(); // plan
-        in.fixed(); // start
-        return in.fixed();
+        return new Span(in.fixed(), in.fixed());
     }
 
     private static byte[] givenUpKey(long plan, Span window, long query) {

@@ -36,6 +36,7 @@ import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 import skycube.wire.QueryDefinition;
 
 /**
@@ -212,6 +213,15 @@ public final class SharedPlans implements KnownViews {
 
     /** A query that is in both lists has only been signed anew, and goes on as it is. */
     public void update(List<QueryDefinition> removed, List<QueryDefinition> added) {
+        update(removed, added, Long.MIN_VALUE);
+    }
+
+    /**
+     * The same for news of the catalog.
+     *
+     * @param diskLostAt a query that is older than this, and new to the store, may have been answered while this folder was not in use
+     */
+    public void update(List<QueryDefinition> removed, List<QueryDefinition> added, long diskLostAt) {
         Set<Long> staying = added.stream().map(QueryDefinition::id).collect(Collectors.toSet());
         removed.stream()
                 .filter(definition -> !staying.contains(definition.id()))
@@ -221,7 +231,8 @@ public final class SharedPlans implements KnownViews {
                 });
         added.stream()
                 .filter(definition -> !queries.containsKey(definition.id()) && !unfit.containsKey(definition.id()))
-                .forEach(this::add);
+                .forEach(
+                        definition -> add(definition, !definition.isLookBack() && definition.createdAt() < diskLostAt));
     }
 
     /** Whether some window that is not final rests on those totals. */
@@ -287,7 +298,7 @@ public final class SharedPlans implements KnownViews {
         }
     }
 
-    private void add(QueryDefinition definition) {
+    private void add(QueryDefinition definition, boolean mayHaveOtherFinals) {
         Plan plan;
         try {
             plan = SlidingPanePolicy.planFor(definition, Plan.compileStored(fleet.schema(), definition.sql()));
@@ -306,6 +317,9 @@ public final class SharedPlans implements KnownViews {
         if (sharedPlan.queries().isEmpty()) {
             index(sharedPlan);
         }
+        if (mayHaveOtherFinals) {
+            dropChangedFinals(sharedPlan, definition.windows());
+        }
         byte[] progress = store.get(key(definition));
         LiveQueryState query = progress == null
                 ? new LiveQueryState(definition, sharedPlan, finals, Long.MIN_VALUE)
@@ -313,6 +327,27 @@ public final class SharedPlans implements KnownViews {
         sharedPlan.add(query);
         query.onFinalsExpired(expiredBy);
         queries.put(definition.id(), query);
+    }
+
+    /**
+     * Only the finals of live queries are copied to an emptied hub. So a deleted query's final may have been lost, and been made anew
+     * for a later query after a write-off or a loss. The later query must not inherit the old one from this folder.
+     */
+    private void dropChangedFinals(SharedPlan sharedPlan, WindowSeries windows) {
+        List<FleetSite> changed = fleet.sites().stream()
+                .filter(site -> site.writeOff().isPresent() || !site.losses().isEmpty())
+                .toList();
+        if (!changed.isEmpty()) {
+            finals.deleteWhere(
+                    sharedPlan.plan().fingerprint(),
+                    windows.first(),
+                    window -> windows.has(window)
+                            && changed.stream()
+                                    .anyMatch(site -> site.wasChangedAfter(window)
+                                            && sharedPlan.sitesIn(window).contains(site))
+                            && sharedPlan.queries().stream()
+                                    .noneMatch(other -> other.windows().has(window)));
+        }
     }
 
     private LiveQueryState resume(QueryDefinition definition, SharedPlan sharedPlan, ByteReader progress) {

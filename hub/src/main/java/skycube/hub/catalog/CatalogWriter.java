@@ -81,7 +81,8 @@ public final class CatalogWriter {
             answers.plans()
                     .update(
                             Catalog.livePartsOf(after.removedSince(before)),
-                            Catalog.livePartsOf(after.addedSince(before)));
+                            Catalog.livePartsOf(after.addedSince(before)),
+                            links.membership().diskLosses().atThisHub());
         }
     }
 

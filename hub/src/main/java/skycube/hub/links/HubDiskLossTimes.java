@@ -51,6 +51,11 @@ public final class HubDiskLossTimes {
         return Math.max(own, otherHubs);
     }
 
+    /** The same for this hub alone. */
+    public long atThisHub() {
+        return own;
+    }
+
     /** The write of the fleet that follows makes the note last. */
     public void onDiskFoundOld(long time) {
         save(wasCurrentAtStart ? time : own, otherHubs);
