@@ -57,6 +57,7 @@ public final class ClaimSender {
     private long sentAt = Now.LONG_AGO;
     private long repeatedAt = Now.LONG_AGO;
     private long unblockedAt;
+    private boolean mayBeRemoved = true;
 
     public ClaimSender(HubDependencies parts, VoterLinks links) {
         this.links = links;
@@ -76,6 +77,11 @@ public final class ClaimSender {
         fleetDigest = next.digest();
         voters = Set.copyOf(next.voters());
         startOver();
+    }
+
+    /** Pass true while the fleet has another hub and this one does not hear it, so that it could be removed without knowing. */
+    public void setMayBeRemoved(boolean isOtherHubUnheard) {
+        mayBeRemoved = isOtherHubUnheard;
     }
 
     /** This hub may lack finals that it has shown, so it can no longer speak for its earlier claims. */
@@ -127,16 +133,18 @@ public final class ClaimSender {
     /** A sentence for an operator, once claims have long gone unanswered. */
     public Optional<String> whyFinalsWait(Now now) {
         List<String> absent = links.outOfReach(fleet.voters(), now);
-        return now.since(unblockedAt) < WARNING_MILLIS || voters.size() - absent.size() >= quorum()
+        int needed = mayBeRemoved ? Quorum.of(voters.size()) : quorum();
+        return now.since(unblockedAt) < WARNING_MILLIS || voters.size() - absent.size() >= needed
                 ? Optional.empty()
                 : Optional.of(("this hub makes no final until %d of the %d sites that vote have recorded it, and it"
                                 + " does not reach %s. Bring them back, or write them off")
-                        .formatted(quorum(), voters.size(), absent));
+                        .formatted(needed, voters.size(), absent));
     }
 
     /**
      * Of two voters one suffices, but each that counts in the window must be among them. So if the other is written off, the
-     * one that remains knows every claim of a window that has it.
+     * one that remains knows every claim of a window that has it. A hub that may have been removed needs both, since its one
+     * voter may have been written off with it.
      */
     private boolean isGranted(Collection<String> sites, long windowEnd) {
         if (fleet.claims().madeBy(sent.claimant()).covers(sites, windowEnd)) {
@@ -144,8 +152,8 @@ public final class ClaimSender {
         }
         return granted.frontier.covers(sites, windowEnd)
                 && (voters.size() != 2
-                        || sites.stream()
-                                .filter(voters::contains)
+                        || voters.stream()
+                                .filter(voter -> mayBeRemoved || sites.contains(voter))
                                 .allMatch(voter -> grantOf(voter).frontier.covers(sites, windowEnd)));
     }
 

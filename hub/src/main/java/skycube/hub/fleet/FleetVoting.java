@@ -144,6 +144,7 @@ public final class FleetVoting {
         if (check.knowsRegions()) {
             shownRegions.advanceTo(links.sites().latestTime(now));
         }
+        claims.setMayBeRemoved(links.peer().name().isPresent() && !links.peer().isUp());
         answers.setFleetKnowledge(check.isSure(), check.knowsRegions());
         boolean vouches = !check.isSecondHand() && open.isEmpty();
         announcement.keepTold(

@@ -165,7 +165,9 @@ class AbsentHubTest {
         hubs.separate("west", "east", "s1");
         hubs.separate("east", "s0", "s2");
         hubs.runUntil(90);
-        loseBothBehindThePartition();
+        // A hub of the last release makes this final with one of two voters, so the write-off must still allow for it.
+        assertThat(hubs.isFinal(EAST, "s1", 50)).isFalse();
+        loseS1AndEastsDisk();
 
         assertHiddenWindowIsGoneAfterWriteOff();
     }
@@ -271,6 +273,10 @@ class AbsentHubTest {
 
     private void loseBothBehindThePartition() {
         assertThat(hubs.answer(EAST, "s1", 50).isFinal()).isTrue();
+        loseS1AndEastsDisk();
+    }
+
+    private void loseS1AndEastsDisk() {
         hubs.stopSite(1);
         hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.join("east", "west", "s0", "s2");

@@ -103,15 +103,18 @@ class FinalClaimsTest {
     }
 
     @Test
-    void oneOfTwoSitesIsEnoughForItsOwnWindows() {
+    void oneOfTwoSitesIsEnoughForItsOwnWindowsWhileTheOtherHubIsHeard() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2);
         hubs.put(EAST, "s0", OF_S0);
         hubs.stopSite(1);
-        hubs.machine(WEST).kill();
-
         hubs.runUntil(60);
+        assertThat(hubs.isFinal(EAST, "s0", 40)).isTrue();
 
-        assertThat(hubs.answer(EAST, "s0", 40).isFinal()).isTrue();
+        hubs.machine(WEST).kill();
+        hubs.runUntil(100);
+
+        assertThat(hubs.isFinal(EAST, "s0", 80)).isFalse();
+        assertThat(hubs.status(EAST).whyFinalsWait()).get().asString().contains("2 of the 2 sites", "[s1]");
     }
 
     @Test

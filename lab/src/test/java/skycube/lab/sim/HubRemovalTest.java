@@ -132,7 +132,6 @@ class HubRemovalTest {
     }
 
     @Test
-    @KnownBug(value = "an override cannot tell a hidden hub and site from lost ones", failsWith = "the hubs' finals")
     void alsoIfThatSiteIsOneOfTwo() {
         var small = new TwoHubs(TestHooks.UNTOUCHED, 2);
         giveUpHiddenWestAndS1(small);
@@ -141,6 +140,26 @@ class HubRemovalTest {
         assertThat(small.answer(WEST, "s1", 100).isFinal())
                 .as("the hubs' finals")
                 .isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "an override cannot tell a hidden hub and quorum from lost ones", failsWith = "the hubs' finals")
+    void alsoIfAQuorumOfTheSitesIsHidden() {
+        hubs.separate("east", "s2");
+        hubs.put(EAST, "s1", "SELECT count(*) AS n FROM requests WHERE site = 's1'");
+        hubs.runUntil(25);
+        hubs.separate("west", "east", "s0");
+        hubs.separate("east", "s1");
+        hubs.run(10);
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+        for (String site : List.of("s1", "s2")) {
+            hubs.call(EAST, (hub, now) -> hub.writeOff(site, at(40), now));
+        }
+        hubs.runUntil(150);
+
+        assertThat(hubs.isFinal(EAST, "s1", 120)).isTrue();
+        assertThat(hubs.isFinal(WEST, "s1", 120)).as("the hubs' finals").isFalse();
     }
 
     /** West is then added again, and does not hear east. */
