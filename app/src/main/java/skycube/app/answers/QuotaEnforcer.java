@@ -6,9 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import skycube.app.http.Problem;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
@@ -24,7 +26,7 @@ import skycube.wire.QueryDefinition;
  */
 public final class QuotaEnforcer {
     private static final long MINUTE_MILLIS = 60_000;
-    /** For an owner with a limit on its questions. It is half of what a hub takes. */
+    /** For an owner with a limit on its questions. */
     private static final int MAX_UNDER_WAY = 8;
 
     public interface LinkMeter {
@@ -34,12 +36,8 @@ public final class QuotaEnforcer {
 
     /** A question counts from when it is asked until a minute after its answer. */
     private static final class Asked {
-        final List<Long> views;
+        final Set<Long> views = ConcurrentHashMap.newKeySet();
         volatile long answeredAt = Long.MAX_VALUE;
-
-        Asked(List<Plan> parts) {
-            views = parts.stream().map(part -> part.view().id()).toList();
-        }
     }
 
     private final LinkMeter meter;
@@ -51,12 +49,14 @@ public final class QuotaEnforcer {
         this.elapsedMillis = elapsedMillis;
     }
 
-    /** That source, which is then 429 for a question beyond the scope's quota. */
+    /** That source for one question, which counts once however often it asks the sites. It is 429 beyond the scope's quota. */
     public PartAnswerSource limiting(PartAnswerSource source, ReaderScope scope) {
         if (scope.quota().equals(Quota.UNLIMITED)) {
             return source;
         }
         return new PartAnswerSource() {
+            private @Nullable Asked admitted;
+
             @Override
             public long newestSealed() {
                 return source.newestSealed();
@@ -65,8 +65,13 @@ public final class QuotaEnforcer {
             @Override
             public List<Answer> answer(List<Plan> plans, Span span, long timeoutMillis, BooleanSupplier isAbandoned)
                     throws InterruptedException {
-                requireLinkBytes(scope);
-                Asked question = admit(scope, new Asked(plans));
+                if (admitted == null) {
+                    requireLinkBytes(scope);
+                    admitted = admit(scope, new Asked());
+                }
+                Asked question = admitted;
+                plans.forEach(part -> question.views.add(part.view().id()));
+                question.answeredAt = Long.MAX_VALUE;
                 try {
                     return source.answer(plans, span, timeoutMillis, isAbandoned);
                 } finally {

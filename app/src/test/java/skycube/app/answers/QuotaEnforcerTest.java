@@ -33,6 +33,15 @@ class QuotaEnforcerTest {
     }
 
     @Test
+    void aQuestionThatAsksTheSitesTwiceCountsOnce() {
+        var quota = new Quota(0, 2, Quota.NO_LIMIT);
+        ask("ada", quota, 2, () -> {});
+        ask("ada", quota, 2, () -> {});
+
+        assertThatThrownBy(() -> ask("ada", quota, () -> {})).hasMessageContaining("quota is 2 questions");
+    }
+
+    @Test
     void anOwnerCannotTakeAllOfAHubsPlaces() {
         assertThatThrownBy(() -> askAtOnce(9)).hasMessageContaining("8 questions under way");
         askAtOnce(8);
@@ -45,6 +54,10 @@ class QuotaEnforcerTest {
     }
 
     private void ask(String owner, Quota quota, Runnable meanwhile) {
+        ask(owner, quota, 1, meanwhile);
+    }
+
+    private void ask(String owner, Quota quota, int rounds, Runnable meanwhile) {
         var sites = new PartAnswerSource() {
             @Override
             public long newestSealed() {
@@ -58,8 +71,11 @@ class QuotaEnforcerTest {
             }
         };
         try {
-            quotas.limiting(sites, new ReaderScope(owner, Optional.empty(), List.of(), quota))
-                    .answer(List.of(COUNT), new Span(0, 5_000), 0, () -> false);
+            PartAnswerSource source =
+                    quotas.limiting(sites, new ReaderScope(owner, Optional.empty(), List.of(), quota));
+            for (int round = 0; round < rounds; round++) {
+                source.answer(List.of(COUNT), new Span(0, 5_000), 0, () -> false);
+            }
         } catch (InterruptedException e) {
             throw new AssertionError(e);
         }
